@@ -12,7 +12,7 @@ A *leg* is one datagram across two links: both delays, a drawn jitter and the ti
 |---|---|---|
 | Live id | Two legs | The same if a neighbor's view lists it. Otherwise its route, and a leg back |
 | Absent id, or one long dead | Two legs, to a typical gateway | The route to one of its neighbors, a hop shorter, and a leg back |
-| Dead id | 1.5 s of fade from its death, then its slowest neighbor's try and echo, and that one's word | The same, after the route, and with one more leg |
+| Dead id | 1.5 s of fade from its death, then a call to its slowest neighbor, that one's try and echo, and its word. No fade beyond a round trip of 1 s | The same, after the route, and with one more leg |
 | One that said goodbye | A leg | Two legs |
 | Feeder | The origin calls each member, within its budget and rate | The route to the feeder, where two gateways call the rest, who answer the origin |
 | Damaged feeder | The later of that and each dead member's floor | The same |
@@ -28,7 +28,7 @@ These floors were checked against earlier estimates, for field links at 60,000. 
 | Lookup p50 | 0.14 (0.09) | 0.14 (0.09) | |
 | Lookup p99 | 0.33 (0.23) | 0.19 (0.10) | The estimate allowed for the extra legs of a popular id. This floor does not, so it is too low for those |
 | Feeder p50; p99 | 0.26; 0.42 (0.21; 0.41) | 0.25; 0.39 (0.20; 0.30) | The first 32 calls leave at once, not the first 28 |
-| Dead id p99 | 1.85 (1.68) | 1.78 (1.64) | Three legs follow the fade, not four: the witness is asked during it |
+| Dead id p99 | 1.85 (1.68) | 1.78 (1.64) | Three legs follow the fade, not four: the witness is asked during it. That was wrong, since the fade may be the witness's, and the floor now has four |
 | Damaged p99 | 2.05 (1.9) | 1.88 (1.74) | The same, and the living are called during the fade |
 | Join in a storm's return, p99 | 2.0 (0.2) | 0.44 (0.28) | The estimate waited out a fade. A neighbor that has been dead for 20 s is not in one, but a joiner would have to be told so |
 | A denial in `mixed-storm` at 2,000 | 3.5 to 5 | p50 2.9, p99 4.1 (2.8, 3.7) | The estimate was for satellite feeders only |

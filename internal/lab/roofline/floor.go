@@ -171,16 +171,20 @@ func (i *ideal) denial(gateway int32, l loss) floor {
 	if l.announced {
 		return floor{i.cross(2, subject, i.own) - since, i.cross(2, subject, i.typical, i.own) - since}
 	}
-	// Its slowest neighbor may be the only one to reach it. So that one tries it after the fade, and says that it heard nothing.
-	witness := i.slowestNeighbor(gateway)
-	tried := safety.LongestFade + i.cross(2, witness, subject, witness) - since
-	return floor{tried + i.cross(2, witness, i.own), i.route() + tried + i.cross(2, witness, i.typical, i.own)}
+	// Its slowest neighbor may be the only one to reach it, and may fade as it is called. P8 covers no fade on a way of over a second.
+	witness, fade := i.slowestNeighbor(gateway, l.from), safety.LongestFade
+	if 2*max(witness.Delay, subject.Delay) > safety.UsualRoundTrip {
+		fade = 0
+	}
+	tried := fade + i.cross(2, witness, subject, witness) - since
+	return floor{tried + i.cross(2, i.own, witness, i.own), i.route() + tried + i.cross(2, i.typical, witness, i.typical, i.own)}
 }
 
-func (i *ideal) slowestNeighbor(gateway int32) scenario.Link {
+// slowestNeighbor counts those that fell silent with the gateway too, since nobody can tell that from a fade.
+func (i *ideal) slowestNeighbor(gateway int32, lostAt time.Duration) scenario.Link {
 	slowest := i.typical
 	for _, n := range i.neighbors[gateway] {
-		if _, lost := i.lost(i.origin, n, i.at, i.at); lost {
+		if l, lost := i.lost(i.origin, n, i.at, i.at); lost && (l.announced || l.from < lostAt-safety.LongestFade) {
 			continue
 		}
 		if l := i.link(n, i.at); 2*l.Delay+l.Jitter > 2*slowest.Delay+slowest.Jitter {

@@ -168,8 +168,8 @@ func TestACrashIsPutDownToItsTrial(t *testing.T) {
 	if want := (report.Floored{MS: 100, FloorMS: 100, AnyDesignMS: 100}); live.P50 != want || sum(live.Steps, "way back").P50MS != 50 {
 		t.Errorf("a neighbor is a round trip away, not %+v in the steps %+v", live.P50, live.Steps)
 	}
-	// The fade, a try and its echo, and the witness's word. Through SKIP+, also the ways to the judge and back.
-	if dead.P50.AnyDesignMS != 1500+3*50 || dead.P50.FloorMS != 1500+5*50 {
+	// The fade, the call to a witness, a try and its echo, and the witness's word. Through SKIP+, also the ways to the judge and back.
+	if dead.P50.AnyDesignMS != 1500+4*50 || dead.P50.FloorMS != 1500+6*50 {
 		t.Errorf("the floors of a crash are %+v", dead.P50)
 	}
 	if trial, all := sum(dead.Steps, "trial").P50MS, sum(dead.Steps, "").P50MS; trial < 1500 || !near(all, dead.P50.MS, 0.001) {
