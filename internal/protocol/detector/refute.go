@@ -143,8 +143,15 @@ func (h *Helpers) refuteThrough(messenger netip.AddrPort, ownDelay base.Time) {
 
 // RefuteTwice does not rely on one messenger after a pause, since whoever spoke during it may have stopped since.
 func (h *Helpers) RefuteTwice(share pacer.Share) {
-	first := h.messenger
+	first, all := h.messenger, h.table.Neighbors
 	h.Refute(share)
+	if len(all) > 0 {
+		// The accusations may lie unread. The farthest neighbors are the least likely to share its machine.
+		for _, n := range [...]*overlay.Neighbor{all[0], all[len(all)-1]} {
+			h.messenger = n.Address
+			h.Refute(share)
+		}
+	}
 	if n := h.anyNeighbor(func(n *overlay.Neighbor) bool { return idle(n) && !n.Lagging() && n.Address != first }); n != nil && first.IsValid() {
 		h.messenger = n.Address
 		h.Refute(share)
