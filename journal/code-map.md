@@ -39,7 +39,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `contact` | Candidates and twins |
 | `detector` | Probes, suspicion and verdicts |
 | `overlay` | Neighbors, hints, and the rule as a pure function |
-| `peer` | One neighbor's health and timeout |
+| `peer` | One neighbor's allowance, and the trial that it times |
 | `pacer` | The budget, and estimates of the link |
 | `session` | Keys, datagrams, relays, the gateway's own address, and how far addresses reach |
 | `base` | Time, sides, challenges, counters and warnings |

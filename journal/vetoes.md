@@ -52,7 +52,7 @@ The last two mend a wrong answer that real agents showed, at a bridge whose link
 With a half or a tenth of the fleet on 0.5.0, 4 and 2 of 120 runs of `walls` denied, against 7 on 0.5.0 alone.
 
 0.5.0 denies in 8 of the 450 runs of the table. ARP's wait alone decides `storm-weather`: 482 with it and 81 without. **But the wait stays on.** `Config.Confirms` drops it for a gateway whose machine confirms its next hop, and which speaks up.
-A model that reviewed this found that a fade which takes the carrier voids the confirmation, so on a lossy link the living were denied where 0.5.0 denies nobody. The switch is off until that is covered, and the table's figures for `storm-weather` are not the product's.
+A model that reviewed this found that a fade which takes the carrier voids the confirmation, so on a lossy link the living were denied where 0.5.0 denies nobody. It has since given way to [steady machines](allowance.md#arp).
 
 ## What failed, and wrong guesses
 

@@ -1,6 +1,6 @@
 # A blocked gateway with one slow way left was denied
 
-Status: open. Six causes are fixed. One that was traced is left, and shows in about 1 replay of 200.
+Status: open. Any one fault of the only way is fixed. A fade and then loss on that way still deny in about 1 replay of 1,000.
 
 **Found by** the fault search (`--vary lifelines`, 10 to 13 runs in 2,000). A model traced it, and wrote the first form of the fix.
 
@@ -23,11 +23,12 @@ The longer trials kept pointers passing through a gateway after a heal, which he
 **Tried in vain.** Long waits for all doubled the p99 on field links. Long waits only for a suspect that had named a slow witness left 27 denials in 208 replays, against 18.
 Letting an origin veto whom it had heard changed nothing.
 
-**What is left.** One replay of `narrow-witness-*` was traced. The only way faded as the block began, two others stopped, and nobody had yet stated that way as narrow. The first accuser saw an ordinary storm, and covering that takes the long waits for all.
+**What was left in 0.5.0.** One replay of `narrow-witness-*` was traced. The only way faded as the block began, two others stopped, and nobody had yet stated that way as narrow. The first accuser saw an ordinary storm, and covering that takes the long waits for all.
 In `walls` seed 52000670, the gateway fades and is then left one way that loses a quarter. That denied in none of 400 later replays.
 
 **Since 0.5.0.** The subject, and whoever still hears it, now [lodge a veto](../vetoes.md). In large fleets that replaces the first, fourth and last of the fixes above, and their cost on mixed links.
 On earlier forms of it, `fade-then-one-lossy-way` denied in none of 14 replays, which is too few for a case so rare, and 350 runs of `lifelines` denied nobody.
-A fade and then loss are two faults on the only way, and [a wait only makes that rarer](../vetoes.md#what-no-wait-can-mend). The traced case has one fade, which a longer wait for all would cover. None was added.
+A fade and then loss are two faults on the only way, and [a wait only makes that rarer](../vetoes.md#what-no-wait-can-mend). That case still denies in about 1 replay of 1,000, which P8 does not cover.
+The traced case has one fade, and [is mended](../allowance.md#one-fault-of-the-only-way).
 
-**Test.** `TestTheHardestCasesKeepThePromises` is expected to fail now and then. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.
+**Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied`. With two faults, `TestTheHardestCasesKeepThePromises` may fail. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

@@ -1,6 +1,6 @@
 # A block, and soon after it the loss of the last view, got a gateway denied
 
-Status: open. A join, a crash or a fade after the block is fixed. With a block and a crash during a join, the model still denies.
+Status: fixed.
 
 **Found by** the model check. It has not been seen in the simulator or on real agents.
 
@@ -15,12 +15,13 @@ Status: open. A join, a crash or a fade after the block is fixed. With a block a
 
 **Tried in vain.** That veto in all fleets. Storms at 400 were no slower, since views mostly drop the dead before their verdict. But with hundreds of watchers of one feeder a view lagged, and a crash took over 7 s to show, against 6.0.
 
-**What is left.** Both need a pair that no relay connects, and one view that is the last.
+**The last two cases.** Both need a pair that no relay connects, and one view that is the last.
 
-- The fade after a verdict, in a large fleet on quick links. There all the holders and helpers must first have failed to vouch.
-- A joiner is held by the judge and by one other. That one crashes, the judge is blocked from the joiner and condemns it, and the joiner is acknowledged on their old consent. A wider search of the model found this last, and no fix was tried.
+| Case | Fix | Clauses of the model |
+|---|---|---|
+| A fade after a verdict, in a large fleet | A holder that heard the gateway while another missed it says so on the Sync that drops it, and that outranks the verdict. So does a view that gains it after the verdict | `VetoOfWitnesses`, `VetoOfNewViews` |
+| A joiner is acknowledged on the old consent of one that has crashed, and one that has condemned it | Consent lapses after 1.5 s. A wait counts only if one of those who held the joiner at its start still does, and has just been heard | `ConsentLapses`, `HeldThroughout` |
 
-The model has no [named vetoes](../vetoes.md). In the first case, a holder that heard the gateway after the accusation now lodges one, which outlasts the fade. If none did, [only a longer wait for all](../limits-checked.md) would mend it.
-The fourth fix above now applies in small fleets and beside 0.5.0 only.
+In each case the model refuted the first clause alone.
 
-**Test.** `WaitForReferrals`, `WaitAfterSilence` and `VetoOutlastsVerdicts` in the model, and four tests in `tenure/wall_test.go`. `TestABlockAndAFadeTogetherDenyNobodyWhereWaysAreMany` and `TestABlockAndACrashDuringAJoinDenyNobody` are expected to fail.
+**Test.** `TestNoAcknowledgedGatewayIsDenied` and `TestEachClauseAndAssumptionIsNeeded` in the model, `tenure/wall_test.go`, `tenure/verdict_test.go` and `join/consent_test.go`.

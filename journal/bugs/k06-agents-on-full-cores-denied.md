@@ -31,6 +31,10 @@ The violations of P1 were not read. They may be answers that came late from agen
 
 So the promises held as far as they go for the starved themselves. Beyond that a starved gateway looks like a dead one: waiting for it breaks P9, and not waiting denies it. [Longer waits](../short-of-cpu.md#processes-that-stop-for-many-seconds) were tried and removed.
 
+**Machines that lag all along.** One run at 99.5% was traced. Of 35 living gateways that were evicted, 23 had stated no lag to their judge, nearly all since their first stall outlasted a verdict. That is the limit below.
+Two causes were mended. A single pause of many seconds was stated as half a second, and word of a stall that came after the closing tries was ignored.
+Over five seeds, denials went from 5 to 3 at 99%, and from 339 to 260 at 99.5%. Those runs had verdicts of 3.2 s. Among steady gateways a first stall of 2.3 s is now enough.
+
 **Priority.** The service and the agent now [take priority](../long-silences.md#priority-and-the-start) over ordinary programs. That cannot help against a virtual machine's host.
 
 **Two runs that cannot be told apart.** Take a gateway G that has had every turn on time, and a time T. In run A, G crashes at T. In run B, it gets no turn from T to T + W, and then goes on.

@@ -19,7 +19,7 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - Opening 90 watches a second, of 200 ids, kept another watch stale for 60 s.
 - A gateway whose source address changed marked answers for seconds.
 - The agent's SERVFAIL takes 5.9 s through dnsmasq.
-- A spell of delay too short for its gateway to state slack leaves two agreeing slow echoes at its neighbors until their next sweep (`remeasure` in detector/retract.go). One with 12 neighbors or fewer states that as its slowest witness, so its verdict comes about 2 s late. `TestASpellOfPoorLink.../slow` would fail on 4 of seeds 1 to 12 (6.6 to 6.8 s against 6.5; 0.5.0: 6 of 12, up to 10.2 s). No wrong answer. Untried: measure such a neighbor again at growing intervals.
+- `TestASpellOfPoorLink...` fails on 1 other seed of 60, untraced. `TestGatewaysThatRunOnlyEveryFade...` fails on 3 of 50, where a healthy neighbor warns of a lossy link. `only-a-slow-neighbor-is-left` has a refusal in 1 replay of 200.
 - Among 20,000 simulated gateways, a burst of 20 restarts halved one gateway's count of the fleet for 0.1 s. On two builds that left a watch of the whole fleet stale 30 s later.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.

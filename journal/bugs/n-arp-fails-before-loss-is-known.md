@@ -39,6 +39,7 @@ If only the router's end fails, G can still speak. But it learns of its deafness
 About four more probes for each lost try, which on a field link is one try in 50.
 
 ## Tried in vain
+A longer wait for a suspect whose tries the judge has lately lost [gained little, and slowed every storm](../allowance.md#arp). A steady machine has no such failure at its own end, and speaks up after two lost tries.
 Samples beside gateways that lack CPU had a good link warn of loss.
 
 ## Test

@@ -16,7 +16,7 @@ By calculation, a silence of over 15 s follows one recheck in 200,000. That is a
 **Cost.** A gateway that dies in bad weather is denied after up to 16 s, not 4 s. Until then requests for it, and for its feeder, say retry. See [the measured costs](../arp-costs.md).
 
 **Tried in vain.** Scaling the wait by the stated figure alone. One neighbor's old 25% gave a verdict after 9 s, and the rest adopted it.
-`MSG_CONFIRM` spares the gateway's rechecks, and speaking up covers the router's. Dropping the wait for those two [was built, and is off](../vetoes.md): a lost carrier still makes the gateway ask across the loss.
+`MSG_CONFIRM` spares the gateway's rechecks, and speaking up covers the router's. Dropping the wait for those two is safe [only on a steady machine](../allowance.md#arp): on others, a lost carrier still makes the gateway ask across the loss.
 
 **Test.** `TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied`, and two rows of `TestHowAChallengeEnds`.
 
