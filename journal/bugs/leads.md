@@ -19,6 +19,7 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - Opening 90 watches a second, of 200 ids, kept another watch stale for 60 s.
 - A gateway whose source address changed marked answers for seconds.
 - The agent's SERVFAIL takes 5.9 s through dnsmasq.
+- `walls` seed 700108, with bridges at round trips of 0.7 and 1.4 s, was the one of 300 runs that denied, against 6 on 0.5.0. On the next build 20 replays denied nobody. It was not traced.
 - `TestASpellOfPoorLink...` fails on 1 other seed of 60, untraced. `TestGatewaysThatRunOnlyEveryFade...` fails on 3 of 50, where a healthy neighbor warns of a lossy link. `only-a-slow-neighbor-is-left` has a refusal in 1 replay of 200.
 - Among 20,000 simulated gateways, a burst of 20 restarts halved one gateway's count of the fleet for 0.1 s. On two builds that left a watch of the whole fleet stale 30 s later.
 
