@@ -20,7 +20,7 @@ Status: fixed.
 | Case | Fix | Clauses of the model |
 |---|---|---|
 | A fade after a verdict, in a large fleet | A holder that heard the gateway while another missed it says so on the Sync that drops it, and that outranks the verdict. So does a view that gains it after the verdict | `VetoOfWitnesses`, `VetoOfNewViews` |
-| A joiner is acknowledged on the old consent of one that has crashed, and one that has condemned it | Consent lapses after 1.5 s. A wait counts only if one of those who held the joiner at its start still does, and has just been heard | `ConsentLapses`, `HeldThroughout` |
+| A joiner is acknowledged on the old consent of one that has crashed, and one that has condemned it | Consent lapses after 1.5 s and twice the slack that the joiner has stated. A wait counts only if one of those who held the joiner at its start still does, and has just been heard | `ConsentLapses`, `HeldThroughout` |
 
 In each case the model refuted the first clause alone.
 

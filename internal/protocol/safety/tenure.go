@@ -45,6 +45,9 @@ func (l Link) Fade() time.Duration {
 // Unlisted is UnlistedVeto, less ARP's second among steady gateways. Those say so if their trial of a suspect takes longer.
 func (l Link) Unlisted() time.Duration { return UnlistedVeto - Fade + l.Fade() }
 
+// Consent is ConsentLasts for a joiner that has stated slack. A verdict waits that out twice: before the doubt, and after the last try.
+func (l Link) Consent() time.Duration { return ConsentLasts + 2*l.Slack }
+
 // DeafAfter is the silence of all neighbors that ends a tenure, if the adjacent ones are probed at this period.
 func (l Link) DeafAfter(probeEvery time.Duration) time.Duration {
 	return probeEvery + deafEchoes*min(l.Echo, max(deafEcho, 2*l.RoundTrip))

@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
-	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -85,7 +84,7 @@ func (t *Tenure) followHolders() {
 	switch last := t.lastHolder(); {
 	case last == nil && len(t.place.holders) > 0:
 		t.since, t.place.holders = base.Never, nil
-	case last != nil && t.Self.Now-last.HeardAt() > safety.ConsentLasts*2/3:
+	case last != nil && t.Self.Now-last.HeardAt() > t.Link().Consent()*2/3:
 		t.Detector.ProbeNow(last)
 	}
 }
@@ -97,7 +96,7 @@ func (t *Tenure) Unheld() bool {
 }
 
 func (t *Tenure) lapsed(n *overlay.Neighbor) bool {
-	return t.Self.Now-n.HeardAt() > safety.ConsentLasts
+	return t.Self.Now-n.HeardAt() > t.Link().Consent()
 }
 
 // held reports whether no obstacle is left. One that has stood for long no longer counts: the
