@@ -17,7 +17,8 @@ type act struct {
 	// afterRepair, if set, is played once the fleet is exact again.
 	afterRepair func(*schedule, phase)
 	// stream, unless zero, numbers the act's own random choices. Such an act needs no earlier one but the cold start.
-	stream uint64
+	stream            uint64
+	needsCertificates bool
 }
 
 var acts = []act{
@@ -33,12 +34,14 @@ var acts = []act{
 	{phase: phase{Name: "center", Merges: true}, deal: (*schedule).cutCenterOff, stream: 12},
 	{phase: phase{Name: "history"}, deal: (*schedule).history, stream: 15},
 	{phase: phase{Name: "register", Merges: true}, deal: (*schedule).register, stream: 16},
+	{phase: phase{Name: "theft", Local: true}, deal: (*schedule).theft, stream: 17, needsCertificates: true},
 	{phase: phase{Name: "merge", Merges: true, Junk: true}, deal: (*schedule).merge, afterRepair: (*schedule).stayMerged, stream: 13},
 	{phase: phase{Name: "mixed links"}, deal: (*schedule).stormOnMixedLinks, afterRepair: (*schedule).rest, stream: 14},
 }
 
 // chooseActs returns the cold start and the acts that a list names, or all if it is empty.
-func chooseActs(list string) ([]act, error) {
+func chooseActs(list string, certified bool) ([]act, error) {
+	acts := slices.DeleteFunc(slices.Clone(acts), func(a act) bool { return a.needsCertificates && !certified })
 	if list == "" {
 		return acts, nil
 	}
@@ -54,7 +57,7 @@ func chooseActs(list string) ([]act, error) {
 			return nil, fmt.Errorf("--only takes any of %q, not %q", alone, name)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(acts), func(a act) bool { return !a.Founds && !slices.Contains(wanted, a.Name) }), nil
+	return slices.DeleteFunc(acts, func(a act) bool { return !a.Founds && !slices.Contains(wanted, a.Name) }), nil
 }
 
 // playActs ends at the first phase that is not repaired, as the later ones assume a whole fleet.

@@ -37,6 +37,7 @@ type agent struct {
 type fleet struct {
 	clock
 	program, other, dir string
+	certified           bool
 	router              *router
 	fail                context.CancelCauseFunc
 	watched             map[id][]idRange
@@ -108,9 +109,9 @@ func (f *fleet) start(i id, slot int, disk string, seedSlots ...int) {
 			program, role = f.program, []string{"--picture", "0/0"}
 		}
 	})
-	a.cmd = exec.Command("nice", "-n", "15", program, "agent", "--id", i.String(), "--listen", a.Address, "--api", a.api,
-		"--data", f.dataDir(i), "--key-file", f.keyFile(), "--allow-faults")
-	a.cmd.Args = append(a.cmd.Args, role...)
+	a.cmd = exec.Command("nice", "-n", "15", program, "agent", "--listen", a.Address, "--api", a.api,
+		"--data", f.dataDir(i), "--allow-faults")
+	a.cmd.Args = slices.Concat(a.cmd.Args, f.identity(i), role)
 	for _, seed := range seedSlots {
 		a.cmd.Args = append(a.cmd.Args, "--seed", slotAddress(seed))
 	}

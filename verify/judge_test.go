@@ -99,6 +99,7 @@ func TestDoctoredRecords(t *testing.T) {
 		{"found after its death", "P1", []doctor{lived(target, 0, 49.9)}},
 		{"died during the request", "", []doctor{lived(target, 0, 50.1)}},
 		{"found while frozen", "P1", []doctor{suffers(target, paused, 40, 55)}},
+		{"found while revoked", "P1", []doctor{suffers(target, revoked, 40, 55)}},
 		{"found over a slow link", "", []doctor{suffers(target, slow, 40, 55)}},
 		{"late", "P1 late", []doctor{sentAt(50, 53.3)}},
 		{"late by the kernel's clock", "P1 late", []doctor{sentAt(50, 54), waited(3300)}},

@@ -25,24 +25,26 @@ const (
 )
 
 type options struct {
-	program  string
-	other    string
-	only     string
-	out      string
-	record   string
-	gateways int
-	seed     uint64
+	program   string
+	other     string
+	only      string
+	out       string
+	record    string
+	gateways  int
+	seed      uint64
+	certified bool
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.program, "fernmoor", "bin/fernmoor", "the program to check")
 	flag.StringVar(&o.other, "other", "", "another build, which half of the agents run")
-	flag.StringVar(&o.only, "only", "", "play only the cold start and these phases, with commas between: any of cold start, stalls, center, history, register, merge and mixed links")
+	flag.StringVar(&o.only, "only", "", "play only the cold start and these phases, with commas between: any of cold start, stalls, center, history, register, theft, merge and mixed links")
 	flag.StringVar(&o.out, "out", "out/verify", "where each run gets a folder for its record and logs")
 	flag.IntVar(&o.gateways, "gateways", 1000, "agent processes")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides the ids, the faults and the load")
 	flag.StringVar(&o.record, "record", "", "judge this record.json again, all but the budget, and run nothing")
+	flag.BoolVar(&o.certified, "certificates", false, "give each gateway a certificate in place of the fleet key, and add the phase theft")
 	flag.Parse()
 
 	code, err := dispatch(o)
@@ -73,7 +75,7 @@ func dispatch(o options) (int, error) {
 	if _, err := os.Stat(cmp.Or(o.other, o.program)); err != nil {
 		return 0, fmt.Errorf("--other: %w", err)
 	}
-	if _, err := chooseActs(o.only); err != nil {
+	if _, err := chooseActs(o.only, o.certified); err != nil {
 		return 0, err
 	}
 	if !isolated() {

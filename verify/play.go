@@ -19,20 +19,23 @@ import (
 
 // play runs the whole schedule under load, and returns what happened.
 func play(o options, dir string) (*record, error) {
-	chosen, err := chooseActs(o.only)
+	chosen, err := chooseActs(o.only, o.certified)
 	if err != nil {
 		return nil, err
 	}
 	ctx, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	f := &fleet{
-		clock: clock{time.Now()}, program: o.program, other: o.other, dir: dir, fail: fail, running: map[id]*agent{},
+		clock: clock{time.Now()}, program: o.program, other: o.other, dir: dir, certified: o.certified, fail: fail, running: map[id]*agent{},
 		rec: &record{Gateways: o.gateways, Seed: o.seed, Faults: map[string]int{}, Far: span{never, never}, Mixed: span{never, never}},
 	}
 	f.rec.Zero = f.zero
 	key, err := exec.Command(o.program, "keygen").Output()
 	if err := errors.Join(err, os.WriteFile(f.keyFile(), key, 0o600), os.Mkdir(filepath.Join(dir, "logs"), 0o755)); err != nil {
 		return nil, err
+	}
+	if f.certified {
+		f.administer("authority", "init", "--dir", f.authority())
 	}
 	if f.router, err = startRouter(f.clock, o.seed, fail); err != nil {
 		return nil, err

@@ -55,6 +55,7 @@ const (
 	severed = "cut both ways"
 	slow    = "slow link"
 	lossy   = "lossy link"
+	revoked = "revoked"
 
 	fade       = "fade"
 	slowest    = "slowest link"
@@ -75,7 +76,7 @@ func (o outage) tolerated() bool {
 }
 
 func (o outage) silences() bool {
-	return slices.Contains([]string{paused, mute, deaf, severed, fade}, o.Kind)
+	return slices.Contains([]string{paused, mute, deaf, severed, fade, revoked}, o.Kind)
 }
 
 type datagram struct {
