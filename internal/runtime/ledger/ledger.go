@@ -32,7 +32,8 @@ type Ledger struct {
 	// openSpans counts those that a watch holds.
 	openSpans int
 	// newcomers are in id order.
-	newcomers []newcomer
+	newcomers  []newcomer
+	lastRoster notedRoster
 	// serial orders the changes and the openings of watches. Epoch differs once members have been dropped or dates have moved.
 	serial uint64
 	epoch  uint32

@@ -20,10 +20,23 @@ type newcomer struct {
 	learnedAt instant
 }
 
+// notedRoster is the roster as it was at a tick.
+type notedRoster struct {
+	roster Roster
+	at     instant
+}
+
+// NoteRoster takes in a trusted roster at the end of each tick.
+func (l *Ledger) NoteRoster(roster Roster, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lastRoster = notedRoster{roster, instantOf(now)}
+}
+
 // Search compares a complete list with a trusted roster, once after each break in the list.
-// Those that no watch has seen were dark before.
-func (w *Watch) Search(roster Roster, now time.Time) {
-	l := w.ledger
+// Those that no watch has seen were dark before, unless the roster has learned them since the last tick: they may have joined after the list.
+func (w *Watch) Search(roster Roster, t time.Time) {
+	l, now := w.ledger, instantOf(t)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var due []skipplus.Range
@@ -32,7 +45,15 @@ func (w *Watch) Search(roster Roster, now time.Time) {
 			s.searched, due = true, append(due, r)
 		}
 	}
-	l.expect(l.unseen(roster, unionOf(due), instantOf(now)), instantOf(now))
+	last := l.lastRoster
+	if last.roster == nil || now.since(last.at) >= minPause {
+		l.expect(l.unseen(roster, unionOf(due), now), now)
+		return
+	}
+	l.expect(l.unseen(last.roster, unionOf(due), now), now)
+	if len(l.unseen(roster, unionOf(due), now)) > 0 {
+		l.await(roster, true, now)
+	}
 }
 
 // Await takes in a roster that has changed, or any while the ledger is [Ledger.Awaiting]. An id that no watch has seen may have
@@ -40,7 +61,10 @@ func (w *Watch) Search(roster Roster, now time.Time) {
 func (l *Ledger) Await(roster Roster, trusted bool, t time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := instantOf(t)
+	l.await(roster, trusted, instantOf(t))
+}
+
+func (l *Ledger) await(roster Roster, trusted bool, now instant) {
 	var waiting []newcomer
 	var overdue []skipplus.ID
 	for _, id := range l.unseen(roster, l.rangesWhere(func(s *span) bool { return s.searched }), now) {

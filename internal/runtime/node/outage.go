@@ -132,6 +132,9 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 		if changed || tick && m.ledger.Awaiting() {
 			m.ledger.Await(roster.Known.Within, trusted, now)
 		}
+		if tick && trusted {
+			m.ledger.NoteRoster(roster.Known.Within, now)
+		}
 	})
 	return true
 }
