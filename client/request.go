@@ -114,12 +114,7 @@ func askIsolated[Value any](ctx context.Context, agents []*agent, replies []repl
 	var asking sync.WaitGroup
 	for i, a := range agents {
 		if replies[i].worth < cutOff && a.pulse.isAdrift() {
-			asking.Go(func() {
-				own, patience := a.pulse.ownGateway()
-				ctx, cancel := context.WithTimeout(ctx, patience)
-				defer cancel()
-				parts[i] = q.ofIsolated(ctx, a, own)
-			})
+			asking.Go(func() { parts[i] = q.pressIsolated(ctx, a) })
 		}
 	}
 	asking.Wait()
@@ -131,6 +126,20 @@ func askIsolated[Value any](ctx context.Context, agents []*agent, replies []repl
 		}
 	}
 	return parts
+}
+
+// pressIsolated asks again after a retry, for as long as a whole attempt fits in.
+func (q question[Value]) pressIsolated(ctx context.Context, a *agent) reply[Value] {
+	deadline, _ := ctx.Deadline()
+	for {
+		own, patience := a.pulse.ownGateway()
+		attempt, cancel := context.WithTimeout(ctx, patience)
+		part := q.ofIsolated(attempt, a, own)
+		cancel()
+		if !isRetry(part.err) || time.Until(deadline) < maxBackoff+patience || !sleep(ctx, maxBackoff) {
+			return part
+		}
+	}
 }
 
 // gather returns each agent's best reply. Its error is the caller's own doing.

@@ -1,6 +1,6 @@
-# A range through two agents gives up early if one has just been revoked
+# A range through two agents gave up early if one had just been revoked
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -12,7 +12,11 @@ From 3 to 7 s after a gateway was revoked, three commands asked it and a healthy
 
 ## Cause
 
-The client asks an isolated agent for its own gateway once, and briefly. Any retry but "no neighbors" or "not joined" then ends the whole request. Why the revoked agent gave neither was not traced.
+The client asked an isolated agent for its own gateway once, and briefly. Any retry but "no neighbors" or "not joined" then ended the whole request. Why the revoked agent gave neither was not traced.
+
+## Fix
+
+It asks again each second, until its time is up.
 
 ## Test
 
