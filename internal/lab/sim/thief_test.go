@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"crypto/ecdh"
+	"crypto/hpke"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// The two highest ranks of a group key.
+const rankEstablished, rankFiled = 2, 3
+
+// handedKey is a group key as a Handout has it. Place 0 is the key that seals, and 1 the next.
+type handedKey struct {
+	Secret               wire.Key
+	Set                  uint64
+	Count                uint32
+	Rank, Place, Seconds uint8
+}
+
+func digestOfRevoked(numbers ...credential.Number) uint64 {
+	text, _ := binary.Append(nil, binary.BigEndian, numbers)
+	sum := sha256.Sum256(text)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// handOut has a gateway greet the holder of another's credentials, who answers with keys of its own choosing. Neither holds a revocation.
+func (f fleet) handOut(stolen, dupe *Node, keys ...handedKey) {
+	f.t.Helper()
+	public, own, encoder := wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{{}}), stolen.Config.Credentials, new(wire.Encoder)
+	header := wire.Header{Sender: own.ID, Boot: 1}
+	var hello []byte
+	dupe.OnSend = func(to netip.AddrPort, datagram []byte) {
+		_, payload, _ := public.Open(nil, datagram)
+		for message := range new(wire.Decoder).All(payload) {
+			if m, ok := message.(*wire.Keying); ok && m.Step == wire.Hello && to == stolen.Address() {
+				hello = slices.Clone(m.Content)
+			}
+		}
+	}
+	dupe.Inject(stolen.Address(), wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{{9}}).Seal(nil, header, encoder.Append(nil, &wire.Heard{})))
+	if !f.RunUntil(time.Second, func() bool { return hello != nil }) {
+		f.t.Fatal("no Hello has come")
+	}
+	plain, _ := binary.Append(nil, binary.BigEndian, keys)
+	to, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(hello)
+	f.must(err)
+	sealed, err := hpke.Seal(to, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte("fernmoor handout\x00"+skipplus.DefaultNetwork), plain)
+	f.must(err)
+	m := &wire.Keying{
+		Step: wire.Handout, Key: wire.KeyName{Set: digestOfRevoked(), Rank: keys[len(keys)-1].Rank, ID: 1}, Set: digestOfRevoked(),
+		Sender: own.ID, Number: uint64(own.Number), Content: sealed, Signature: hello,
+	}
+	m.Signature = own.Sign(credential.Statement{Purpose: "keying", Network: skipplus.DefaultNetwork, Content: encoder.Append(nil, m)})
+	header.Counter++
+	dupe.Inject(stolen.Address(), public.Seal(nil, header, encoder.Append(encoder.Append(nil, &wire.Certificate{ID: own.ID, Bytes: own.Chain}), m)))
+}
+
+func TestARevokedGatewayCannotPlantAKeyThroughANewcomer(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 20)
+	stolen, newcomer := nodes[5], nodes[12]
+	number, planted, bait := stolen.Config.Credentials.Number, wire.Key{1}, wire.Key{2}
+	f.revoke(nodes[0], stolen)
+	f.mustShutOut(allBut(nodes, stolen), keysOf(stolen), stolen)
+	stolen.PowerCut()
+	newcomer.PowerCut()
+	newcomer.SetDisk(nil)
+	heal := f.Partition([]*Node{newcomer})
+	newcomer.Start(nodes[0].Address())
+	f.RunFor(100 * time.Millisecond)
+	f.handOut(stolen, newcomer,
+		handedKey{Secret: planted, Set: digestOfRevoked(number), Count: 1, Rank: rankFiled},
+		handedKey{Secret: bait, Set: digestOfRevoked(), Rank: rankEstablished, Place: 1, Seconds: 12})
+	heal()
+	f.RunFor(2 * time.Minute)
+	f.mustJoin(newcomer)
+	var shown error
+	if duped := slices.DeleteFunc(f.Up(), func(n *Node) bool { return !slices.Contains(keysOf(n), planted) }); len(duped) > 0 {
+		shown = fmt.Errorf("%d of %d gateways accept the key that the revoked one chose", len(duped), len(f.Up()))
+	}
+	knownbug.Always(t, "n-revoked-gateway-plants-a-key", shown)
+}
+
+// An agent that warns of a key file refuses to revoke anybody.
+func TestAMemberCannotMakeAFleetBelieveInAKeyFile(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 20)
+	f.handOut(nodes[5], nodes[12], handedKey{Secret: wire.Key{1}, Set: digestOfRevoked(), Rank: rankFiled})
+	f.RunFor(time.Minute)
+	var shown error
+	if slices.Contains(nodes[0].Status().Warnings, base.Warning{Code: base.WarnFleetKey}) {
+		shown = errors.New("a fleet that never had a key file warns of one")
+	}
+	knownbug.Always(t, "n-member-feigns-a-key-file", shown)
+}
+
+func TestARetirementByAMemberCanBeUndone(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 20)
+	nodes[5].WriteRetirements(register.Entry{Key: nodes[10].ID(), Version: math.MaxUint64})
+	f.RunFor(10 * time.Second)
+	f.revoke(nodes[0], nodes[5])
+	f.RunFor(5 * time.Minute)
+	var shown error
+	if register.IsRetired(nodes[0].Retirements().Get(nodes[10].ID()).Version) {
+		shown = errors.New("a running gateway stays retired")
+	}
+	knownbug.Always(t, "n-last-version-retires-for-good", shown)
+}
+
+func TestARepeatedAddressUndoesNoRetirement(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 20)
+	m := &forger{fleet: f, own: nodes[2], dupe: nodes[9], victim: nodes[10], sealer: wire.NewSealer(skipplus.DefaultNetwork, keysOf(nodes[2]))}
+	id := m.victim.ID()
+	f.mustFind(m.dupe, m.victim)
+	m.darken()
+	m.dupe.WriteRetirements(register.Retirement(id, register.Reversed(0), 1))
+	f.RunFor(time.Minute)
+	if !register.IsRetired(nodes[0].Retirements().Get(id).Version) {
+		t.Fatal("it is not retired")
+	}
+	m.dupe.Ask(f.Now()+time.Millisecond, LookupCall(id))
+	m.answer(10*time.Second, func(message wire.Message) wire.Message {
+		if q, ok := message.(*wire.Query); ok && q.Subject == id {
+			return &wire.Report{Ticket: q.Ticket, Range: skipplus.Only(id), Living: []wire.Pointer{m.victim.Pointer()}}
+		}
+		return nil
+	})
+	var shown error
+	if !register.IsRetired(nodes[0].Retirements().Get(id).Version) {
+		shown = errors.New("a gateway that has not run is no longer retired")
+	}
+	knownbug.Always(t, "n-retirements-need-no-proof", shown)
+}

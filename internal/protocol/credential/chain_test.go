@@ -1,0 +1,37 @@
+package credential_test
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"errors"
+	"math/big"
+	"slices"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// By default, 'openssl req -x509 -CA' marks what it issues as a CA's.
+func TestAGatewaysCertificateIssuesNoOther(t *testing.T) {
+	_, rootKey, _ := ed25519.GenerateKey(nil)
+	public, key, _ := ed25519.GenerateKey(nil)
+	ca := &x509.Certificate{SerialNumber: big.NewInt(1), IsCA: true, BasicConstraintsValid: true}
+	ca.Subject.CommonName = "a utility"
+	root := must(x509.ParseCertificate(must(x509.CreateCertificate(nil, ca, ca, rootKey.Public(), rootKey))))
+	ca.Subject = credential.GatewayName("grid", 1)
+	own := must(x509.ParseCertificate(must(x509.CreateCertificate(nil, ca, root, public, rootKey))))
+	forged := must(credential.Issue(own, key, credential.GatewayName("grid", 2), 0, public))
+	var shown error
+	if _, err := must(credential.NewTrust("grid", []*x509.Certificate{root})).Check(2, slices.Concat(forged.Raw, own.Raw)); err == nil {
+		shown = errors.New("one gateway has certified another id")
+	}
+	knownbug.Always(t, "n-gateway-certifies-others", shown)
+}

@@ -1,0 +1,23 @@
+# A member can retire a gateway for good
+
+Status: open.
+
+## Found by
+
+A model's [review of identity](../identity-review.md).
+
+## How it showed
+
+A simulated member wrote one retirement with the highest version, and was revoked. Five minutes later its victim, which ran throughout, was still retired.
+
+## Cause
+
+Any version is admitted, and the one that would undo the highest wraps to zero. A fixed cap only moves that point. The damage outlives the revocation, since every copy keeps it on disk.
+
+## Fix
+
+Untried: have the authority sign what resets an entry, or bound how far a version may rise.
+
+## Test
+
+`TestARetirementByAMemberCanBeUndone` in lab/sim.
