@@ -13,7 +13,7 @@ Each page says who found a bug, how it showed, its cause, the fix and its cost, 
 | K2 | [After a merge, a complete range left out a running gateway](k02-roster-trusted-after-a-merge.md) | fixed |
 | K3 | [A blocked gateway with one slow way left was denied](k03-one-slow-way-left.md) | open |
 | K4 | [Two fleets whose only tie is blocked deny each other](k04-fleets-whose-only-tie-is-blocked.md) | impossible |
-| K5 | [A block, and soon after it the loss of the last view, got a gateway denied](k05-block-and-then-the-last-view.md) | open |
+| K5 | [A block, and soon after it the loss of the last view, got a gateway denied](k05-block-and-then-the-last-view.md) | fixed |
 | K6 | [Agents on full cores were evicted and denied](k06-agents-on-full-cores-denied.md) | open |
 | K7 | [A watch stays synced while dead members show as up](k07-watch-synced-with-the-dead.md) | fixed |
 | K8 | [The first denials of a cut lacked the mark](k08-first-denials-of-a-cut-unmarked.md) | open |
@@ -248,3 +248,11 @@ Some came from the fixes above, and were in no release.
 | [A gateway with only a shared LAN never joins, and does not say why](n-split-lan-keeps-a-gateway-out.md) | fixed |
 | [Certificates make slow links and small budgets refuse more](n-certificates-weigh-on-slow-links.md) | open |
 | [A survivor was denied while its only finder waited](n-forsaken-survivor-denied.md) | fixed |
+| [A gateway's certificate that is marked as a CA's can certify any id](n-gateway-certifies-others.md) | open |
+| [Gateways that joined just as a list became complete were listed as dark](n-joiner-listed-as-dark.md) | fixed |
+| [A member can retire a gateway for good](n-last-version-retires-for-good.md) | open |
+| [A stolen gateway can have its own revocation refused](n-member-feigns-a-key-file.md) | open |
+| [A token whose prefix is narrowed keeps its wider streams](n-narrowed-token-keeps-its-streams.md) | open |
+| [A member can undo a retirement with no fresh proof](n-retirements-need-no-proof.md) | open |
+| [A range through two agents gave up early if one had just been revoked](n-revoked-agent-ends-a-range-early.md) | fixed |
+| [A revoked gateway can choose the next group key](n-revoked-gateway-plants-a-key.md) | open |
