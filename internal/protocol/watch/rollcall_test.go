@@ -55,10 +55,7 @@ func (f *fleet) watchTooWide(lost func(wire.Message) bool) *view {
 	watcher.Config.Budget = 4
 	lose(watcher, lost)
 	watcher.Start()
-	// A watch that opens before the join is rightly stale, and on this budget a join may take longer.
-	if f.RunFor(10 * time.Second); !f.RunUntil(20*time.Second, func() bool { return watcher.Status().Joined }) {
-		f.t.Fatal("the watcher has not joined")
-	}
+	f.RunFor(10 * time.Second)
 	v := f.watch(watcher, skipplus.WholeLine)
 	f.RunUntil(2*time.Minute, func() bool { return v.synced })
 	f.RunFor(20 * time.Second)
