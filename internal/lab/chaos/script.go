@@ -104,7 +104,7 @@ func (s *Script) runFields() []field {
 	return []field{
 		{"", (*string)(&s.mode)}, {"seed", &s.settings.Seed}, {"length", &sc.Length}, {"mended", &s.mendedAt}, {"slots", &sc.Slots},
 		{"attempt", &s.attempt}, {"stretch", (*float64)(&s.stretch)}, {"cold", &sc.Cold}, {"ipv6", &s.settings.IPv6},
-		{"machine", &sc.Machines.Gateways}, {"speed", &sc.Machines.Speed},
+		{"machine", &sc.Machines.Gateways}, {"speed", &sc.Machines.Speed}, {"certificates", &s.settings.Certificates},
 		{"duplicate", &s.mischief.Duplicate}, {"reorder", &s.mischief.Reorder}, {"hold_up", &s.mischief.MaxHoldUp},
 	}
 }
@@ -167,6 +167,13 @@ func (s *Script) WithAttempt(longest time.Duration) *Script {
 	limited := *s
 	limited.attempt = longest
 	return &limited
+}
+
+// WithCertificates returns the script with a certificate for each gateway, in place of the fleet's key.
+func (s *Script) WithCertificates() *Script {
+	certified := *s
+	certified.settings.Certificates = true
+	return &certified
 }
 
 // String returns the text that [Parse] reads.
