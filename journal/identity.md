@@ -107,5 +107,5 @@ So the aims of 5% for storm p99 and 25% for CPU are **missed** there. The slow r
 - [Slow links and small budgets](bugs/n-certificates-weigh-on-slow-links.md) refuse more.
 - The exchange of keys uses no relay. A gateway with no key must reach some member directly.
 - A gateway that has checked 60,000 others keeps an estimated 10 MB for that, which was not measured.
-- Retirements are unsigned, and a replayed address counts as a sighting. So a member can retire a dark gateway or undo that.
+- [Retirements are unsigned](bugs/n-retirements-need-no-proof.md), so a member can retire a dark gateway or undo that.
 - A model that did not write it has tried it on real agents. Nobody but the author has reviewed the design.

@@ -1,6 +1,6 @@
 # A gateway's certificate that is marked as a CA's can certify any id
 
-Status: open.
+Status: fixed.
 
 ## Found by
 

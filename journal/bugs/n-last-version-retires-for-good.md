@@ -1,6 +1,6 @@
 # A member can retire a gateway for good
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,7 +16,7 @@ Any version is admitted, and the one that would undo the highest wraps to zero. 
 
 ## Fix
 
-Untried: have the authority sign what resets an entry, or bound how far a version may rise.
+With certificates the highest version is refused, so the last word is always an undoing, and no running gateway stays retired. A member can still [use up an id's versions](n-retirements-need-no-proof.md), which keeps it on the outage list while it is dark.
 
 ## Test
 

@@ -16,7 +16,8 @@ A key's rank is taken on its giver's word, and the rank of a key file beats all 
 
 ## Fix
 
-Refuse a revocation only on the agent's own knowledge, such as a key file of its own.
+None yet. An agent with no key file cannot tell the feigned rank from the true one. If it went by its own file alone, a revocation through it in a fleet that is really moving would shut out every gateway without a certificate.
+That is worse than the second command, which the error names. The authority could say in a certificate that its fleet has no key file.
 
 ## Test
 

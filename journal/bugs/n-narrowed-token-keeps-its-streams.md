@@ -1,6 +1,6 @@
 # A token whose prefix is narrowed keeps its wider streams
 
-Status: open.
+Status: fixed.
 
 ## Found by
 

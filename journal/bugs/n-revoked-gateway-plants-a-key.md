@@ -1,6 +1,6 @@
 # A revoked gateway can choose the next group key
 
-Status: open.
+Status: fixed.
 
 ## Found by
 

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 	"net/netip"
 	"slices"
@@ -88,11 +87,9 @@ func TestARevokedGatewayCannotPlantAKeyThroughANewcomer(t *testing.T) {
 	heal()
 	f.RunFor(2 * time.Minute)
 	f.mustJoin(newcomer)
-	var shown error
 	if duped := slices.DeleteFunc(f.Up(), func(n *Node) bool { return !slices.Contains(keysOf(n), planted) }); len(duped) > 0 {
-		shown = fmt.Errorf("%d of %d gateways accept the key that the revoked one chose", len(duped), len(f.Up()))
+		t.Errorf("%d of %d gateways accept the key that the revoked one chose", len(duped), len(f.Up()))
 	}
-	knownbug.Always(t, "n-revoked-gateway-plants-a-key", shown)
 }
 
 // An agent that warns of a key file refuses to revoke anybody.
@@ -113,11 +110,9 @@ func TestARetirementByAMemberCanBeUndone(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	f.revoke(nodes[0], nodes[5])
 	f.RunFor(5 * time.Minute)
-	var shown error
 	if register.IsRetired(nodes[0].Retirements().Get(nodes[10].ID()).Version) {
-		shown = errors.New("a running gateway stays retired")
+		t.Error("a running gateway stays retired")
 	}
-	knownbug.Always(t, "n-last-version-retires-for-good", shown)
 }
 
 func TestARepeatedAddressUndoesNoRetirement(t *testing.T) {
@@ -138,9 +133,35 @@ func TestARepeatedAddressUndoesNoRetirement(t *testing.T) {
 		}
 		return nil
 	})
-	var shown error
 	if !register.IsRetired(nodes[0].Retirements().Get(id).Version) {
-		shown = errors.New("a gateway that has not run is no longer retired")
+		t.Error("a gateway that has not run is no longer retired")
+	}
+}
+
+func TestAMemberCannotWriteAnUndoing(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 20)
+	retired := register.Retirement(nodes[10].ID(), register.Reversed(0), 1)
+	nodes[10].PowerCut()
+	f.RunFor(time.Minute)
+	nodes[0].WriteRetirements(retired)
+	f.RunFor(10 * time.Second)
+	nodes[5].WriteRetirements(register.Entry{Key: retired.Key, Version: math.MaxUint64 - 1})
+	f.RunFor(10 * time.Second)
+	var shown error
+	if !register.IsRetired(nodes[0].Retirements().Get(retired.Key).Version) {
+		shown = errors.New("a gateway that has not run is no longer retired, and no version is left to retire it with")
 	}
 	knownbug.Always(t, "n-retirements-need-no-proof", shown)
+}
+
+func TestAReturnUndoesARetirementWithCertificates(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 20)
+	back := nodes[10]
+	retired := func(n *Node) bool { return register.IsRetired(n.Retirements().Get(back.ID()).Version) }
+	back.PowerCut()
+	f.RunFor(time.Minute)
+	nodes[0].WriteRetirements(register.Retirement(back.ID(), register.Reversed(0), 1))
+	f.mustAll(f.Up(), f.Now(), 10*time.Second, "holds the retirement", retired)
+	back.Start(nodes[0].Address())
+	f.mustAll(nodes, f.Now(), 10*time.Second, "has it undone", func(n *Node) bool { return !retired(n) })
 }

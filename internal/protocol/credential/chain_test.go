@@ -3,12 +3,10 @@ package credential_test
 import (
 	"crypto/ed25519"
 	"crypto/x509"
-	"errors"
 	"math/big"
 	"slices"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 )
 
@@ -29,9 +27,7 @@ func TestAGatewaysCertificateIssuesNoOther(t *testing.T) {
 	ca.Subject = credential.GatewayName("grid", 1)
 	own := must(x509.ParseCertificate(must(x509.CreateCertificate(nil, ca, root, public, rootKey))))
 	forged := must(credential.Issue(own, key, credential.GatewayName("grid", 2), 0, public))
-	var shown error
 	if _, err := must(credential.NewTrust("grid", []*x509.Certificate{root})).Check(2, slices.Concat(forged.Raw, own.Raw)); err == nil {
-		shown = errors.New("one gateway has certified another id")
+		t.Error("one gateway has certified another id")
 	}
-	knownbug.Always(t, "n-gateway-certifies-others", shown)
 }

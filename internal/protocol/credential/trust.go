@@ -26,6 +26,9 @@ type Trust struct {
 func NewTrust(network string, certificates []*x509.Certificate) (*Trust, error) {
 	t := &Trust{network: network, roots: x509.NewCertPool(), issuers: map[[serialAt]byte][]byte{}}
 	for _, c := range certificates {
+		if err := checkRole(c); err != nil {
+			return nil, err
+		}
 		if c.IsCA {
 			t.roots.AddCert(undated(c))
 			t.issuers[tagOf(c.RawSubject)] = c.RawSubject
@@ -61,7 +64,20 @@ func undated(c *x509.Certificate) *x509.Certificate {
 	return &always
 }
 
+// checkRole refuses a gateway's or a revoker's certificate with which X.509 would let its holder issue others.
+func checkRole(c *x509.Certificate) error {
+	if _, _, err := ParseName(c.Subject); c.IsCA && (err == nil || c.Subject.CommonName == revokerName) {
+		return fmt.Errorf("%.120q is marked as a CA, and could certify any id: issue it with basicConstraints=CA:FALSE", c.Subject)
+	}
+	return nil
+}
+
 func (t *Trust) verify(chain []*x509.Certificate) error {
+	for _, c := range chain {
+		if err := checkRole(c); err != nil {
+			return err
+		}
+	}
 	options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool(), CurrentTime: lastDay, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
 	for _, c := range chain[1:] {
 		options.Intermediates.AddCert(undated(c))

@@ -4,6 +4,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // Retirements returns this gateway's copy of that register, at no cost. It is for the disk too.
@@ -32,7 +33,16 @@ func (g *Gateway) WriteRetirements(now base.Time, entries ...register.Entry) {
 // sightAnswer undoes the retirement of each gateway that a search has found.
 func (g *Gateway) sightAnswer(answer *search.Answer) {
 	if answer.Outcome == search.Found {
-		g.retirements.Sighted(answer.Began, answer.Gateway)
+		g.sight(answer.Began, answer.Gateway)
 	}
-	g.retirements.Sighted(answer.Began, answer.Members...)
+	g.sight(answer.Began, answer.Members...)
+}
+
+// sight takes no answer for proof where members are not trusted, since the signature over an address may be of any age.
+func (g *Gateway) sight(since base.Time, found ...wire.Pointer) {
+	if g.identity == nil || g.identity.keyring.Lenient() {
+		g.retirements.Sighted(since, found...)
+	} else {
+		g.retirements.Rumored(found...)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"crypto/hpke"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -51,10 +52,11 @@ func (k *Keyring) sealRing(to []byte) []byte {
 	return sealed
 }
 
+// openRing refuses a key that claims more revocations than are held here. It might fit later, when its giver turns out to be among them.
 func (k *Keyring) openRing(sealed []byte) (ring, bool) {
 	plain, err := hpke.Open(k.private, kdf, aead, k.info(), sealed)
 	given := parseRing(k.Self.Now, plain)
-	return given, err == nil && given.current.sound()
+	return given, err == nil && given.current.sound() && !slices.ContainsFunc(given.all(), func(t timed) bool { return t.Count > k.set.count })
 }
 
 func parseRing(now base.Time, plain []byte) (given ring) {

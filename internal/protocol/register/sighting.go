@@ -2,6 +2,7 @@ package register
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 	"slices"
 
@@ -57,9 +58,11 @@ func (s sighting) hash() uint16 {
 	return uint16(hashOf(Entry{Key: s.ID ^ skipplus.ID(s.Timeline), Version: uint64(s.Seconds)<<32 | uint64(uint32(s.at))}))
 }
 
-// NewRetirements is [New] for that register.
-func NewRetirements(parts Parts, saved Table, sightings []Sighting) Retirements {
-	admits := func(e Entry) bool { return len(e.Note) <= dateBytes+momentBytes }
+// NewRetirements is [New] for that register. With certificates, no member is trusted with the one version that nothing could undo.
+func NewRetirements(parts Parts, saved Table, sightings []Sighting, certified bool) Retirements {
+	admits := func(e Entry) bool {
+		return len(e.Note) <= dateBytes+momentBytes && (!certified || e.Version < math.MaxUint64)
+	}
 	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), timeline: timeline{toldAt: base.LongAgo}}
 	for _, earlier := range sightings {
 		s := r.addSighting(sighting{Sighting: earlier, at: r.tickAt(base.LongAgo)})
@@ -93,6 +96,17 @@ func (r *Retirements) Write(entries ...Entry) {
 		}
 	}
 	r.Register.Write(entries...)
+}
+
+// Rumored takes in gateways that are only said to run. Each that is retired is told so, and undoes that itself if it does run.
+func (r *Retirements) Rumored(gateways ...wire.Pointer) {
+	for _, g := range gateways {
+		if IsRetired(r.table.Get(g.ID).Version) && r.Pacer.Waiting(pacer.Notices) < r.Pacer.Budget() {
+			m, own := r.digest(), skipplus.Only(g.ID)
+			m.News, _ = r.fitting(r.table.items(own), own)
+			r.Pacer.Post(pacer.Notices, g.Address, &m)
+		}
+	}
 }
 
 // Sighted takes in gateways that are known to have run since a time.

@@ -46,7 +46,7 @@ func (h *handler) lookups(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	for result, err := range h.Directory.Lookups(r.Context(), batch) {
-		if err != nil || !h.admits(r) || lines.Encode(answer.Line(short[result.ID], result)) != nil || control.Flush() != nil {
+		if err != nil || !h.admits(r) || !h.mayKnow(r, result.ID) || lines.Encode(answer.Line(short[result.ID], result)) != nil || control.Flush() != nil {
 			return
 		}
 	}

@@ -70,10 +70,15 @@ func keepsWithin(caller access.Caller, r *http.Request) bool {
 	return (q.Has("prefix") || q.Has("from") && q.Has("to")) && !slices.ContainsFunc(q["prefix"], wider) && !slices.ContainsFunc(slices.Concat(q["from"], q["to"]), outside)
 }
 
+// mayKnow reports whether some ids are all within the caller's prefix now.
+func (h *handler) mayKnow(r *http.Request, ids ...fernmoor.ID) bool {
+	caller, good := h.callerOf(r)
+	return !good || len(ids) == 0 || caller.Covers(fernmoor.Range{From: slices.Min(ids), To: slices.Max(ids)})
+}
+
 // allowsBatch has answered if it does not.
 func (h *handler) allowsBatch(w http.ResponseWriter, r *http.Request, ids []fernmoor.ID) bool {
-	caller, good := h.callerOf(r)
-	if good && len(ids) > 0 && !caller.Covers(fernmoor.Range{From: slices.Min(ids), To: slices.Max(ids)}) {
+	if !h.mayKnow(r, ids...) {
 		h.deny(w, r, http.StatusForbidden, reasonPrefix)
 		return false
 	}

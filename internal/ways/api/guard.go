@@ -27,10 +27,10 @@ func (h *handler) guard(next http.Handler) http.Handler {
 		case !h.needsToken(r) && !loopback.IsHost((&url.URL{Host: r.Host}).Hostname()):
 			// A site whose name was rebound to 127.0.0.1 passes for the same origin, but sends its own name.
 			h.deny(w, r, http.StatusForbidden, fmt.Sprintf("host %.80q is not loopback: without a token, call this API as localhost or by its IP address", r.Host))
-		case !h.admits(r):
-			h.deny(w, r, http.StatusUnauthorized, "the token is missing or wrong, or has expired: send the header Authorization: Bearer TOKEN")
 		case beyond != "":
 			h.deny(w, r, http.StatusForbidden, beyond)
+		case !h.admits(r):
+			h.deny(w, r, http.StatusUnauthorized, "the token is missing or wrong, or has expired: send the header Authorization: Bearer TOKEN")
 		default:
 			next.ServeHTTP(w, r)
 		}
@@ -81,10 +81,10 @@ func (h *handler) needsToken(r *http.Request) bool {
 	return h.hasTokens() && r.Context().Value(tokenWaived{}) == nil
 }
 
-// admits reports whether a request has the token that it needs now. A stream asks again before each line.
+// admits reports whether a request has the token and the rights that it needs now. A stream asks again before each line.
 func (h *handler) admits(r *http.Request) bool {
 	_, good := h.callerOf(r)
-	return good || !h.needsToken(r)
+	return (good || !h.needsToken(r)) && h.beyondRights(r) == ""
 }
 
 type tokenWaived struct{}

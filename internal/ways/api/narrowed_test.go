@@ -2,7 +2,6 @@ package api
 
 import (
 	"crypto/sha256"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/ways/access"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
 )
@@ -32,9 +30,7 @@ func TestANarrowedTokenEndsItsWiderStreams(t *testing.T) {
 	r.Header.Set("Authorization", "Bearer CREW")
 	w := onEachLine{httptest.NewRecorder(), func() { within.Store(&fernmoor.Range{}) }}
 	h.ServeHTTP(w, r)
-	var shown error
 	if strings.Count(w.Body.String(), `"up"`) != 1 {
-		shown = errors.New("the watch goes on beyond the token's prefix")
+		t.Error("the watch goes on beyond the token's prefix")
 	}
-	knownbug.Always(t, "n-narrowed-token-keeps-its-streams", shown)
 }
