@@ -216,6 +216,30 @@ func (h *hunt) coldStart() {
 func (h *hunt) blackStart() {
 	newcomers, fleet := h.split(h.Nodes(), h.random.Float64()/2)
 	h.converge(fleet)
+	h.blackOut(fleet, newcomers)
+}
+
+// longBlackStart does that to a part of a fleet of up to 60,000.
+func (h *hunt) longBlackStart() {
+	newcomers, fleet := h.split(h.Nodes(), h.random.Float64()/2)
+	h.converge(fleet)
+	h.enlarge(fleet, h.random.IntN(3)*30000)
+	h.blackOut(fleet, newcomers)
+}
+
+// In each of these, a gateway with an empty disk once took its roster for whole after a pull from another such.
+func TestAnEmptyDiskIsNotTrustedBeforeFullOnesHaveAnswered(t *testing.T) {
+	for _, seed := range []uint64{9094, 9115, 9154} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := newHunt(t, seed)
+			h.longBlackStart()
+			h.watch()
+		})
+	}
+}
+
+func (h *hunt) blackOut(fleet, newcomers []*sim.Node) {
 	h.cut(fleet...)
 	emptied, _ := h.split(fleet, h.random.Float64())
 	for _, n := range emptied {
