@@ -12,7 +12,7 @@ A test holds imports to pointing downward in these lists.
 | `internal/lab/...` | Scenarios, simulator, process fleets, checker, model check |
 | `internal/ways/...` | The agent, commands, audit, forwarder, list of outages, HTTP, DNS and status page |
 | root package, `client` | What other Go programs import |
-| `internal/runtime/...` | Socket, clock and disk around one core |
+| `internal/runtime/...` | Socket, clock and disk around one core, and the loops that serve many |
 | `internal/protocol/...` | The core: a state machine with no goroutine, lock, clock or socket |
 | `internal/base/...` | Small utilities |
 

@@ -52,6 +52,45 @@ On full cores the tree never reports rest, so founding always takes its fallback
 A datagram costs 45 to 55 µs in all on those cores, of which the kernel takes a third. The profile is otherwise flat. A gateway needs about 270 Syncs to prove its neighbors and join, and sends about 400 when it lags.
 So 1,600 to a core need over 20 s of pure CPU before any loop adds to it, and a gateway gets a turn only about once a second. That is near the 2 s after which it gives up its neighbors' proofs and starts again.
 
+## With all that, 52,000 still did not start
+
+At 4fbabda5, on 32 cores, `fernlab generate idle --gateways 52000` and `fernlab run D --out O --per-process 6500` started all in 17.8 s. 51,646 tables were exact 17 s later, and then that fell to between 30,000 and 46,000.
+None had joined until about 100 s. It stalled at 24,955 joined and about 39,900 exact, and was stopped at 200 s.
+
+We played 12,000 on six cores of a busy machine, and counted each gateway's turns, stalls and datagrams by their cause. A datagram cost about 31 µs in all, and up to 90 µs at the worst.
+Each row is one run, and adds to the one above.
+
+| Build | All joined, s | Datagrams each by then | What showed |
+|---|---|---|---|
+| 4fbabda5 | 35 | 430 | Two planted neighbors each were dropped as junk. Each false doubt brought about 50 vetoes. No roster was trusted at 53 s |
+| A fair loop | None in 32 s | | **The collapse.** Saves began, turns came over 2 s late, and each such stall had all neighbors prove themselves again |
+| Four first exchanges at a time, and one save at a time | 31 | 301 | No stall, and the lag stayed under 1.3 s |
+| No trains meanwhile, patience with unheard neighbors, and fewer idle turns | 31, and 97% at 26 | 233 | All were exact at 16 s, after 135 datagrams |
+
+- **The loop was unfair.** A datagram that left the imitated link gave its gateway a whole turn, ahead of the line. So those that sent kept the others waiting. Mending only that made it worse, as all then stalled together.
+- **A gateway began with all its neighbors at once,** and then told them all of its lag. One that is not acknowledged owes nobody haste, so it now goes at the processor's pace.
+- **Saves took the cores.** They are put off for 20 s at most, and eight threads then competed with three loops. That is our reading of the timing: it was not changed alone.
+- **Founding** spared a lagging parent for 2 s at each level of its tree. Without that it ended by the tree in five runs of five, about 10 s after all were exact. The fallback now counts from a neighbor's first word.
+- **"The lag is over"** still went to all neighbors within a second, and brought back a lag of 0.8 s. Spaced by 250 ms it brings 0.1 s.
+
+We had suspected full sockets too. Nothing was changed there.
+
+### The roster took a round trip for every 510 ids
+
+With those changes (7f174ea1), 52,000 on 32 quiet cores had all joined 26 s after their start, in three runs of three. 4fbabda5, run alternately, had 32,387 to 46,855 joined when it was stopped at 100 s.
+But only a fifth had their rosters at 73 s. A list held 255 ids, an answer two lists while the processor lagged, and half of all questions came too early, were dropped, and waited out a round trip that had been measured in the rush.
+
+Now a question is kept until it can be answered, consecutive ids travel as runs, and a datagram holds up to 2,048. Pulls have the same window, so a newcomer has 60,000 ids in about 4 s, where arithmetic gave 21 s before.
+
+| 9,750 on six cores, which is as dense as 52,000 on 32 | Datagrams of ids, each | Rosters trusted at 36 s |
+|---|---|---|
+| Kept questions | 50 | 98%, and all at 45 s |
+| And runs, and no further wait for one that a pull has overtaken | 30 | 99.9% |
+
+In the simulator, the last of 4,000 trusted its roster after 8.5 s with kept questions, against 14.3 s (`BenchmarkColdStart`). Dropping the second question for a short stretch saved datagrams, but left only 62 to 72% trusted a second after the founding. It is now dropped only under lag.
+
+**The aim of 30 s on 32 cores is missed.** At that density it takes about 40 s: 10 to prove the neighbors, 10 to found, and the rest for the roster. [On 320 cores](full-size.md), 60,000 were at rest within 31 s.
+
 ## Why `black-start` breaks P9 at 8,000
 
 It is not the roster alone. With seed 1 and attempts of 3 s, 0.5.0 had 606 violations and 2,277 requests that gave up. With the new roster, and the searches of that day, it had 66 and 878. Nobody was denied.
@@ -62,3 +101,14 @@ The gateways at the front have just joined, and have no tenure yet. Power return
 Passing on such queries is the largest item on the fullest links, and leaves no budget for the ranges. Both the load and the front's speed grow with the fleet, while the front does not widen.
 
 That is not mended. A keeper without tenure could pass a query on at most once a second, and collectors could be chosen only among the acknowledged. Neither was tried.
+
+On a later build it no longer shows, and we do not know which change did that. Seed 1 at 8,000 had no violation, and 72 of 363,000 requests gave up. The first 70 s of seed 2 at 12,000 had none, and 216 gave up. A range about the dark still costs about 700 datagrams.
+
+## At 60,000, `black-start` refuses ranges for 35 s
+
+Seed 1 was stopped at 120 s of 210, after 8,700 CPU-seconds, and its record cannot be judged. Counted raw, 17,000 of the 18,400 ranges in the first 30 s of the return gave up, and none after 40 s. Lookups were answered throughout.
+
+With 4,000 gateways, 56,000 more ids on their disks changed nothing. The 300 newcomers of a full fleet did: 873 of 10,000 requests gave up, against none. In that seed old disks return first, so the newcomers are new again, at three a second.
+A roster is first trusted once it has stopped growing for 4.6 s, and none ever does.
+
+[Letting a trickle pass for quiet](cold-start-trickle.patch) lost. 608 still gave up, and 42 of those broke P9: later disks bring the other newcomers in bulk, and the signs of that silence all rosters again. **This is not mended.**

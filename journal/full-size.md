@@ -9,3 +9,52 @@ So that machine cannot tell what the fleet does from what a lack of CPU does.
 2. Do `storm` and `rejoin` then keep every promise under field load? On 0.5.0, 13% of `rejoin`'s requests gave up.
 
 The rig is the one on which 0.5.0 failed: 40 machines of 8 cores, with 500 gateways to a process.
+
+A third was put before its run: does the same storm hold where the hosts withhold little CPU?
+
+## Every run
+
+All are of b01281b8, with attempts of 3 s. The machines are virtual, their processors vary by up to a factor of two, and their traffic passes a tunnel that uses the same cores.
+
+| Run | Cold start, s | Gave up | Joins never acknowledged | Living evicted | Most datagrams a second | GB | Promises broken |
+|---|---|---|---|---|---|---|---|
+| `storm` 52101, 500 to a process | 24.5 to 31.3 | 27,546 of 960,000 | 7,856 of 12,004 | 497 | 2.7 million | 10.0 | P1 (late), P9 |
+| `rejoin` 52102, 500 to a process | 32.7 | 79,040 of 2,957,000 | 215 of 8,004 | 135 | 3.0 million | 38.2 | P1 (late), P9 |
+| `storm`, 250 to a process; one record was lost | 28.1 | 30,500 of 920,000 | 7,498 of 12,003 | 547 | 5.3 million | 18.3 | P1 (late), P9 |
+| `storm` 52101 in the simulator | | 0 | 0 | 0 | 7.7 million | 9.2 | None |
+
+**So the fleet starts, and on this rig it does not keep its promises through either failure.** No answer was wrong, and no real run was exact again. The gateways that the reports count as denied had not been acknowledged.
+In the simulator storm p99 was 2.8 s, join p99 11.1 s, and the two repairs took 5.8 and 8.5 s. That run took 3,400 CPU-seconds and 12 GiB. `partition`, `loops` and `garbage` were not played.
+
+## Why
+
+**A repair needs ten to fifteen times the calm traffic.** The simulated fleet sends 0.5 million datagrams a second when calm, 5.0 million after the deaths, and 7.7 million in the return. At 50 µs each, that peak takes nearly 400 cores.
+
+**The first two runs used three cores in eight.** A process took one loop for every 1,024 gateways, so each machine had three. Those were full, though the machines showed as half idle. A process now spreads its gateways over all its threads.
+The third run had six loops, and sent twice as much, until the tunnel choked: its probes came up to 27 s late.
+
+**It was not a few starved machines.** In the first storm, hosts withheld half the CPU of three machines. The two of those that stayed up had 1,922 and 978 requests give up, and the other survivors 440 to 940.
+Of the lookups that gave up about a gateway of the fleet, 99% were about the dead district's machines. All but three of the living that were evicted had just returned.
+
+**Nearly every verdict came 8 s late.** Hardly a table changed from 4 to 10 s after the deaths. When two neighbors begin to lag, every suspect gets 8 s more, and with 46 neighbors all over the rig nearly everyone sees two.
+Meanwhile trials and retries go on, so a burst of 6 s becomes a plateau.
+
+**What a full core sends.** We counted 2,000 gateways in `storm` on one core. In the first 5 s, a quarter of all datagrams were Syncs that neither asked nor answered, as news of lag is. From 15 s on, turns came over 2 s late, and about an eighth were neighbors being proved again.
+In a mass join on one core, gossip grew from nothing to a seventh, as bulletins came late. No one kind is most of it.
+
+## Tried: putting off only the verdicts on starved machines
+
+Where several gateways share an IP address, that names their machine. [A patch](full-size-located-lag.patch) gives the 8 s only to suspects at the address of one that lags.
+We played `storm` with 2,000 gateways on ten loopback hosts, once for each cell.
+
+| Other suspects get | One host is starved: gave up; living evicted | Two hosts share a core and stall for seconds: living evicted; denied |
+|---|---|---|
+| 8 s, as now | 236; 0 | 12; 0 |
+| 3 s, as in the patch | 16; 0 | 56; 1 |
+| Nothing | 20; 0 | 74; 1 |
+
+It was not kept. Those stalls are beyond P8, but virtual machines do share hosts, and a denial is worse than a wait.
+
+## Next
+
+Play it again with the loops as they are now, on about 600 cores, or with `--real-links`. Then lower the peak: a return's 7.7 million a second is what sizes the rig.

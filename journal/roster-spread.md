@@ -77,5 +77,13 @@ With the newcomer's wait taken out, it fails 13 mass joins of 20. With signs tak
 
 ## Left open
 
-- A pull takes a round trip for each page. By arithmetic, a newcomer among 60,000 needs 21 s for its roster, and minutes by satellite. Its join does not wait for that.
+- A pull took a round trip for each page. It now has [a window](cold-start.md#the-roster-took-a-round-trip-for-every-510-ids), but not on a slow link.
 - An editor issues five bulletins a second at most, which is 300 to 1,200 ids. Beyond that, ids fall back to gossip. When 534 join 3,466 at once, the roster took 82 kB for each, against 322 kB.
+
+## An empty disk among full ones
+
+The search above gave black starts only short rosters. With up to 60,000 ids on the disks, 6 runs of 160 had a trusted roster that lacked an acknowledged gateway.
+The four that we traced had begun empty. Neighbors with disks answer no pull until they have joined, so such a roster was quiet, pulled from another like it, and took that for the whole. By reading, 0.5.0 has the same rule.
+
+Counting the quiet only from its own join left one of three seeds failing, where one slow pull filled the whole wait. Not counting it while pulls fail did not mend that one either.
+Now an empty roster that has heard the gossip of disks, or of 0.5.0, waits 15 s longer, so one of those is trusted first.
