@@ -135,11 +135,17 @@ func (w *Watcher) vouch(c *client, unsettled memberList, lapsed idSet) {
 		return
 	}
 	c.doubtedAt = min(c.doubtedAt, w.Self.Now)
-	switch overdueAt := c.doubtedAt + overdueAfter; {
+	overdueAt := c.doubtedAt + overdueAfter
+	mute := func(m *member) bool {
+		// A wide watch's first list takes minutes, which is no reason to be less patient with a member that falls silent meanwhile.
+		justBegun := !c.synced && m.question.FirstAt > overdueAt && w.Self.Now-m.question.FirstAt < overdueAfter
+		return m.silent() && !justBegun
+	}
+	switch {
 	case c.stale:
 	case w.Self.Now < overdueAt:
 		w.dueAt = min(w.dueAt, overdueAt)
-	case has((*member).silent):
+	case has(mute):
 		c.goStale(ReasonMute)
 	case c.synced:
 		c.goStale(ReasonBehind)
