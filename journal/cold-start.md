@@ -70,7 +70,7 @@ Each row is one run, and adds to the one above.
 - **The loop was unfair.** A datagram that left the imitated link gave its gateway a whole turn, ahead of the line. So those that sent kept the others waiting. Mending only that made it worse, as all then stalled together.
 - **A gateway began with all its neighbors at once,** and then told them all of its lag. One that is not acknowledged owes nobody haste, so it now goes at the processor's pace.
 - **Saves took the cores.** They are put off for 20 s at most, and eight threads then competed with three loops. That is our reading of the timing: it was not changed alone.
-- **Founding** spared a lagging parent for 2 s at each level of its tree. Without that it ended by the tree in five runs of five, about 10 s after all were exact. The fallback now counts from a neighbor's first word.
+- **Founding** spared a lagging parent for 2 s at each level of its tree. Without that it ended by the tree in three runs of three, about 10 s after all were exact. The fallback now counts from a neighbor's first word.
 - **"The lag is over"** still went to all neighbors within a second, and brought back a lag of 0.8 s. Spaced by 250 ms it brings 0.1 s.
 
 We had suspected full sockets too. Nothing was changed there.

@@ -87,3 +87,4 @@ The four that we traced had begun empty. Neighbors with disks answer no pull unt
 
 Counting the quiet only from its own join left one of three seeds failing, where one slow pull filled the whole wait. Not counting it while pulls fail did not mend that one either.
 Now an empty roster that has heard the gossip of disks, or of 0.5.0, waits 15 s longer, so one of those is trusted first.
+With that, none of 240 such runs had a short roster. In four, under six sevenths of the rosters were trusted after two minutes, as in four of the 160 before. That was not traced.
