@@ -13,6 +13,8 @@ import (
 const (
 	// Over a distant round trip, a try would take longer than those who gain a suspect's range wait.
 	distant = safety.LongestRoundTrip / 2
+	// A gateway whose own round trip is far has no time to wait for a second accuser.
+	far = 1200 * time.Millisecond
 	// A round trip that has grown by more than jitter has met a queue.
 	jitter = 60 * time.Millisecond
 )

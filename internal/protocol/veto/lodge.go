@@ -92,7 +92,7 @@ func (v *Vetoes) lasts() base.Time {
 // cannotWait reports whether an accuser must be answered before the neighbor has been tried: by a weak bridge, or where the echo would come too late.
 func (v *Vetoes) cannotWait(d *dispute) bool {
 	delay := v.Detector.Own.Delay()
-	return d.accused() && (v.Bridging() && v.weak() || delay >= distant && v.Self.Now < d.accusedAt+delay)
+	return d.accused() && (v.Bridging() && v.weak() || delay >= far && v.Self.Now < d.accusedAt+delay)
 }
 
 // namesAll reports whether some may know this gateway's neighbors only through it. A single neighbor that stays blocked may have others behind it,
@@ -101,7 +101,8 @@ func (v *Vetoes) namesAll() bool {
 	lasting := func(d *dispute, n *overlay.Neighbor) bool {
 		return v.isBlocked(d, n) && d.at-d.accusedAt > safety.VetoLasts
 	}
-	return v.Bridging() || v.weak() && v.pairs(lasting) > 0
+	disputed := func(n *overlay.Neighbor) bool { d := v.disputeOver(n.ID); return d != nil && d.accused() }
+	return v.Bridging() || v.weak() && v.pairs(lasting) > 0 || v.Detector.Own.Delay() >= far && v.count(disputed) >= splitPairs
 }
 
 // toName returns the neighbors in dispute, and has them probed for the next renewal. A bridge names all, since not all who miss one are in its sight.
