@@ -47,10 +47,11 @@ Requests that gave up in single runs, cut after the deaths: `mixed-storm` at 60 
 | A quick one only if the accusation is repeated | 186 | 19 | | 76 | |
 | Young holes are brief | 235 | | | 33 | |
 | A late trial lodges nothing anew | 182 | | | | |
-| All | 180 | | | | 1 of 16 |
+| A lease includes the slack, and a hole knows the wall's age | 180 | | | | 1 of 16 |
+| A weak bridge names all for one lasting block | 205 | | | | |
 
 Above the line in italics, the hard cases ran with a fade of 1.55 s, to preview those verdicts. `mixed-storm` varies by about 25 with luck.
-Of the last 180, under 10 wait for a veto. The rest wait for trials, for the views of slow neighbors, and for what follows the last view.
+Of those 180, under 10 touch a veto, and of the 205 about 40. The rest wait for trials, for the views of slow neighbors, and for what follows the last view.
 In `sites`, 15 of the last 17 came from an origin that was itself off the air.
 
 ## Weak bridges
@@ -65,7 +66,9 @@ In `sites`, 15 of the last 17 came from an origin that was itself off the air.
 | A bridge with 8 datagrams a second missed one renewal | The lease includes its slack |
 | A good bridge's proof by views took longer than a verdict of 2.3 s | A repeated accusation is proof enough |
 | The bridge's neighbors on the far side died | It also tells strangers that call it |
+| A weak bridge had one neighbor on the far side, and so never three pairs | It names all once that dispute has lasted 5 s. With a round trip over 1.2 s, three accusations will do |
 
+Before that last fix, 9 of 1,580 fresh runs of `walls` denied, 2 of 300 with half the fleet on 0.5.0, and 1 of 200 of `bridges`.
 [K36](bugs/k36-bridge-denies-healthy-gateways.md) has what is left.
 
 ## What failed

@@ -55,6 +55,9 @@ Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had 
 | `bridge-loses-its-only-neighbor-behind-the-wall` | The far side is then told only while it calls the bridge. Telling callers took it from 6 replays of 8 to 1, against 2 on 0.5.0 | Disputes over gateways that are no neighbors |
 | `bridge-narrows-as-a-wall-begins-2619` | The bridge has both 64 kbit/s and a round trip of 3 s. It stops naming one gateway for over 5 s, and a gateway that restarted denies it | Tracing why the bridge left it out |
 
+Two seeds of `walls` deny more often than on 0.5.0, both behind a bridge of 64 kbit/s. In 8810554 the bridge has one neighbor on the far side, and 3 replays of 12 deny.
+In 8811135 two walls make three sides, and the renewals miss one side for 8 s. Seed 8830106 of `bridges` is not traced, nor are 8820079 and 8820188 of `walls` with half the fleet on 0.5.0.
+
 With half the fleet on 0.5.0, `walled/full-way-hears-nothing-for-seconds` can still deny, as it does on 0.5.0 alone.
 
 **Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, and `fernlab chaos --vary walls`. `TestTheHardestCasesKeepThePromises` is expected to fail.
