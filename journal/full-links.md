@@ -61,3 +61,14 @@ It could learn that while idle, by timing a probe that leaves during an adjacent
 3. A keeper began a round only every 3 s for a jammed neighbor, which is a client's whole attempt. That rest now comes only before a repeated call.
 
 A link that has narrowed is also measured if only its downlink is busy, and again soon if a train gives no reading. Still, `TestRadiosThatNarrowUnderACrowdLearnTheirRate` fails on 2 seeds of 8, before and after.
+
+## Where it stands
+
+These are seeds 733101 to 733105 at 1,000 gateways, with attempts of 3 s. No run denied or evicted a living gateway, and each repaired within 29 s.
+
+| | Seeds that kept every promise | Gave up | Violations |
+|---|---|---|---|
+| `black-start` | 5 | 0 | |
+| `slow-radio` | 5 | 0 to 3 | |
+| `links-random` | 4 | 0 to 8 | Seed 733102: 1 of P4 and 7 of P9, not traced |
+| `shared-channel` | 0 | 433 to 3,628 | 30 to 896 of P9, and none of P4 |
