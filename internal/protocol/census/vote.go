@@ -173,21 +173,20 @@ func (c *Census) inherit() {
 }
 
 // outvoted reports whether most neighbors are near half, and this gateway's own count has fallen enough to believe them.
-// While some are on trial, a third will do.
+// While some are on trial, or just were, a third will do.
 func (c *Census) outvoted(r Reach) bool {
 	if r.Before <= safety.SiteSize {
 		return c.Vote() > 0 // a handful need no second opinion
 	}
+	short := func(count int) bool { return 6*count < 5*r.Before }
 	agrees := c.Vote() > 0 || r.nearly()
-	if !agrees && 6*r.Now >= 5*r.Before {
-		return false
-	}
 	steps, without := c.votes()
 	switch {
-	case len(steps) >= fewVoters && 2*len(steps) >= without && c.missesSome():
-		return true // the first denials come before all have voted
+	case len(steps) >= fewVoters && 2*len(steps) >= without && (c.missesSome() || (c.self.Now-c.verdictAt).Abs() < safety.LongestRoundTrip):
+		// The first denials come before all have voted, and before slow neighbors' views have changed.
+		return agrees || short(r.Now) || short(count(c.self, c.table, suspected))
 	case agrees:
 		return len(steps)+1 >= without
 	}
-	return len(steps) > without
+	return short(r.Now) && len(steps) > without
 }
