@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open. With just under half of a fleet cut off and a quarter of its links slow, one first denial in 1,200 comes before the mark. On field links none has been seen. Holding denials was tried, and lost.
+Status: open. With just under half of a fleet cut off and a quarter of its links slow, about one first denial in 1,000 comes before the mark. On field links none has been seen. Holding denials was tried, and lost.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -95,3 +95,16 @@ With a third of a handful cut off, 4.5% of the large side's first denials are no
 
 The last hold does not end the bug, and storms with living suspects pay for it. On one seed at 300, give-ups went from 61 to 79 in `sites`, and from 547 to 625 in `storm-weather`, which broke a promise three times, against none. `storm` and `mixed-storm` were as before.
 One seed is noisy, but a hold can only add waits. In what is left, origin and denier have adopted a verdict before their own slow neighbors are even overdue.
+
+## After verdicts became quicker
+
+Verdicts then overtook the vote more often. These are 130 fleets of 17 to 40 with the poor links above, and about 7,200 denials:
+
+| Rule | Unmarked | The large side's marks with a fifth off, of 5,400 |
+|---|---|---|
+| As before | 26 | 0 |
+| Overdue neighbors are left out, and a gateway's own vote marks | 2 | 10, and the test of that fails |
+| **They are left out, and a third of the votes mark during a trial. Chosen** | 7 | 0 |
+
+One more case was traced afterwards. An origin at the end of the line had four slow neighbors left, two of which voted. Its trials had just ended, and their views still listed the lost.
+So a third now also suffice for 3 s after a verdict, and the count without suspects may bear them out. The table was not taken again.
