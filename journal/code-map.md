@@ -12,7 +12,7 @@ A test holds imports to pointing downward in these lists.
 | `internal/lab/...` | Scenarios, simulator, process fleets, checker, model check |
 | `internal/ways/...` | The agent, commands, audit, forwarder, list of outages, HTTP, DNS and status page |
 | root package, `client` | What other Go programs import |
-| `internal/runtime/...` | Socket, clock and disk around one core |
+| `internal/runtime/...` | Socket, clock and disk around one core, and the loops that serve many |
 | `internal/protocol/...` | The core: a state machine with no goroutine, lock, clock or socket |
 | `internal/base/...` | Small utilities |
 
@@ -39,7 +39,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `contact` | Candidates and twins |
 | `detector` | Probes, suspicion and verdicts |
 | `overlay` | Neighbors, hints, and the rule as a pure function |
-| `peer` | One neighbor's health and timeout |
+| `peer` | One neighbor's allowance, and the trial that it times |
 | `pacer` | The budget, and estimates of the link |
 | `session` | Keys, datagrams, relays, the gateway's own address, and how far addresses reach |
 | `base` | Time, sides, challenges, counters and warnings |
