@@ -11,16 +11,19 @@ Each is one run of `storm` at 1,000, alone, in datagrams.
 |---|---|---|---|
 | Before | 1,165 | 976 | |
 | No change of view is confirmed | 1,013 | 692 | Not taken: a lost one may be what repair needs, and tenure's waits assume that it arrives. One run with a gap as well broke a promise, which was not traced |
-| Only news is confirmed | 1,061 | 889 | Too much passed for news |
+| Only news is confirmed | 1,061 | 889 | **Chosen,** with the fewer knocks below |
 | News gathers for 300 ms | 1,135 | 817 | Not taken: it spends tenure's margin, and added 4% for a death to the chosen rule |
 | The same, only after another Sync | 1,152 | 901 | |
 | Other changes wait 2 s, not 0.7 | 1,115 | 948 | Too little |
 | A quarter as many relayed knocks | 1,048 | 970 | Taken, but a neighbor that lists the lost one relays as often as before |
 | Only witnesses hear of a doubt | 1,060 | 976 | Not scored. It added 4% to the chosen rule |
 | Alarms probe only beside suspects ([patch](cheaper-repair-near.patch)) | 999 | 977 | Lost: see below |
-| **News goes by the receiver's own view, only news is confirmed, and fewer relayed knocks** | 1,032 | 716 | **Chosen** |
+| Those two, and news goes by the receiver's own view | 1,032 | 716 | Chosen at first, and taken back: it denied a joiner |
 
-News used to be whatever a neighbor would want if it knew nobody else. Its view shows what it does want. Among suspects the old test still applies, since that view is about to change.
+News is whatever a neighbor would want if it knew nobody else. We took that for waste, since its view shows what it does want. That was wrong: if a joiner's neighbors all fall silent, only the views that they sent at once still vouch for it.
+The case `joiner-whose-neighbors-all-fall-silent` denied in 8 of 344 replays with the narrower rule, and in none of 319 without. The searches had missed it.
+
+**The scores in this section, and the table at 8,000, are from the narrower rule,** and so is "the chosen rule" above. They were not taken again, and a return now costs more.
 On lossy or slow links, in small fleets and beside 0.5.0, every change is still confirmed. The scoreboard at 300 was level, and 660 runs of the searches had the same one denial.
 At 1,000, on one seed, `sites` gave up 234 against 420, and `mixed-storm` 2,176 against 1,927.
 

@@ -65,7 +65,7 @@ func (f *fixture) syncTo(id skipplus.ID, room int) *wire.Sync {
 		return m
 	}
 	m.Neighbor, m.Wanted = true, true
-	if f.PublishView(false); n.Welcome() && !f.ToldView(n) {
+	if f.PublishView(); n.Welcome() && !f.ToldView(n) {
 		f.DescribeView(n, m, room)
 	}
 	n.StateViews(m)
@@ -80,7 +80,7 @@ func (f *fixture) hear(id skipplus.ID, m *wire.Sync) {
 }
 
 func (f *fixture) show() {
-	f.PublishView(false)
+	f.PublishView()
 	for _, n := range f.Neighbors {
 		due := "none"
 		if n.TellAt != base.Never {
