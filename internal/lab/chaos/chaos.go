@@ -46,7 +46,7 @@ func (s *Script) Run(log Log) (found Findings) {
 		watched.follow(event)
 		story.hear(event)
 	}}
-	options.Settings.Unsteady = unsteadyShares[s.Seed()%uint64(len(unsteadyShares))]
+	options.Unsteady = unsteadyShares[s.Seed()%uint64(len(unsteadyShares))]
 	var recorded bytes.Buffer
 	player, err := sim.NewPlayer(whole, options, record.NewWriter(&recorded, sim.HeaderFor(whole)))
 	if err != nil {
