@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -35,6 +36,12 @@ func (s *search) stamp(at base.Time) uint32 {
 
 // surely shortens a time that another gateway will rely on, since clocks may differ in speed.
 func surely(elapsed base.Time) base.Time { return elapsed * 15 / 16 }
+
+// backdate says that any word since the last waiter came will do, so whoever gets the query may already have it.
+func (s *search) backdate(q *wire.Query, now base.Time) {
+	since := max(s.waiters[len(s.waiters)-1].since, s.began)
+	q.Ticket.Stamp, q.Age = s.stamp(since), max(wire.SpanOf(surely(now-since)), 1)-1
+}
 
 // query returns a query of a search, dated now.
 func (p parts) query(s *search, purpose wire.Purpose, way wire.Way) *wire.Query {
@@ -168,6 +175,9 @@ func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	// A member that is looked up only because the roster names it is likely dead.
 	q.Doubt, q.Twice = e.tries > 0 || purpose == wire.Call, false
+	if s.role == origin && s.purpose == wire.Locate && s.promised >= longestPromise && a.Self.Now-s.roundAt > safety.LongestRoundTrip {
+		s.backdate(q, a.Self.Now) // a slow gateway's word has been lost on its way here, and a new one would take two of its round trips
+	}
 	switch {
 	case e.denier.Address.IsValid():
 		q.Way = wire.Last

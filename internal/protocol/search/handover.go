@@ -83,9 +83,7 @@ func (dg delegator) askDelegate(s *search) base.Time {
 	}
 	q := dg.query(s, s.purpose, wire.Help)
 	q.Limit, q.Copy, q.Doubt = uint16(s.limit), d.tries, d.unanswered()
-	// Any word since the last waiter came will do, so a collector may already have it.
-	since := max(s.waiters[len(s.waiters)-1].since, s.began)
-	q.Ticket.Stamp, q.Age = s.stamp(since), max(wire.SpanOf(surely(now-since)), 1)-1
+	s.backdate(q, now)
 	turn := (now - s.waiters[0].since) / dg.waits.collectorTurn()
 	switch better := dg.BetterPlaced(); {
 	case d.byCollector() && (d.tries%neighborEvery != neighborEvery-1 || s.role == helper):
