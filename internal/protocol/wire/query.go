@@ -104,8 +104,8 @@ type Query struct {
 }
 
 func (m *Query) fields(c *codec) {
-	receipt := m.Receipt != 0
-	c.flags(&m.Doubt, &m.Careful, &m.Twice, &m.Trace, &receipt, &m.Detailed, &m.Early)
+	receipt, ageLast := m.Receipt != 0, m.Age != 0 && !m.handsOver()
+	c.flags(&m.Doubt, &m.Careful, &m.Twice, &m.Trace, &receipt, &m.Detailed, &m.Early, &ageLast)
 	packed := uint8(m.Purpose)<<4 | uint8(m.Way)
 	integer(c, &packed, 1)
 	m.Purpose, m.Way = Purpose(packed>>4), Way(packed&15)
@@ -115,7 +115,9 @@ func (m *Query) fields(c *codec) {
 	c.pointerAfter(&m.To, &flat)
 	c.idNear(&m.Subject, m.To.ID)
 	integer(c, &m.Left, 1)
-	optional(c, m.Purpose == List || m.Way == Help, &m.Age, 1, 0)
+	if m.handsOver() {
+		integer(c, &m.Age, 1)
+	}
 	if m.Purpose == Open || m.Purpose == List || m.Purpose == Expect {
 		c.rangeNear(&m.Range, m.Subject)
 	} else {
@@ -129,7 +131,12 @@ func (m *Query) fields(c *codec) {
 	integer(c, &m.Weight, 1)
 	integer(c, &m.Passed, 4)
 	c.ids(&m.Path)
+	if !m.handsOver() {
+		optional(c, ageLast, &m.Age, 1, 0) // a hop of release 0.5.0 drops it, and so asks for newer word
+	}
 }
+
+func (m *Query) handsOver() bool { return m.Purpose == List || m.Way == Help }
 
 // Mark returns a hop's bit in Passed. Which others share it differs from copy to copy, so no way stays barred.
 func (m *Query) Mark(hop skipplus.ID) uint32 {
