@@ -256,3 +256,4 @@ Some came from the fixes above, and were in no release.
 | [A member can undo a retirement with no fresh proof](n-retirements-need-no-proof.md) | open |
 | [A range through two agents gave up early if one had just been revoked](n-revoked-agent-ends-a-range-early.md) | fixed |
 | [A revoked gateway can choose the next group key](n-revoked-gateway-plants-a-key.md) | fixed |
+| [One lost reply had a distant gateway's lookup refused](n-lost-reply-refuses-a-distant-gateway.md) | fixed |
