@@ -58,6 +58,8 @@ Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had 
 Two seeds of `walls` deny more often than on 0.5.0, both behind a bridge of 64 kbit/s. In 8810554 the bridge has one neighbor on the far side, and 3 replays of 12 deny.
 In 8811135 two walls make three sides, and the renewals miss one side for 8 s. Seed 8830106 of `bridges` is not traced, nor are 8820079 and 8820188 of `walls` with half the fleet on 0.5.0.
 
+A hole opens only where a receiver has itself lost one of the named. If none has, those behind the wall that the bridge does not hold can be denied, which the checker excuses.
+
 With half the fleet on 0.5.0, `walled/full-way-hears-nothing-for-seconds` can still deny, as it does on 0.5.0 alone.
 
 **Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, and `fernlab chaos --vary walls`. `TestTheHardestCasesKeepThePromises` is expected to fail.

@@ -51,14 +51,14 @@ func (v *Vetoes) reviewLoad() {
 }
 
 // drowning reports whether accusations have filled a link whose rate is not known: many neighbors are heard, and yet leave its tries unanswered.
-// The end of its own fade looks the same.
+// The end of its own fade looks the same, and so do neighbors whose own links are narrow.
 func (v *Vetoes) drowning() bool {
 	now := v.Self.Now
 	accused := slices.ContainsFunc(v.disputes, func(d dispute) bool { return d.accused() })
 	if !accused || v.Pacer.Slowed() || v.Pacer.FadedWithin(safety.LongestFade) {
 		return false
 	}
-	unanswered := v.count(func(n *overlay.Neighbor) bool { return n.Missing(now) && now-v.heardAt(n) < leastGrace })
+	unanswered := v.count(func(n *overlay.Neighbor) bool { return !n.Slowed && n.Missing(now) && now-v.heardAt(n) < leastGrace })
 	return unanswered >= splitPairs && 3*unanswered >= len(v.Table.Neighbors) && !v.unqueued()
 }
 
