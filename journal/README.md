@@ -16,6 +16,8 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [full-size](full-size.md) | 60,000 gateways on 40 machines | Stands |
 | [vetoes](vetoes.md) | A doubt names the gateways that it protects | Stands |
 | [false-walls](false-walls.md) | Why storms passed for walls, and the fixes for weak bridges | Stands |
+| [allowance](allowance.md) | A trial is timed by the suspect's own allowance | Stands |
+| [cheaper-repair](cheaper-repair.md) | What a death and a return cost | Stands. Two losers lie beside it |
 | [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch lies beside it |
 | [merges](merges.md) | Two fleets that meet | Stands |
 | [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |
@@ -111,6 +113,8 @@ All of these stand. Their runs on earlier cores are kept as they were.
 | [safeguards](safeguards.md) | A test that fails without each safeguard |
 | [independent-check](independent-check.md) | A second check, from outside |
 | [independent-check-0.6](independent-check-0.6.md) | Records of real agents, checked by one who wrote none of 0.6.0 |
+| [independent-check-features](independent-check-features.md) | Streams, the history and certificates, checked from outside |
+| [identity-review](identity-review.md) | A review of the design of certificates |
 | [process-fleet](process-fleet.md) | Scenarios on real sockets |
 | [loops](loops.md) | 60,000 gateways on one machine |
 | [many-machines](many-machines.md) | The fleet on separate machines |
