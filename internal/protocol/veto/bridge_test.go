@@ -88,14 +88,20 @@ func TestAFullLinkAmongTheDeadIsNoBridge(t *testing.T) {
 }
 
 func TestASwampedBridgeVouchesForThoseThatItCannotHear(t *testing.T) {
-	r, unheard := steadyRig(), right[3]
-	flood := func() {
-		r.Stack.Pacer.NoteFlood()
-		r.OnAccused(unheard, coretest.Peer(left[3]))
-	}
-	r.block(2*safety.VetoLasts, flood)
-	if sent := r.block(2*safety.VetoEvery, flood); !sent.any(func(m *wire.Veto) bool { return m.Untried && names(m, unheard) }) {
-		t.Error("it has given that one up")
+	// One that saw the wall begin does so for longer.
+	for after, r := range map[time.Duration]*rig{safety.VetoLasts: newRig(), 2 * safety.VetoLasts: steadyRig()} {
+		unheard := right[3]
+		flood := func() {
+			r.Stack.Pacer.NoteFlood()
+			r.OnAccused(unheard, coretest.Peer(left[3]))
+			for i := 0; after == safety.VetoLasts && i < len(right); i++ {
+				r.Neighbor(right[i]).HeldSince = r.Stack.Self.Now
+			}
+		}
+		r.block(after, flood)
+		if sent := r.block(2*safety.VetoEvery, flood); !sent.any(func(m *wire.Veto) bool { return m.Untried && names(m, unheard) }) {
+			t.Errorf("it has given that one up after %v", after)
+		}
 	}
 }
 
