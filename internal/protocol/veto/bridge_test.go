@@ -89,7 +89,7 @@ func TestAFullLinkAmongTheDeadIsNoBridge(t *testing.T) {
 
 func TestASwampedBridgeVouchesForThoseThatItCannotHear(t *testing.T) {
 	// One that saw the wall begin does so for longer.
-	for after, r := range map[time.Duration]*rig{safety.VetoLasts: newRig(), 2 * safety.VetoLasts: steadyRig()} {
+	for after, r := range map[time.Duration]*rig{safety.VetoLasts: newRig(), 3 * safety.VetoLasts: steadyRig()} {
 		unheard := right[3]
 		flood := func() {
 			r.Stack.Pacer.NoteFlood()
