@@ -21,6 +21,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch lies beside it |
 | [merges](merges.md) | Two fleets that meet | Stands |
 | [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |
+| [full-links](full-links.md) | Keeping joiners and shared channels from filling their links | Stands. A loser lies beside it |
 | [register](register.md) | Retirements merge with no clock, and the record has a history | Stands |
 | [streams](streams.md) | A range is told as it becomes known | Stands |
 | [busy-agent](busy-agent.md) | A control center remembers addresses, and what a lookup costs it | Stands. An express lane for HTTP won too, and is not merged |
