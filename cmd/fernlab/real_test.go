@@ -103,7 +103,11 @@ func testMachines(t *testing.T, p programs) {
 	})
 	before := time.Now()
 	machines[2].kill(t)
-	awaitClosed(t, fmt.Sprintf("%s:%d", hosts[2], layout.DefaultBasePort))
+	// Its agents end one by one, and any that is left would keep its successor from the port.
+	const addressSlots = 16
+	for slot := range addressSlots {
+		awaitClosed(t, fmt.Sprintf("%s:%d", hosts[2], layout.DefaultBasePort+slot))
+	}
 	outside := writeFile(t, dir, "outside.jsonl", fmt.Sprintf(`{"at": %q, "op": "stop", "hosts": [%q], "uncertainty_ms": %d}`,
 		before.Format(time.RFC3339Nano), hosts[2], time.Since(before).Milliseconds()+100))
 	machines[2] = play(2)
