@@ -6,16 +6,38 @@ Status: open.
 Playing the scoreboard's storms and searches with certificates, in the simulator.
 
 ## How it showed
-In `mixed-storm` at 300 gateways, seeds 1 to 3, 20, 2 and 8 requests gave up, against 0, 1 and 1 with a key. P9 was broken 2, 0 and 1 times, against none.
 
-In 60 runs of `walls` from seed 100000, a key has two denials and no broken repair. With certificates, one build had three broken repairs besides, and a later one had one broken repair and a third denial.
-The two that were looked at, 100024 and 100051, have a bridge that may send 8 datagrams a second.
+In five runs of `mixed-storm` at 300 gateways, 4, 4, 4, 9 and 5 requests gave up, against 1, 2, 0, 1 and 0 with a key. A promise broke once in three of them, and never with a key.
+A sixth had 23, mostly for one feeder that had just lost power.
+
+| Search from seed 100000 | Key | Certificates |
+|---|---|---|
+| `walls`, 800 runs: denials; broken repairs | 3; 3 | 4; 3 |
+| `lifelines`, 100 runs | 0 | 0 |
+| `bridges`, 60 runs: refusals only | 3 | 5 |
+
+The scripts of `walls` that failed on one side were played again with other luck. None shows clearly more denials with certificates, but 100324 and 100294 have never denied with a key.
+
+| Script | Key | Certificates |
+|---|---|---|
+| 100251, 100255, 100324: denials in 24 runs each | 10, 7, 0 | 4, 8, 1 |
+| 100294: denials in 16 | 0 | 0 |
+| 100051: denials; broken repairs in 24 | 0; 1 | 0; **12** |
+
+100051 once denied a running gateway on an earlier build. That has not come back, and no denial has been traced.
 
 ## Cause
-A first answer and a new edge each carry about 200 bytes more, and a collector's list waits a round trip for its proofs. In seed 100024 the bridge was still sending old Sought messages 90 s after the heal. They seem to begin new handshakes through it, which refill its queue. The denial was not traced.
+
+A first answer and a new edge each carry about 200 bytes more, and a collector's list waits a round trip for its proofs.
+
+In 100051 the bridge may send 8 datagrams a second, and its lane of chores holds 128. It was still relaying handshakes 90 s after the heal, and each that arrives teaches its receiver the way through the bridge again.
+
+A seed with certificates gives another run each time. A Handout ends with a signature over HPKE's random bytes, and trailing zeros are left out, so its size varies.
 
 ## Not tried
-Proofs with the list that a neighbor makes for a slow origin. An age limit for the lane of chores.
+
+Proofs with the list that a neighbor makes for a slow origin.
 
 ## Test
-None is marked. `fernlab generate mixed-storm --gateways 300 --seed 1`, and then `fernlab run --sim --certificates`. `fernlab chaos` has no such flag yet: `sim.Settings.Certificates` was forced on.
+
+`TestABridgeBearsTheProofsThatCrossIt` in lab/chaos. To search, `fernlab chaos --certificates --vary walls`.
