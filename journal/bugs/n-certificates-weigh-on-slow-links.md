@@ -8,7 +8,7 @@ Playing the scoreboard's storms and searches with certificates, in the simulator
 ## How it showed
 
 In five runs of `mixed-storm` at 300 gateways, 4, 4, 4, 9 and 5 requests gave up, against 1, 2, 0, 1 and 0 with a key. A promise broke once in three of them, and never with a key.
-A sixth had 23, mostly for one feeder that had just lost power.
+Those had a trial rule that sheds late relays. One without it had 23, mostly for one feeder that had just lost power.
 
 | Search from seed 100000 | Key | Certificates |
 |---|---|---|
