@@ -182,6 +182,12 @@ func timeoutOf(p *Parts) base.Time {
 	return max(searchTimeout, searchTimeout/time.Second*p.Pacer.RoundTrip())
 }
 
+// pageTakes is how long a small budget may need for one page of a wide list. It is shared with other pages, and with the first questions to their members.
+func pageTakes(self *base.Self) base.Time {
+	const datagramsAnID = 8
+	return min(self.Round*datagramsAnID*pageSize/base.Time(self.Budget), search.MaxTimeout)
+}
+
 // start may be answered before it returns.
 func (w *Watcher) start(s openSearch) {
 	s.tag, s.began = w.Self.Random.Uint64()|TagBit, w.Self.Now
@@ -190,6 +196,9 @@ func (w *Watcher) start(s openSearch) {
 	if s.lookup {
 		w.Searcher.Lookup(search.LookupRequest{Tag: s.tag, ID: s.ids.From, Timeout: timeout})
 	} else {
+		if w.Self.Listed >= pageSize {
+			timeout = max(timeout, pageTakes(w.Self))
+		}
 		w.searches.wanted.remove(s.ids)
 		w.Searcher.Range(search.RangeRequest{Tag: s.tag, Range: s.ids, Limit: pageSize, Timeout: timeout, Flanks: len(w.members.within(s.ids)) == 0})
 	}
@@ -229,6 +238,7 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 			m.doubtedAt = base.Never
 		}
 		suspicion{w}.notFound(m)
+println("S",s.ids.From,s.ids.To)
 		w.goStale(s.ids, string(answer.Reason))
 		w.require(m)
 	}
