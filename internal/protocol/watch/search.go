@@ -238,7 +238,6 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 			m.doubtedAt = base.Never
 		}
 		suspicion{w}.notFound(m)
-println("S",s.ids.From,s.ids.To)
 		w.goStale(s.ids, string(answer.Reason))
 		w.require(m)
 	}
