@@ -60,7 +60,8 @@ func (m *Keying) fields(c *codec) {
 	integer(c, &m.Sum, 4)
 	c.varying(&m.Weight)
 	c.id(&m.Sender)
-	integer(c, &m.Number, 8)
 	c.blob(&m.Content, PackedBytes)
 	c.blob(&m.Signature, maxSignatureBytes)
+	// Trailing zeros are left out. If the signature came last, the size would vary with HPKE's random bytes, and no simulated run could be replayed.
+	integer(c, &m.Number, 8)
 }
