@@ -58,9 +58,7 @@ func TestABridgesVetoCoversTheHoleThatItReachesInto(t *testing.T) {
 	for range long / safety.VetoEvery {
 		r.Tenure.OnVeto(repairtest.From(answering), word())
 		r.Pass(safety.VetoEvery)
-		if r.Tenure.Judge(edge, tenure.Recent) == tenure.Absent {
-			t.Fatal("one that was lost in the same hole is denied")
-		}
+		r.MustJudge("lost in the same hole", edge, tenure.Vetoed)
 		r.MustJudge("dead elsewhere", lower, tenure.Absent)
 	}
 	r.Pass(safety.VetoLasts)
