@@ -141,3 +141,17 @@ func TestADenialSaysHowLongItsGatewayHasBeenSilent(t *testing.T) {
 		t.Errorf("got %+v, %v", found, err)
 	}
 }
+
+func TestAPageOfRecordsThatFailsHasNoNext(t *testing.T) {
+	g, _ := trippedFeeder(t, node.Config{})
+	late, release := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer release()
+	canceled, cancel := context.WithCancel(t.Context())
+	time.AfterFunc(200*time.Millisecond, cancel)
+	for _, ctx := range []context.Context{late, canceled} {
+		// On a busy machine the verdict may come first.
+		if page, err := g.Records(ctx, fernmoor.Prefix(0, 0), 0); page.Next != nil || err == nil && len(page.Gateways) != 7 {
+			t.Errorf("got %+v, %v", page, err)
+		}
+	}
+}
