@@ -78,12 +78,16 @@ func TestAFounderWaitsForUnrestThatMayBeOnItsWay(t *testing.T) {
 
 func TestWhileGatewaysLagEveryNewNeighborPutsOffAFoundingWithoutWord(t *testing.T) {
 	for _, lag := range []time.Duration{0, 200 * time.Millisecond} {
-		r := novices(t, lower, near)
-		r.Pass(safety.Patience)
-		r.Self.Lag = lag
-		r.meetNovice(edge)
-		r.Pass(safety.Patience)
-		r.mustBeJoined("with a lag of "+lag.String(), lag == 0)
+		// Its first word would put it off too, so one has had that already.
+		for _, spoken := range []bool{false, true} {
+			r := novices(t, lower, near)
+			r.Pass(safety.Patience)
+			r.Self.Lag = lag
+			r.meetNovice(edge)
+			r.Neighbor(edge).Fellow = spoken
+			r.Pass(safety.Patience)
+			r.mustBeJoined("with a lag of "+lag.String(), lag == 0)
+		}
 	}
 }
 
