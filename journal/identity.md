@@ -108,4 +108,4 @@ So the aims of 5% for storm p99 and 25% for CPU are **missed** there. The slow r
 - The exchange of keys uses no relay. A gateway with no key must reach some member directly.
 - A gateway that has checked 60,000 others keeps an estimated 10 MB for that, which was not measured.
 - [Retirements are unsigned](bugs/n-retirements-need-no-proof.md), so a member can retire a dark gateway or undo that.
-- A model that did not write it has tried it on real agents. Nobody but the author has reviewed the design.
+- A model that did not write it has tried it on real agents. Another has [reviewed the design](identity-review.md).

@@ -103,3 +103,41 @@ The lab's checker, `verify` and the model lost no line.
 | Six rollbacks to 0.3.0 or 0.4.0, and five tests of a fleet beside those | Gone with that support, and not covered elsewhere. The rollbacks fail on the new code, their author says. Files of those releases are still opened in tests |
 | The rig's neighbors | They now run this release, so fewer tests play 0.5.0. Those of `detector`, `contact` and `exchange` pass either way |
 | Scrambled rosters, a bridge's denials, the pinned datagrams, a relay's sample, the record's fixtures, the status page's wording, the package's refusals, the mutations | As strict |
+
+## Steady machines, streams and certificates
+
+A model that wrote none of these read each change to a test, fixture, checker or mutation since 4fbabda5.
+
+| Looser | What became of it |
+|---|---|
+| `watchTooWide` gave a join 30 s, where it had 10 | It hid a regression: on a budget of 4, the median of eight joins had gone from 6 to 12 s. That is fixed, and the old fixture is back. Three of the eight still take over 18 s, against one before |
+| The simulator's machines are steady by default | Stricter on denials, since verdicts come a second sooner, but limits on waits gained that second. The tests of `sim`, `watch`, `census`, `merge`, `search`, `roster` and `register` were played once on the old machines. One showed [a real slowdown](n-stalls-put-off-verdicts.md), and is back as an expected failure. `TestRadiosThatNarrowUnderACrowdLearnTheirRate` failed too, as it does on some other seeds |
+| Three of the detector's tests moved to steady neighbors | Nothing there then timed a storm among the others. Two now run both ways, and the third is as it was |
+| Verdicts on machines that are not steady may come 0.1 to 0.25 s later, in `peer`, `detector` and its golden file | Kept, as the price of [the fix for one slow way](k03-one-slow-way-left.md). The lower limits moved too, and no window is wider. The old limits cannot pass |
+| A bridge's veto over a hole | "Not denied" had replaced "vetoed", which passes and is back. The veto now names a gateway that was lost here. The old case, which names a stranger, **is denied**. That is kept, as [the rule against false walls](../false-walls.md#the-rule) |
+| An awaited veto was ignored after an own verdict | Gone, since the opposite is [K5's fix](k05-block-and-then-the-last-view.md), with a test of its own |
+| The first two calls of a merge may use their whole timeout of 10 s | The old form was wrong: it read them as soon as other calls had ended, after 3.7 to 9.6 s. The failing call took 46 ms more. In 60 runs, the median is 1.9 s on both builds, and the worst 9.3 s before and 9.1 s after |
+| Pages of records | That a failed page has no `Next` was lost, and is back. **No test is left** for two things that the new code still does: a long page ends after two thirds of its time, and profiles are looked up lowest first |
+| Eleven mutations no longer applied, and one passed its test | All are mended. A second guard of a founding had hidden the first |
+
+These changes loosen no test, but figures from before and after them do not compare.
+
+| Change | Effect |
+|---|---|
+| The floor of a denial has a fourth leg, counts neighbors that died too, and has no fade on ways of over a second | On field links it is higher by one leg, so a wait looks nearer to it |
+| Steady machines in the scoreboard, and on loopback | A second of each gain holds only for machines with the package's sysctls |
+| A real run starts once rosters are trusted, and from 400 gateways a core after 25 s of calm, where it had 5 | Its storm no longer meets the tail of the start |
+| Searches have machines that are not steady on two seeds in five, and their fades then last up to a second longer | Stricter, but older seeds give other runs |
+
+| Test | Verdict |
+|---|---|
+| Every second range is streamed | Storm p99 keeps its meaning, since a stream is timed to its verdict. Each line is judged too. Plain ranges get half as many trials |
+| The model's four new clauses | Stricter. Two expected failures are plain searches with the same fleets, each clause is shown to be needed, and no excuse was added. Each has its rule in the core |
+| Three weak bridges, a rotation, a crash loop, the memory of long names | Stricter. They must now pass, with the same workloads |
+| `TestADeadlineGoesAheadOfALongLine` | As strict. One thread keeps its 160 seats on one loop, as it had assumed |
+| The rig of `tenure` has a joiner hear its neighbors | As strict. `Mute` plays the silent ones |
+| The example `isolate` | Rewritten with the example, with as many cases. It now reports at the verdict, and no longer after 15 s |
+| `verify` | Stricter. Only a stream that has sent a line may end in a retry with the code 200 |
+| The scrambler, the fuzzer, the wire's samples, the register's model, the node's tap, the fixtures of `client` and the API, the packages, the layers | As strict |
+
+No new test lacks an assertion or limits the machine's speed. That was checked by a search of about 125, and by reading those that it flagged.

@@ -18,4 +18,4 @@ A first answer and a new edge each carry about 200 bytes more, and a collector's
 Proofs with the list that a neighbor makes for a slow origin. An age limit for the lane of chores.
 
 ## Test
-None is marked. `fernlab generate mixed-storm --gateways 300 --seed 1`, and then `fernlab run --sim --certificates`. `fernlab chaos` has no such flag yet: `sim.Settings.Certificates` was forced on.
+None is marked. `fernlab generate mixed-storm --gateways 300 --seed 1`, and then `fernlab run --sim --certificates`. `fernlab chaos` takes that flag too.

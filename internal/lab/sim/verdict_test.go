@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
@@ -32,6 +34,12 @@ func holds(n, peer *Node) bool {
 
 func TestAGatewayThatStallsOftenEvictsTheDeadSoonAndNobodyElse(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
+	f.must(f.lateVerdictInStalls(nodes))
+	f, nodes = forgetfulFleet(t, fieldFleet)
+	knownbug.Always(t, "n-stalls-put-off-verdicts", f.lateVerdictInStalls(nodes))
+}
+
+func (f fleet) lateVerdictInStalls(nodes []*Node) error {
 	dead, stalled := nodes[7], nodes[8:16]
 	f.forbid("a living gateway was evicted", func(_ *Node, e base.Event) bool {
 		return e.Kind == base.EventPeerLost && e.Peer.ID != dead.ID()
@@ -40,8 +48,9 @@ func TestAGatewayThatStallsOftenEvictsTheDeadSoonAndNobodyElse(t *testing.T) {
 	dead.PowerCut()
 	began := f.Now()
 	if !f.stutter(stalled, 6*time.Second, func() bool { return !holds(stalled[0], dead) }) {
-		t.Errorf("no verdict after %v", f.Now()-began)
+		return fmt.Errorf("no verdict after %v", f.Now()-began)
 	}
+	return nil
 }
 
 func TestASuspectsPlaceIsFilledBeforeItsVerdict(t *testing.T) {
