@@ -118,7 +118,7 @@ A model that wrote none of these read each change to a test, fixture, checker or
 | An awaited veto was ignored after an own verdict | Gone, since the opposite is [K5's fix](k05-block-and-then-the-last-view.md), with a test of its own |
 | The first two calls of a merge may use their whole timeout of 10 s | The old form was wrong: it read them as soon as other calls had ended, after 3.7 to 9.6 s. The failing call took 46 ms more. In 60 runs, the median is 1.9 s on both builds, and the worst 9.3 s before and 9.1 s after |
 | Pages of records | That a failed page has no `Next` was lost, and is back. **No test is left** for two things that the new code still does: a long page ends after two thirds of its time, and profiles are looked up lowest first |
-| Eleven mutations no longer applied, and one passed its test | All are mended. A second guard of a founding had hidden the first |
+| Of 243 mutations, 13 no longer applied or compiled, and three passed their tests | All are mended. Newer and longer waits had hidden those three safeguards, which have cases of their own now. The test of a neighbor that answers no pull passes with no enlisting at all, so that mutation names another |
 
 These changes loosen no test, but figures from before and after them do not compare.
 
@@ -135,9 +135,10 @@ These changes loosen no test, but figures from before and after them do not comp
 | The model's four new clauses | Stricter. Two expected failures are plain searches with the same fleets, each clause is shown to be needed, and no excuse was added. Each has its rule in the core |
 | Three weak bridges, a rotation, a crash loop, the memory of long names | Stricter. They must now pass, with the same workloads |
 | `TestADeadlineGoesAheadOfALongLine` | As strict. One thread keeps its 160 seats on one loop, as it had assumed |
+| The node's tap, and a lost machine in `fernlab` | As strict. The tap ignores other senders, and the machine's successor waits for all of its ports |
 | The rig of `tenure` has a joiner hear its neighbors | As strict. `Mute` plays the silent ones |
 | The example `isolate` | Rewritten with the example, with as many cases. It now reports at the verdict, and no longer after 15 s |
 | `verify` | Stricter. Only a stream that has sent a line may end in a retry with the code 200 |
-| The scrambler, the fuzzer, the wire's samples, the register's model, the node's tap, the fixtures of `client` and the API, the packages, the layers | As strict |
+| The scrambler, the fuzzer, the wire's samples, the register's model, the fixtures of `client` and the API, the packages, the layers | As strict |
 
 No new test lacks an assertion or limits the machine's speed. That was checked by a search of about 125, and by reading those that it flagged.

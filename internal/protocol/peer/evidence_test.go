@@ -29,6 +29,11 @@ func TestAVerdictComesNoSoonerThanItsEvidence(t *testing.T) {
 				w.evidence.helperTakes = slowTrip
 			}
 		}, 2 * slowTrip},
+		"word through the slowest of helpers": {func(w *Watch, _ *Conditions) {
+			if w.Accused() {
+				w.evidence.helperTakes = safety.LongestRoundTrip
+			}
+		}, 2 * safety.LongestRoundTrip},
 		"a link that it says is full": {once(0, func(w *Watch, c *Conditions) {
 			w.Synced(c.Now, &wire.Sync{Neighbor: true, Flooded: true})
 		}), safety.FloodExcuse + safety.LongestFade},
@@ -148,5 +153,22 @@ func TestATrialDoesNotExpireOnTriesThatAreStillOnTheirWay(t *testing.T) {
 	trial.w.challenge.FirstAt, trial.w.challenge.Tries = began, VerdictTries(0)
 	if at := trial.expiresAt() - began; at < longestTrial {
 		t.Errorf("it expires after %v", at)
+	}
+}
+
+// The wait for witnesses outlasts that fade too, but would not give the suspect its closing tries.
+func TestTheClosingTriesEndAWholeFadeAfterALateFirstCall(t *testing.T) {
+	const callAt = 2 * time.Second
+	trial := field(always, never)
+	trial.each = func(w *Watch, c *Conditions) {
+		if c.Suspects = 30; w.Accused() && c.Now <= began+callAt {
+			w.evidence.calls = 0
+		}
+		if w.Accused() && w.evidence.closed >= closingTries && c.Now < began+callAt+safety.LongestFade {
+			t.Fatalf("they are over after %v", c.Now-began)
+		}
+	}
+	if got, at := trial.run(); got != Dead {
+		t.Errorf("state %d after %v", got, at)
 	}
 }
