@@ -32,7 +32,11 @@ A first answer and a new edge each carry about 200 bytes more, and a collector's
 
 In 100051 the bridge may send 8 datagrams a second, and its lane of chores holds 128. It was still relaying handshakes 90 s after the heal, and each that arrives teaches its receiver the way through the bridge again.
 
-A seed with certificates gives another run each time. A Handout ends with a signature over HPKE's random bytes, and trailing zeros are left out, so its size varies.
+A seed with certificates gave another run each time, since a Handout's size varied with HPKE's random bytes. That is fixed.
+
+## Tried
+
+[A patch](n-certificates-weigh-on-slow-links.patch) has relays drop repair that would wait over 3 s. Broken repairs in `walls` fell from 3 of 800 to none, but denials rose from 4 to 5, and on three hard scripts from 13 to 19 of 72. That may be noise. It is not merged until that is known.
 
 ## Not tried
 
