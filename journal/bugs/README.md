@@ -245,7 +245,7 @@ Some came from the fixes above, and were in no release.
 | [`forward --from-now` lost outages, and later raised old alarms](n-from-now-forgets-its-line.md) | fixed |
 | [The history kept a running gateway dark once its picture was narrowed](n-history-keeps-the-unwatched-dark.md) | fixed |
 | [After the loss of the outage file, the history and the list disagreed for good](n-history-outlives-the-outage-file.md) | fixed |
-| [A restart during a cut leaves a gateway retired that has run since](n-restart-hides-a-return.md) | fixed, but for [some narrow cases]( |
+| [A restart during a cut leaves a gateway retired that has run since](n-restart-hides-a-return.md) | open |
 | [A gateway with only a shared LAN never joins, and does not say why](n-split-lan-keeps-a-gateway-out.md) | fixed |
 | [Certificates make slow links and small budgets refuse more](n-certificates-weigh-on-slow-links.md) | open |
 | [A survivor was denied while its only finder waited](n-forsaken-survivor-denied.md) | fixed |

@@ -1,6 +1,6 @@
 # A restart during a cut leaves a gateway retired that has run since
 
-Status: fixed. [Some narrow cases](../returns.md#one-restart) are left. With a power cut both before the run and after it, this is [a limit](../limits-checked.md#addresses-and-returns).
+Status: open. One restart is fixed, but for [some narrow cases](../returns.md#one-restart), which have no test yet. With a power cut both before the run and after it, this is [a limit](../limits-checked.md#addresses-and-returns).
 
 ## Found by
 
