@@ -10,7 +10,7 @@ So that machine cannot tell what the fleet does from what a lack of CPU does.
 
 The rig is the one on which 0.5.0 failed: 40 machines of 8 cores, with 500 gateways to a process.
 
-A third was put before its run: does the same storm hold where the hosts withhold little CPU?
+A third question came from the first two runs, in which no machine was ever more than half busy: does the same storm hold with twice the processes? One machine's record of that run was too large for the fetch, and the machines were given back before we noticed. All three runs cost 75 core-hours.
 
 ## Every run
 
