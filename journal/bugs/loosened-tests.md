@@ -106,7 +106,7 @@ The lab's checker, `verify` and the model lost no line.
 
 ## Steady machines, streams and certificates
 
-A model that wrote none of these read each change to a test, fixture, checker or mutation since 4fbabda5.
+A model that wrote none of these read each change to a test, fixture, checker or mutation from 4fbabda5 to 83706960.
 
 | Looser | What became of it |
 |---|---|
