@@ -43,6 +43,13 @@ func (s *search) backdate(q *wire.Query, now base.Time) {
 	q.Ticket.Stamp, q.Age = s.stamp(since), max(wire.SpanOf(surely(now-since)), 1)-1
 }
 
+// recoverLostWord backdates a lookup's retry once a slow gateway's promised word is overdue. A new one would take two of its round trips.
+func (s *search) recoverLostWord(q *wire.Query, now base.Time) {
+	if s.role == origin && s.purpose == wire.Locate && s.promised >= longestPromise && now-s.roundAt > safety.LongestRoundTrip {
+		s.backdate(q, now)
+	}
+}
+
 // query returns a query of a search, dated now.
 func (p parts) query(s *search, purpose wire.Purpose, way wire.Way) *wire.Query {
 	now := p.Self.Now
@@ -175,9 +182,7 @@ func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	// A member that is looked up only because the roster names it is likely dead.
 	q.Doubt, q.Twice = e.tries > 0 || purpose == wire.Call, false
-	if s.role == origin && s.purpose == wire.Locate && s.promised >= longestPromise && a.Self.Now-s.roundAt > safety.LongestRoundTrip {
-		s.backdate(q, a.Self.Now) // a slow gateway's word has been lost on its way here, and a new one would take two of its round trips
-	}
+	s.recoverLostWord(q, a.Self.Now)
 	switch {
 	case e.denier.Address.IsValid():
 		q.Way = wire.Last
