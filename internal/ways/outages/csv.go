@@ -3,6 +3,7 @@ package outages
 import (
 	"encoding/csv"
 	"io"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -21,13 +22,23 @@ func (r *Report) WriteCSV(w io.Writer) error {
 	for _, o := range r.Outages {
 		address, _ := o.Gateway.Address.MarshalText() // It is empty if unknown.
 		_ = out.Write([]string{
-			audit.HexCell(o.Gateway.ID), audit.AsText(o.Gateway.Name), string(address), o.Reason, timeCell(o.Start.Time), timeCell(o.End.Time),
+			audit.HexCell(o.Gateway.ID), nameCell(o.Gateway.Name), string(address), o.Reason, timeCell(o.Start.Time), timeCell(o.End.Time),
 			strconv.FormatFloat(o.Seconds, 'f', -1, 64), string(o.EndedBy), strconv.FormatBool(o.Exact), timeCell(o.Start.After),
 			strconv.FormatBool(o.Partitioned), strconv.FormatBool(o.KeptRunning),
 		})
 	}
 	out.Flush()
 	return out.Error()
+}
+
+// numeral matches what a spreadsheet would take for a number, a date or a time.
+var numeral = regexp.MustCompile(`^\.?\d[\d.,:/%eE+-]*$`)
+
+func nameCell(name string) string {
+	if numeral.MatchString(name) {
+		return "'" + name
+	}
+	return audit.AsText(name)
 }
 
 func timeCell(t time.Time) string {

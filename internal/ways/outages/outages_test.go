@@ -59,3 +59,11 @@ func TestNamesStayTextInCSV(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesThatLookLikeNumbersOrDatesStayText(t *testing.T) {
+	for name, want := range map[string]string{"007": "'007", "1e5": "'1e5", "3-4": "'3-4", "2.10": "'2.10", "3 Mill Lane": "3 Mill Lane"} {
+		if got := nameCell(name); got != want {
+			t.Errorf("%q is written as %q, want %q", name, got, want)
+		}
+	}
+}
