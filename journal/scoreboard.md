@@ -81,6 +81,7 @@ The vetoes were the cause: [storms passed for walls](false-walls.md). A change t
 
 [Benchmarks](../docs/benchmarks.md#the-scoreboard) has `d089c67b` on seeds 691152 to 691156. By seed, `fades` gave up 2, 57, 3, 1 and 53; `sites` 10, 4, 33, 6 and 63; `cuts` 0, 12, 0, 5 and 2;
 `storm-weather` 198, 83, 172, 111 and 124; `mixed-storm` 218, 236, 140, 39 and 363; `storm-random` 4,534, 98,471, 0, 680 and 1,073.
+On the same seeds, the first batch (`4fbabda5`) gave up a mean of 286 in `fades`, 200 in `sites`, 93 in `cuts`, 2,165 in `storm-weather` and 1,438 in `mixed-storm`.
 
 **The short searches miss denials that come once in 50 replays.** A saving in views passed the board and 660 search runs, and denied a joiner in 8 of 344 replays of one saved case. A seeded test found that by chance.
 Each broad change also turned about five seeded tests red, and most of those had a real cause that shows on a few seeds in a hundred. So a green suite says little about such rates: replay a case hundreds of times.
