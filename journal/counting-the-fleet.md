@@ -69,6 +69,9 @@ Letting the votes begin a cut that lasts through the heal marked 32 of the 20% r
 In a storm that took 29% of 640, a watcher at the end of the line counted 58%, and for a moment in mid-repair under half. That began a cut, whose mark lasted 21 s, since the count stayed fallen.
 A count that is over a third, and back within a verdict's time, now marks only until repair has rested. Ending the mark with the dip would have let a short cut's evidence through unmarked.
 
+A burst of restarts could halve a count for a moment too. A far neighbor that has just come back has a view of one or two, and that stood for its whole part of the line.
+Among 600, with six of its neighbors restarted, the last gateway's count fell from 551 to 202. A joiner is now no lookout while its view has under three quarters of the mean size, and that count falls from 561 to 415.
+
 ## An old disk
 
 Only a newcomer took its neighbors' word for the fleet's size. Now any gateway heeds it whose own size is under three fifths of that, if most neighbors say so, or two do and its roster has as many ids.

@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open. With just under half of a fleet cut off and a quarter of its links slow, about one first denial in 1,000 comes before the mark. On field links none has been seen. Holding denials was tried, and lost.
+Status: open. With just under half of a fleet cut off and a quarter of its links slow, about one first denial in 8,000 comes before the mark, in one fleet of 300. On field links none has been seen. Holding denials was tried, and lost.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -108,3 +108,16 @@ Verdicts then overtook the vote more often. These are 130 fleets of 17 to 40 wit
 
 One more case was traced afterwards. An origin at the end of the line had four slow neighbors left, two of which voted. Its trials had just ended, and their views still listed the lost.
 So a third now also suffice for 3 s after a verdict, and the count without suspects may bear them out. The table was not taken again.
+
+## The origin's own vote
+
+We cut 49% off 300 such fleets (`firstDenials` in the census's tests), with 50 lookups a second from each side. In two of the four fleets that failed, the origin's own count without the overdue was under three fifths,
+but it was not among the voters, and the others fell one short of a third. It now counts as one, by a fresh count.
+
+| | Unmarked, of 46,150; fleets with one | The large side's marks with a fifth off, of 8,949 in 50 fleets | With a third off, of 8,750 |
+|---|---|---|---|
+| Before | 10; 4 | 88 | 3,416 |
+| Now | 6; 1 | 138 | 3,838 |
+
+The six that are left are one verdict, 2.5 s after the cut (seed 243). Those origins counted 59 to 74% even without the overdue, and no neighbor of theirs had voted. A storm that takes a fifth reads the same.
+Only a hold would mark them, and that has lost twice.

@@ -24,6 +24,5 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - The agent's SERVFAIL takes 5.9 s through dnsmasq.
 - `walls` seed 700108, with bridges at round trips of 0.7 and 1.4 s, was the one of 300 runs that denied, against 6 on 0.5.0. On the next build 20 replays denied nobody. It was not traced.
 - `TestASpellOfPoorLink...` fails on 1 other seed of 60, untraced. `TestGatewaysThatRunOnlyEveryFade...` fails on 3 of 50, where a healthy neighbor warns of a lossy link. `only-a-slow-neighbor-is-left` has a refusal in 1 replay of 200.
-- Among 20,000 simulated gateways, a burst of 20 restarts halved one gateway's count of the fleet for 0.1 s. On two builds that left a watch of the whole fleet stale 30 s later.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.

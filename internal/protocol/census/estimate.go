@@ -53,6 +53,9 @@ func fingerprint(table *overlay.Table) uint64 {
 		} else if n.ViewCurrent() {
 			sum--
 		}
+		if n.Joining {
+			sum = ^sum
+		}
 	}
 	return sum
 }
@@ -107,7 +110,7 @@ type sighted struct {
 
 // inSight lists this gateway, its neighbors and theirs in id order, and says where this one is.
 func inSight(self *base.Self, table *overlay.Table, leftOut absence) (sight []sighted, own int) {
-	hints, tick := table.Hints.Entries, overlay.TickOf(self.Now)
+	hints, tick, looksOut := table.Hints.Entries, overlay.TickOf(self.Now), lookingOut(table)
 	hinted := func(h *overlay.Hint) sighted {
 		return sighted{top: h.TopBits, gone: leftOut == suspected && h.Shunned(tick)}
 	}
@@ -123,7 +126,7 @@ func inSight(self *base.Self, table *overlay.Table, leftOut absence) (sight []si
 		for _, n := range neighbors {
 			addHintsBefore(n.ID)
 			gone := leftOut.silent(n, self.Now)
-			sight = append(sight, sighted{overlay.TopBits(n.Bits), gone, n.ViewCurrent() && !gone})
+			sight = append(sight, sighted{overlay.TopBits(n.Bits), gone, !gone && looksOut(n)})
 		}
 	}
 	lower, _ := slices.BinarySearchFunc(table.Neighbors, self.ID, func(n *overlay.Neighbor, id skipplus.ID) int { return cmp.Compare(n.ID, id) })
@@ -137,6 +140,19 @@ func inSight(self *base.Self, table *overlay.Table, leftOut absence) (sight []si
 		}
 	}
 	return sight, own
+}
+
+// lookingOut returns the test of whether a neighbor's view shows all that its walk passes. A joiner's is at first so short that it would
+// hide its part of the line. Its word alone does not tell, since a far one is heard so seldom that it seems to be joining for minutes.
+func lookingOut(table *overlay.Table) func(*overlay.Neighbor) bool {
+	var sizes [1 << 8]int
+	for i := range table.Hints.Entries {
+		sizes[uint8(table.Hints.Entries[i].Holder)]++
+	}
+	return func(n *overlay.Neighbor) bool {
+		short := 4*sizes[uint8(n.Slot)]*len(table.Neighbors) < 3*len(table.Hints.Entries)
+		return n.ViewCurrent() && (!n.Joining || !short)
+	}
 }
 
 // countBeyond estimates how many gateways lie past the one at a place in a list.

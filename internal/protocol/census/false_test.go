@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -106,5 +107,27 @@ func TestAHandfulNeverRememberMoreThanTheyAre(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A far neighbor's view stands for a large part of the line, and is all but empty while that neighbor joins.
+func TestRestartsOfFarNeighborsKeepTheCountClearOfAVote(t *testing.T) {
+	world, nodes := converged(t, 600)
+	for _, counter := range []*sim.Node{nodes[0], nodes[150], nodes[300], nodes[599]} {
+		status := counter.Status()
+		lowest, far := status.Reach.Now, slices.Concat(status.Neighbors[:3], status.Neighbors[len(status.Neighbors)-3:])
+		for _, n := range nodes {
+			if slices.ContainsFunc(far, func(p gateway.Neighbor) bool { return p.ID == n.ID() }) {
+				n.Stop()
+				n.Start()
+			}
+		}
+		for range 200 {
+			world.RunFor(20 * time.Millisecond)
+			lowest = min(lowest, counter.Status().Reach.Now)
+		}
+		if lowest < status.Reach.Now*2/3 {
+			t.Errorf("the count of %v fell from %d to %d", counter.ID(), status.Reach.Now, lowest)
+		}
 	}
 }

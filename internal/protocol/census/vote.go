@@ -173,7 +173,7 @@ func (c *Census) inherit() {
 }
 
 // outvoted reports whether most neighbors are near half, and this gateway's own count has fallen enough to believe them.
-// While some are on trial, or just were, a third will do.
+// While some are on trial, or just were, a third will do, of whom this gateway may be one.
 func (c *Census) outvoted(r Reach) bool {
 	if r.Before <= safety.SiteSize {
 		return c.Vote() > 0 // a handful need no second opinion
@@ -181,11 +181,15 @@ func (c *Census) outvoted(r Reach) bool {
 	short := func(count int) bool { return 6*count < 5*r.Before }
 	agrees := c.Vote() > 0 || r.nearly()
 	steps, without := c.votes()
-	switch {
-	case len(steps) >= fewVoters && 2*len(steps) >= without && (c.missesSome() || (c.self.Now-c.verdictAt).Abs() < safety.LongestRoundTrip):
-		// The first denials come before all have voted, and before slow neighbors' views have changed.
-		return agrees || short(r.Now) || short(count(c.self, c.table, suspected))
-	case agrees:
+	if c.missesSome() || (c.self.Now-c.verdictAt).Abs() < safety.LongestRoundTrip {
+		// The first denials come before all have voted, this gateway too, and before slow neighbors' views have changed.
+		aThird := func(voters int) bool { return voters >= fewVoters && 2*voters >= without }
+		if aThird(len(steps) + 1) {
+			r.Now = min(r.Now, count(c.self, c.table, suspected))
+			return agrees || r.nearly() || aThird(len(steps)) && short(r.Now)
+		}
+	}
+	if agrees {
 		return len(steps)+1 >= without
 	}
 	return short(r.Now) && len(steps) > without
