@@ -55,6 +55,11 @@ We played `storm` with 2,000 gateways on ten loopback hosts, once for each cell.
 
 It was not kept. Those stalls are beyond P8, but virtual machines do share hosts, and a denial is worse than a wait.
 
-## Next
+## On 600 cores
 
-Play it again with the loops as they are now, on about 600 cores, or with `--real-links`. Then lower the peak: a return's 7.7 million a second is what sizes the rig.
+These questions too were written before the machines were borrowed. One machine cannot answer them, since the return's peak alone takes about 400 cores.
+
+4. With every core in use, and a quarter as many datagrams through each tunnel, does `storm` keep its promises? If it still does not, the cause is in the protocol, and no rig cures it.
+5. Do `partition` and `garbage`, which have not been played at this size, fail in some way of their own?
+
+The smallest rig above that peak is about 600 cores. We take 150 machines of 4, with 400 gateways in one process on each.
