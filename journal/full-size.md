@@ -63,3 +63,14 @@ These questions too were written before the machines were borrowed. One machine 
 5. Do `partition` and `garbage`, which have not been played at this size, fail in some way of their own?
 
 The smallest rig above that peak is about 600 cores. We take 150 machines of 4, with 400 gateways in one process on each.
+
+Both runs are of 17560659, and cost 76 core-hours together. We gave the machines back before `partition`, since it would have shown the same cause.
+
+| Run | Cold start, s | Gave up | Joins never acknowledged | Living evicted | GB | Promises broken |
+|---|---|---|---|---|---|---|
+| `storm` 53101 | 20.2 | 45,089 of 962,000 | 1,291 of 12,004 | 46 | 17.4 | P1 (3 late), P9 (2) |
+| `garbage` 53102 | 23.3 | 873 of 1,000,000 | 0 of 4 | 6 | 23.1 | P1 (14 late) |
+
+**So our guess was wrong: twice the cores made the storm worse, and the cause is in the protocol.** The machines were 55 to 78% busy, and live p99 stayed under 1.7 s.
+The profiles show what the simulator, where computing takes no time, could not. Passing on vetoes took 15% of the gateways' CPU in `storm`, and 26% in `garbage`, though neither has a wall, and nobody dies in the second.
+The tunnel took about half of each machine's CPU.
