@@ -127,12 +127,16 @@ func repairsBySeeds(repairs []Repair) [][]Repair {
 
 func seconds(r Repair) float64 { return r.Seconds }
 
+func kilobytesEach(r Repair) float64 {
+	return float64(r.Meter.PacketBytes) / 1000 / float64(r.Gateways)
+}
+
 func hubTerm(r Repair) float64 { return r.HubSeconds }
 
 // WriteScaling writes a row for each start and size, with the worst of each figure over the seeds.
 func WriteScaling(out io.Writer, repairs []Repair) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "start\tgateways\trepair s\tlog² n bound s\thub term s\trounds\tpeak pointers\tpeak datagrams/round\t"+
+	fmt.Fprintln(table, "start\tgateways\trepair s\tlog² n bound s\thub term s\trounds\tkB each\tpeak pointers\tpeak datagrams/round\t"+
 		"published: rounds\tpeak degree\tpeak messages/round\t")
 	for _, group := range repairsBySeeds(repairs) {
 		count := func(value func(Repair) int) string {
@@ -142,9 +146,9 @@ func WriteScaling(out io.Writer, repairs []Repair) error {
 			return "-"
 		}
 		t, slowest := group[0].Trial, worst(group, seconds)
-		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.0f\t%.1f\t%.0f\t%s\t%s\t%s\t%s\t%s\t\n",
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.0f\t%.1f\t%.0f\t%.0f\t%s\t%s\t%s\t%s\t%s\t\n",
 			t.Scenario, t.Gateways, slowest, BoundSeconds(float64(t.Gateways)), worst(group, hubTerm),
-			math.Ceil(slowest/gateway.DefaultRound.Seconds()),
+			math.Ceil(slowest/gateway.DefaultRound.Seconds()), worst(group, kilobytesEach),
 			count(func(r Repair) int { return r.Meter.PeakPointers }),
 			count(func(r Repair) int { return r.Meter.PeakDatagrams }),
 			count(func(r Repair) int { return r.Published.Rounds }),
