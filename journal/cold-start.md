@@ -104,11 +104,24 @@ That is not mended. A keeper without tenure could pass a query on at most once a
 
 On a later build it no longer shows, and we do not know which change did that. Seed 1 at 8,000 had no violation, and 72 of 363,000 requests gave up. The first 70 s of seed 2 at 12,000 had none, and 216 gave up. A range about the dark still costs about 700 datagrams.
 
-## At 60,000, `black-start` refuses ranges for 35 s
+## At 60,000, `black-start` refused ranges for 35 s
 
 Seed 1 was stopped at 120 s of 210, after 8,700 CPU-seconds, and its record cannot be judged. Counted raw, 17,000 of the 18,400 ranges in the first 30 s of the return gave up, and none after 40 s. Lookups were answered throughout.
 
 With 4,000 gateways, 56,000 more ids on their disks changed nothing. The 300 newcomers of a full fleet did: 873 of 10,000 requests gave up, against none. In that seed old disks return first, so the newcomers are new again, at three a second.
 A roster is first trusted once it has stopped growing for 4.6 s, and none ever does.
 
-[Letting a trickle pass for quiet](cold-start-trickle.patch) lost. 608 still gave up, and 42 of those broke P9: later disks bring the other newcomers in bulk, and the signs of that silence all rosters again. **This is not mended.**
+A first try let a trickle pass for quiet, and lost: later disks bring the other newcomers in bulk, and signs of that silenced all rosters again. So we counted the rosters in each state, second by second, and who gave each sign.
+These are the first 60 s of the return among 2,000, with 300 newcomers, once each:
+
+| Build | Gave up, of 24,000 | Rosters |
+|---|---|---|
+| Before | 276 | None is trusted for 35 s |
+| A roster has stopped growing if it gains no more than a 64th of its disk's ids, and none in bulk. A disk's further ids go out in bulletins | 84, and 2 violations | Trusted after 8 s, and silent from 27 to 43 s |
+| Also no sign for a joiner that a disk lists and that was met a moment ago. **Chosen** | 4 | Trusted after 8 s. A tenth fall silent once |
+| Also no sign for ids in bulk, unless two acknowledged strangers have met | 3 | None falls silent |
+
+We had blamed the pulls for the signs. The first came from a joiner that took its fellows for a crowd that had run apart, since its newer disk listed one that the fleet lacked.
+The last row was not kept: it gains nothing, and would leave a heal without a sign if a joiner were at one end of every new edge. Raising a disk's ids page by page failed a test of large merges, so they are raised after the pull, and only if there are 1,024 at most.
+
+Among 12,000 with 300 newcomers, 3 of 122,000 gave up in the first 50 s, all in the first seconds, before anyone had tenure. That build still raised them page by page.
