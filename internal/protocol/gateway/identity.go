@@ -105,24 +105,24 @@ func (id *identity) takes(from *session.Sender, datagram []byte, err error) bool
 	return false
 }
 
-// takeProofs comes before the messages of a datagram are read.
-func (id *identity) takeProofs(from *session.Sender) {
-	if id != nil {
-		id.guard.Take(from, id.guard.Port.Unread())
+// takeProofs comes before the messages of a datagram are read, and reports whether they may be.
+func (id *identity) takeProofs(from *session.Sender) bool {
+	if id == nil {
+		return true
 	}
+	id.guard.Take(from, id.guard.Port.Unread())
+	_, barred := id.guard.Barred(from.Pointer, from.Boot)
+	return !barred
 }
 
 // admit judges the message that has just been read from the start of unread.
-func (id *identity) admit(from *session.Sender, message wire.Message, unread []byte) proof.Verdict {
+func (id *identity) admit(from *session.Sender, message wire.Message, unread []byte) bool {
 	if id == nil {
-		return proof.Pass
-	}
-	if _, barred := id.guard.Barred(from.Pointer, from.Boot); barred {
-		return proof.Stop
+		return true
 	}
 	switch message.(type) {
 	case *wire.Certificate, *wire.Proof:
-		return proof.Skip
+		return false
 	case *wire.Keying, *wire.Digest, *wire.Fetch, *wire.Excerpt:
 		id.keyring.Hear(from, message)
 	}

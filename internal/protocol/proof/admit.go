@@ -9,22 +9,11 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// Verdict is what becomes of a message.
-type Verdict uint8
-
-// The verdicts. What is held is read again once it has been proved.
-const (
-	Pass Verdict = iota
-	// Skip holds or drops the message.
-	Skip
-	// Stop does so with the rest of its datagram too.
-	Stop
-)
-
-// Admit is the list of all that needs proof. unread is the datagram from this message on, and rest what follows the message.
-func (g *Guard) Admit(from *session.Sender, message wire.Message, unread, rest []byte) Verdict {
+// Admit is the list of all that needs proof. What it does not admit is held, and read once it has been proved.
+// unread is the datagram from this message on, and rest what follows the message. That never waits with it, as it may have a veto.
+func (g *Guard) Admit(from *session.Sender, message wire.Message, unread, rest []byte) bool {
 	if g.Lenient() {
-		return Pass
+		return true
 	}
 	h := held{from: *from}
 	switch m := message.(type) {
@@ -36,8 +25,7 @@ func (g *Guard) Admit(from *session.Sender, message wire.Message, unread, rest [
 		// A neighbor's run proves itself once, and this gateway's own Sync changes nothing.
 		known := g.Table.Neighbors.At(from.Pointer) != nil && g.answers(from.Pointer, from.Boot) || from.ID == g.Self.ID && from.Boot == g.Port.Boot()
 		if m.Echo != 0 && !known && g.need(&h, answer{from.Pointer, from.Boot, nonceOf(m.Echo)}) {
-			g.hold(h, unread)
-			return Stop
+			rest = g.afterStanding(rest)
 		}
 	case *wire.Update:
 		g.needUpdate(&h, m)
@@ -53,10 +41,21 @@ func (g *Guard) Admit(from *session.Sender, message wire.Message, unread, rest [
 		h.leaves = !g.left(h.gone)
 	}
 	if len(h.needs) == 0 && !h.leaves {
-		return Pass
+		return true
 	}
 	g.hold(h, unread[:len(unread)-len(rest)])
-	return Skip
+	return false
+}
+
+// afterStanding skips the message that means nothing without the Sync before it.
+func (g *Guard) afterStanding(messages []byte) []byte {
+	if len(messages) > 0 {
+		next, rest, _ := g.decoder.Next(messages)
+		if _, is := next.(*wire.Standing); is {
+			return rest
+		}
+	}
+	return messages
 }
 
 // nonceOf is never zero, which would ask only for an address.

@@ -18,6 +18,8 @@ const (
 	maxDemands = 6
 	// What is held is looked at looksPerRound times a round. A proof that follows its message has come by the first look.
 	looksPerRound = 4
+	// On a slow link, one look asks for slowBatch proofs, which its queue holds. The next waits for the time that slowBatchBytes take, so they leave a third of it free.
+	slowBatch, slowBatchBytes = 4, 1440
 )
 
 // waiting is what lacks a proof.
@@ -84,15 +86,14 @@ func (g *Guard) Release() {
 // Advance asks for the proofs that are lacking, sends those that are owed, and returns when it is next needed.
 func (g *Guard) Advance() base.Time {
 	w, now, rest := &g.waiting, g.Self.Now, g.Self.Round/looksPerRound
-	if len(w.held) > 0 && (now >= w.lookAt || w.lookAt > now+rest) {
+	longest := g.Pacer.AirTime(slowBatchBytes)
+	if len(w.held) > 0 && (now >= w.lookAt || w.lookAt > now+max(rest, longest)) {
 		w.lookAt = now + rest
 		before := len(w.held)
 		w.held = slices.DeleteFunc(w.held, func(h held) bool { return h.since > now || h.since < now-holdFor })
 		g.Self.Counters.Unproved += uint64(before - len(w.held))
-		for _, h := range w.held {
-			for i := 0; i < len(h.needs) && now-h.since >= rest/2 && !g.outbox.crowded(); i++ {
-				g.demand(&h.from, h.needs[i])
-			}
+		if made := g.demandAll(now - rest/2); g.Pacer.Slowed() {
+			w.lookAt = now + max(rest, longest*base.Time(made)/slowBatch)
 		}
 	}
 	if len(w.held) == 0 {
@@ -101,15 +102,30 @@ func (g *Guard) Advance() base.Time {
 	return min(w.lookAt, g.outbox.Drain())
 }
 
+// demandAll asks for what has been lacking since a time, and returns how many demands it has made.
+func (g *Guard) demandAll(since base.Time) (made int) {
+	for _, h := range g.waiting.held {
+		for _, need := range h.needs {
+			if h.since > since || g.outbox.crowded() || made == slowBatch && g.Pacer.Slowed() {
+				return made
+			}
+			if !g.proves(need) && g.demand(&h.from, need) {
+				made++
+			}
+		}
+	}
+	return made
+}
+
 // demand asks the gateway itself and whoever spoke for it in turn. The first spreads a crowd's load, and the second saves a slow link's.
-func (g *Guard) demand(from *session.Sender, a answer) {
+func (g *Guard) demand(from *session.Sender, a answer) (made bool) {
 	d, _ := g.waiting.asked.Get(a, maxHeld*base.DefaultBudget)
 	since := (g.Self.Now - d.lastAt).Abs()
 	if since > holdFor {
 		d.count = 0
 	}
 	if d.count >= maxDemands || d.count > 0 && since < g.Pacer.Timeout(0)*base.Time(d.count+1)/2 {
-		return
+		return false
 	}
 	m, to := &wire.Proof{Step: wire.Demand, Pointer: a.Pointer, Nonce: a.nonce, Number: g.knownAt(a.Address)}, a.Address
 	if a.nonce != 0 {
@@ -119,4 +135,5 @@ func (g *Guard) demand(from *session.Sender, a answer) {
 	}
 	g.outbox.Post(to, m)
 	g.waiting.asked.Put(a, demands{d.count + 1, g.Self.Now}, maxHeld*base.DefaultBudget)
+	return true
 }
