@@ -1,17 +1,15 @@
 package chaos
 
-import (
-	"errors"
-	"testing"
-
-	"fernmoor.example/fernmoor/internal/base/knownbug"
-)
+import "testing"
 
 func TestABridgeBearsTheProofsThatCrossIt(t *testing.T) {
 	t.Parallel()
-	shown := denialIn(readScript(t, "testdata/rare/proofs-cross-a-narrow-bridge.txt").WithCertificates(), 1)
-	if found := Bridges.Generate(Clean, 100003, Links, Budgets, Pairs, Watchers).WithCertificates().Run(Log{}); len(found) > 0 {
-		shown = errors.Join(shown, errors.New(found[0].String()))
+	if err := denialIn(readScript(t, "testdata/rare/proofs-cross-a-narrow-bridge.txt").WithCertificates(), 1); err != nil {
+		t.Error(err)
 	}
-	knownbug.Sometimes(t, "n-certificates-weigh-on-slow-links", shown)
+	for _, script := range []*Script{readScript(t, "testdata/certified/bridge-relays-stale-handshakes.txt"), Bridges.Generate(Clean, 100003, Links, Budgets, Pairs, Watchers)} {
+		if found := script.WithCertificates().Run(Log{}); len(found) > 0 {
+			t.Error(found[0])
+		}
+	}
 }

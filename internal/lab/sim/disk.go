@@ -20,11 +20,12 @@ const (
 
 // disk holds a gateway's remembered peers, its fleet's size, its roster and its link's rate.
 type disk struct {
-	peers         []wire.Pointer
-	fleet         gateway.FleetMemory
-	roster        gateway.Roster
-	retirements   register.Table
-	sightings     []register.Sighting
+	peers       []wire.Pointer
+	fleet       gateway.FleetMemory
+	roster      gateway.Roster
+	retirements register.Table
+	// witnessed goes by the world's clock.
+	witnessed     register.Witnessed
 	keyring       gateway.Keyring
 	keyringDue    bool
 	rate          int
@@ -47,7 +48,8 @@ func (n *Node) Save() {
 		n.disk.roster, n.disk.rate = n.core.Roster(), n.core.OwnLink().MeasuredRate
 	}
 	if g := n.current(); g != nil {
-		n.disk.retirements, n.disk.sightings = g.Retirements(), g.Sightings()
+		n.disk.retirements, n.disk.witnessed = g.Retirements(), g.Witnessed()
+		n.disk.witnessed.Began -= n.clockOffset
 	}
 	if peers := n.Remembered(); len(peers) > 0 {
 		n.disk.peers = peers
@@ -60,7 +62,7 @@ func (n *Node) Disk() []wire.Pointer { return slices.Clone(n.disk.peers) }
 // SetDisk replaces the saved peers, and loses all else. Nil wipes the disk.
 func (n *Node) SetDisk(peers []wire.Pointer) {
 	n.disk.peers, n.disk.fleet, n.disk.roster, n.disk.rate = slices.Clone(peers), gateway.FleetMemory{}, gateway.Roster{}, 0
-	n.disk.retirements, n.disk.sightings, n.disk.keyring = register.Table{}, nil, gateway.Keyring{}
+	n.disk.retirements, n.disk.witnessed, n.disk.keyring = register.Table{}, register.Witnessed{}, gateway.Keyring{}
 }
 
 // SetGeneration dates the saved roster, as if its fleet had run for so many weeks.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -164,6 +165,38 @@ func TestRevocationsOnBothSidesOfACutMerge(t *testing.T) {
 	f.mustAnswer(calls, west, east)
 	f.mustSettle(others)
 	f.mustFind(nodes[1], nodes[third])
+}
+
+func TestTheNextKeyCrossesABridge(t *testing.T) {
+	f, nodes := certifiedFleet(t, 4, 30)
+	site, rest := nodes[:4], nodes[5:]
+	f.Block(site, rest)
+	f.Block(rest, site)
+	f.RunFor(time.Minute)
+	calls, old := f.load(nodes, time.Minute), keysOf(nodes[0])
+	rest[0].Revoke(f.Authority.Revocation(1))
+	f.mustAll(nodes, f.Now(), 5*time.Second, "the next key is accepted", func(n *Node) bool { return len(keysOf(n)) > 1 })
+	f.mustShutOut(nodes, old)
+	f.mustAnswer(calls)
+}
+
+func TestAGatewayWithNoKeyFileKnowsThatOthersHaveOne(t *testing.T) {
+	f, nodes := convergedFleet(t, 12)
+	f.Authority = issuer.New("fleet")
+	first, second := nodes[10], nodes[11]
+	for i, n := range append(nodes, second) {
+		n.Stop()
+		f.RunFor(time.Second)
+		if n == first || n == second {
+			n.Config.Keys = nil
+		}
+		n.Config.Credentials = cmp.Or(n.Config.Credentials, f.Authority.Enroll(n.ID()))
+		n.Start(nodes[min(max(i-1, 1), 10)].Address())
+		f.mustJoin(n)
+		if _, known := n.current().KeyFileAt(nil); !known {
+			t.Errorf("start %d knows of none", i)
+		}
+	}
 }
 
 func TestAStreamOfRevocationsFailsNoRequest(t *testing.T) {

@@ -49,6 +49,8 @@ type Node struct {
 	// blocks are the sets that its datagrams do not reach.
 	blocks []*nodeSet
 
+	// StaysOn says that only the process ever stops, and the machine's clock runs on.
+	StaysOn bool
 	// OnSend, if set, sees each datagram that the gateway sends. It runs on a worker, and must copy what it keeps.
 	OnSend func(to netip.AddrPort, datagram []byte)
 	// Config applies at the next Start, which fills in Address, Seeds, Remembered, Fleet, Entropy and Workspace.
@@ -98,12 +100,12 @@ func (n *Node) boot(seeds []netip.AddrPort) {
 	config.Address, config.Seeds, config.Remembered = n.address, slices.Clone(seeds), n.Disk()
 	config.Fleet, config.Roster, config.Workspace = n.disk.fleet, n.disk.roster, &n.shard.workspace
 	config.MeasuredRate, config.Retirements, config.Keyring = n.disk.rate, n.disk.retirements, n.disk.keyring
-	config.Sightings = n.disk.sightings
 	for i := 0; i < len(config.Entropy); i += 8 {
 		binary.LittleEndian.PutUint64(config.Entropy[i:], n.random.Uint64())
 	}
 	// Half the clocks start at zero, as the agent's does, and the others anywhere.
 	n.clockOffset = time.Duration(n.random.Int64N(2)*n.random.Int64N(int64(maxClockOrigin))) - n.now
+	config.Witnessed = n.recallWitnessed()
 	previous := n.meter
 	n.restartMeter()
 	n.meter.Follow(&previous)

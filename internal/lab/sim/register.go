@@ -22,3 +22,12 @@ func (n *Node) WriteRetirements(entries ...register.Entry) {
 
 // SetRetirements replaces the saved register, as a restore does.
 func (n *Node) SetRetirements(saved register.Table) { n.disk.retirements = saved }
+
+func (n *Node) recallWitnessed() register.Witnessed {
+	if !n.StaysOn {
+		n.disk.witnessed.Timeline = 0
+	}
+	w := n.disk.witnessed
+	w.Began += n.clockOffset
+	return w
+}

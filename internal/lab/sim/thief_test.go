@@ -5,14 +5,12 @@ import (
 	"crypto/hpke"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"math"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -62,7 +60,7 @@ func (f fleet) handOut(stolen, dupe *Node, keys ...handedKey) {
 	f.must(err)
 	m := &wire.Keying{
 		Step: wire.Handout, Key: wire.KeyName{Set: digestOfRevoked(), Rank: keys[len(keys)-1].Rank, ID: 1}, Set: digestOfRevoked(),
-		Sender: own.ID, Number: uint64(own.Number), Content: sealed, Signature: hello,
+		Sender: own.ID, Number: uint64(own.Number), Content: sealed, Lenient: true, Signature: hello,
 	}
 	m.Signature = own.Sign(credential.Statement{Purpose: "keying", Network: skipplus.DefaultNetwork, Content: encoder.Append(nil, m)})
 	header.Counter++
@@ -92,16 +90,20 @@ func TestARevokedGatewayCannotPlantAKeyThroughANewcomer(t *testing.T) {
 	}
 }
 
-// An agent that warns of a key file refuses to revoke anybody.
+// Only the one that the thief has told itself warns, and none holds that against its revocation.
 func TestAMemberCannotMakeAFleetBelieveInAKeyFile(t *testing.T) {
 	f, nodes := certifiedFleet(t, 1, 20)
 	f.handOut(nodes[5], nodes[12], handedKey{Secret: wire.Key{1}, Set: digestOfRevoked(), Rank: rankFiled})
 	f.RunFor(time.Minute)
-	var shown error
-	if slices.Contains(nodes[0].Status().Warnings, base.Warning{Code: base.WarnFleetKey}) {
-		shown = errors.New("a fleet that never had a key file warns of one")
+	revocation := []register.Entry{{Key: skipplus.ID(nodes[5].Config.Credentials.Number)}}
+	for _, n := range nodes {
+		if id, known := n.current().KeyFileAt(revocation); known {
+			t.Errorf("%v would refuse the revocation on the word of %v", n.ID(), id)
+		}
+		if warns := slices.Contains(n.Status().Warnings, base.Warning{Code: base.WarnFleetKey}); warns != (n == nodes[12]) {
+			t.Errorf("%v warns of a key file: %v", n.ID(), warns)
+		}
 	}
-	knownbug.Always(t, "n-member-feigns-a-key-file", shown)
 }
 
 func TestARetirementByAMemberCanBeUndone(t *testing.T) {
@@ -138,20 +140,18 @@ func TestARepeatedAddressUndoesNoRetirement(t *testing.T) {
 	}
 }
 
-func TestAMemberCannotWriteAnUndoing(t *testing.T) {
+func TestARevokedMemberHasUsedUpNobodysVersions(t *testing.T) {
 	f, nodes := certifiedFleet(t, 1, 20)
-	retired := register.Retirement(nodes[10].ID(), register.Reversed(0), 1)
+	stolen, center, id := nodes[5], nodes[0], nodes[10].ID()
 	nodes[10].PowerCut()
-	f.RunFor(time.Minute)
-	nodes[0].WriteRetirements(retired)
-	f.RunFor(10 * time.Second)
-	nodes[5].WriteRetirements(register.Entry{Key: retired.Key, Version: math.MaxUint64 - 1})
-	f.RunFor(10 * time.Second)
-	var shown error
-	if !register.IsRetired(nodes[0].Retirements().Get(retired.Key).Version) {
-		shown = errors.New("a gateway that has not run is no longer retired, and no version is left to retire it with")
+	for _, version := range []uint64{register.Ceiling(0), register.Ceiling(1), math.MaxUint64 - 1} {
+		stolen.WriteRetirements(register.Entry{Key: id, Version: version})
+		f.RunFor(10 * time.Second)
 	}
-	knownbug.Always(t, "n-retirements-need-no-proof", shown)
+	f.revoke(center, stolen)
+	f.RunFor(time.Minute)
+	center.WriteRetirements(register.Retirement(id, register.Reversed(center.Retirements().Get(id).Version), 1))
+	f.mustAll(allBut(f.Up(), stolen), f.Now(), 10*time.Second, "holds the retirement", func(n *Node) bool { return register.IsRetired(n.Retirements().Get(id).Version) })
 }
 
 func TestAReturnUndoesARetirementWithCertificates(t *testing.T) {

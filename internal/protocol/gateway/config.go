@@ -67,8 +67,8 @@ type Config struct {
 	Roster Roster
 	// Retirements is what Gateway.Retirements returned then.
 	Retirements register.Table
-	// Sightings is what Gateway.Sightings returned then.
-	Sightings []register.Sighting
+	// Witnessed is what Gateway.Witnessed returned then.
+	Witnessed register.Witnessed
 	// Center says that it keeps a standing picture. Its fleet then dates sightings even before the first retirement.
 	Center bool
 	// MeasuredRate is what Gateway.MeasuredRate returned then. StatedRate, unless zero, states the link's rate instead, in bytes a second.

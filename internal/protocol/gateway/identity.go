@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -60,6 +61,11 @@ func (g *Gateway) Keyring() Keyring {
 func (g *Gateway) Revoke(now base.Time, entries ...register.Entry) {
 	g.setClock(now)
 	g.identity.keyring.Write(entries...)
+}
+
+// KeyFileAt returns a gateway that admits others with only a key file, if one is known that these would not revoke. This one must have credentials.
+func (g *Gateway) KeyFileAt(revoking []register.Entry) (skipplus.ID, bool) {
+	return g.identity.keyring.KeyFileAt(revoking)
 }
 
 // Keys returns those that are accepted. The first one seals.

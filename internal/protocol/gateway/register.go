@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"math"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -10,8 +12,8 @@ import (
 // Retirements returns this gateway's copy of that register, at no cost. It is for the disk too.
 func (g *Gateway) Retirements() register.Table { return g.retirements.Table() }
 
-// Sightings returns when its neighbors, and the last that it has had, were heard. They are for the disk.
-func (g *Gateway) Sightings() []register.Sighting { return g.retirements.Sightings() }
+// Witnessed returns when its neighbors, and the last that it has had, were heard. That is for the disk.
+func (g *Gateway) Witnessed() register.Witnessed { return g.retirements.Witnessed() }
 
 // CutOff reports whether it marks its answers by its own count or its neighbors'.
 func (g *Gateway) CutOff() bool { return g.mark.CutOff() }
@@ -28,6 +30,13 @@ func (g *Gateway) RetirementsBehind() bool {
 func (g *Gateway) WriteRetirements(now base.Time, entries ...register.Entry) {
 	g.setClock(now)
 	g.retirements.Write(entries...)
+}
+
+func (g *Gateway) versionCeiling() uint64 {
+	if g.identity == nil {
+		return math.MaxUint64
+	}
+	return register.Ceiling(g.identity.keyring.InForce())
 }
 
 // sightAnswer undoes the retirement of each gateway that a search has found.

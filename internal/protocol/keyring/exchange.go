@@ -88,7 +88,7 @@ func (k *Keyring) followLead() base.Time {
 		if n := k.Overlay.Draw(); n != nil && l.tries%2 == 1 {
 			to = n.Address
 		}
-		k.greet(to, wire.Hello)
+		k.greet(k.Port.NextHop(to), wire.Hello) // Behind a block it asks the relay, which passes on nothing under the public key.
 		l.tries, l.dueAt = l.tries-1, k.Self.Now+k.greetAgainAfter()
 	}
 	return l.dueAt
@@ -111,7 +111,7 @@ func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 func (k *Keyring) post(to netip.AddrPort, step wire.KeyingStep, content, answered []byte) {
 	m := &wire.Keying{
 		Step: step, Key: k.ring.best().KeyName, Set: k.set.digest, Sum: k.summary.Sum, Weight: k.summary.Weight,
-		Sender: k.Own.ID, Number: uint64(k.Own.Number), Content: content,
+		Sender: k.Own.ID, Number: uint64(k.Own.Number), Content: content, Lenient: k.Lenient(),
 	}
 	m.Signature = k.Own.Sign(k.statement(*m, answered))
 	k.exchange.outbox.Post(to, append(k.Certificates.Pieces(k.Own.ID, k.Own.Number), m)...)
@@ -141,6 +141,7 @@ func (k *Keyring) onKeying(from netip.AddrPort, m *wire.Keying) {
 		k.exchange.outbox.Post(from, &wire.Keying{Step: wire.Refusal})
 	case err != nil || !k.statement(*m, answered).SignedBy(key, m.Signature) || k.Revoked(k.Own.Number):
 	case m.Step == wire.Handout:
+		k.noteFiler(m)
 		k.onHandout(from, m)
 	default:
 		k.onHello(from, m)
@@ -169,7 +170,7 @@ func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 	}
 	own := k.ring.best().KeyName
 	switch {
-	case m.Set != k.set.digest:
+	case m.Set != k.set.digest, k.Lenient() && m.Key.ID == own.ID:
 		k.post(from, wire.Handout, nil, m.Content)
 	case k.fits(own) && !k.behind() && (!k.fits(m.Key) || better(own, m.Key)):
 		k.post(from, wire.Handout, k.sealRing(m.Content), m.Content)

@@ -46,7 +46,9 @@ type set struct {
 type Keyring struct {
 	Parts
 	// fileKeys are those of a fleet that is moving to certificates.
-	fileKeys    []wire.Key
+	fileKeys []wire.Key
+	// filers are the last two gateways to have signed that they have some.
+	filers      [2]credential.Holder
 	revocations register.Register
 	// set is derived from the table that summary sums up, and last changed at changedAt.
 	set       set
@@ -91,18 +93,13 @@ func (k *Keyring) Revoked(number credential.Number) bool {
 	return k.revocations.Table().Get(skipplus.ID(number)).Version != 0
 }
 
-// Lenient reports whether gateways with only a key file are admitted. The first revocation ends that.
-func (k *Keyring) Lenient() bool {
-	return len(k.fileKeys) > 0 && k.set.count == 0 && k.ring.current.Count == 0
-}
-
-// Filed reports whether the fleet still talks under the key of a key file, and nothing has been revoked.
-func (k *Keyring) Filed() bool { return k.set.count == 0 && k.ring.best().Rank == filed }
-
-// SetFileKeys replaces those. They count only while the keyring is lenient.
-func (k *Keyring) SetFileKeys(keys []wire.Key) {
-	k.fileKeys = keys
-	k.review()
+// InForce is how many revocations every key that is accepted was made after.
+func (k *Keyring) InForce() uint32 {
+	count := k.set.count
+	for _, key := range k.ring.all() {
+		count = min(count, key.Count)
+	}
+	return count
 }
 
 // Write takes in revocations that have been checked, and spreads them.
@@ -174,6 +171,9 @@ func (k *Keyring) Audit() {
 	k.ring.audit(k.Self.Now)
 	k.exchange.audit(k.Self.Now)
 	k.review()
+	if k.seeksFilers() && len(k.Overlay.Neighbors) > 0 {
+		k.greet(k.Overlay.Draw().Address, wire.Hello)
+	}
 }
 
 // Warnings returns the trouble that lasts as long as its cause.
@@ -181,7 +181,7 @@ func (k *Keyring) Warnings() (warnings []base.Warning) {
 	if k.Revoked(k.Own.Number) {
 		warnings = append(warnings, base.Warning{Code: base.WarnRevoked})
 	}
-	if k.Filed() {
+	if _, known := k.KeyFileAt(nil); known {
 		warnings = append(warnings, base.Warning{Code: base.WarnFleetKey})
 	}
 	return warnings

@@ -76,6 +76,9 @@ func (k *Keyring) Hear(from *session.Sender, message wire.Message) {
 // Accompany adds to the datagram of a Sync. A key that is about to seal is offered again, in case every offer was lost.
 func (k *Keyring) Accompany(n *overlay.Neighbor) {
 	k.revocations.Accompany(n)
+	if !k.Self.Joined && k.seeksFilers() {
+		k.greet(n.Address, wire.Hello)
+	}
 	if k.ring.next.ID != 0 && k.Port.Room() > session.MaxMessageBytes/2 {
 		k.Port.Put(&wire.Keying{Step: wire.Offer, Key: k.ring.next.KeyName})
 	}

@@ -3,6 +3,7 @@ package register
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -21,9 +22,9 @@ const maxTicks = math.MaxInt32 / 2
 // tickAt rounds down.
 func (r *Register) tickAt(at base.Time) tick {
 	if at < r.began {
-		return math.MinInt32
+		at -= wire.AgeUnit
 	}
-	return tick(min((at-r.began)/wire.AgeUnit, maxTicks))
+	return tick(min(max((at-r.began)/wire.AgeUnit, -maxTicks), maxTicks))
 }
 
 // madeBy returns a time by which an entry that now has this age was made.
@@ -43,12 +44,17 @@ func (r *Register) fitting(items iter.Seq[item], keys skipplus.Range) ([]wire.Ag
 	}, keys, entryRoom)
 }
 
-// undated returns the table as a disk would, without the ticks of an earlier run.
-func (t Table) undated() Table {
-	for i := range t.items(skipplus.WholeLine) {
-		if i.madeBy != 0 {
-			t, _ = Table{}.With(t.All())
-			break
+// redated returns the table with other times by which its entries were made. It copies only the pieces that change.
+func (t Table) redated(madeBy func(item) tick) Table {
+	t.pieces = slices.Clone(t.pieces)
+	for index, piece := range t.pieces {
+		if slices.ContainsFunc(piece, func(i item) bool { return madeBy(i) != i.madeBy }) {
+			t.pieces[index] = slices.Clone(piece)
+			for at, i := range piece {
+				if i.sound() {
+					t.pieces[index][at] = newItem(i.Entry, madeBy(i))
+				}
+			}
 		}
 	}
 	return t

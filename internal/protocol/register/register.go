@@ -53,7 +53,8 @@ type Register struct {
 
 // New returns a register that begins with what the disk held.
 func New(parts Parts, config Config, saved Table) Register {
-	return Register{Parts: parts, config: config, table: saved.undated(), began: parts.Self.Now, changedAt: base.LongAgo, gossip: newGossip()}
+	saved = saved.redated(func(item) tick { return 0 }) // It may have the ticks of an earlier run.
+	return Register{Parts: parts, config: config, table: saved, began: parts.Self.Now, changedAt: base.LongAgo, gossip: newGossip()}
 }
 
 // Table returns the content, at no cost.

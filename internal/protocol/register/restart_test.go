@@ -73,3 +73,47 @@ func TestACenterThatRestartsInACutDatesNoRetirementTooEarly(t *testing.T) {
 		parts.mustEndWith(reverse(parts.near[0], gone.ID())[0])
 	})
 }
+
+// The center is cut off alone, and restarts before and after it decides.
+func TestARunAndARetirementKeepTheirOrderThroughTwoRestarts(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		staysOn bool
+		after   func(cut)
+	}{
+		"the_same_process":      {true, func(c cut) { c.blackOut(c.near) }},
+		"the_witnesses_in_turn": {false, func(c cut) { c.restart(c.far[1:]...) }},
+	} {
+		for order, ranFirst := range map[string]bool{"ran_first": true, "retired_first": false} {
+			t.Run(name+"/"+order, func(t *testing.T) {
+				eachFleet(t, func(f fleet) {
+					f.addCenter()
+					gone, parts := f.Nodes()[0], f.cutOff(*gateways-1)
+					parts.near[0].StaysOn = c.staysOn
+					if f.blackOut(parts.near); ranFirst {
+						gone.PowerCut()
+					}
+					want := reverse(parts.near[0], gone.ID())[0]
+					if f.RunFor(spreadsWithin); !ranFirst {
+						want = undone(want)
+						gone.PowerCut()
+					}
+					c.after(parts)
+					parts.mustEndWith(want)
+				})
+			})
+		}
+	}
+}
+
+func TestARunOfSecondsAfterARetirementOutlastsTheWitnessesPowerCut(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.addCenter()
+		gone, parts := f.Nodes()[0], f.cutOff(5)
+		retired := reverse(parts.near[0], gone.ID())[0]
+		f.RunFor(spreadsWithin)
+		gone.PowerCut()
+		f.blackOut(parts.far[1:])
+		parts.mustEndWith(undone(retired))
+	})
+}

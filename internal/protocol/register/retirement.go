@@ -30,6 +30,10 @@ func Reversed(version uint64) uint64 { return max(version, firstDecision+version
 // Overruling is Reversed for a copy that may be far behind, as a backup's is. It also outranks the last thousand decisions that the copy has missed.
 func Overruling(version uint64) uint64 { return Reversed(version) + 1000 }
 
+// Ceiling is the highest version that may be admitted under a group key which was made after so many revocations. It is an undoing, and it rises.
+// So a member that uses up an id's versions keeps no gateway retired, and those above are free again once it is shut out.
+func Ceiling(revocations uint32) uint64 { return (uint64(min(revocations, MaxEntries)) + 1) << 36 }
+
 // Retirement returns a gateway's entry. The date, in Unix milliseconds or zero, is only ever shown, and only while it is retired.
 func Retirement(id skipplus.ID, version uint64, date int64) Entry {
 	e := Entry{Key: id, Version: version}

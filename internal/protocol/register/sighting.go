@@ -2,8 +2,6 @@ package register
 
 import (
 	"cmp"
-	"math"
-	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -18,17 +16,8 @@ import (
 // A retirement ends wherever it meets proof that the gateway has run since it was made. Either may come first:
 // behind a cut, neighbors hear a gateway long before they hear that it is retired.
 
-const (
-	// maxSightings are several times the neighbors of a gateway among 60,000. The oldest goes first.
-	maxSightings = 192
-	// ageQuestions is how many gateways are asked for a retirement's age. Only those that have not restarted know all of it.
-	// One is asked at each audit, since just after a heal most that are known are of this side.
-	ageQuestions = 12
-	// questionsAnAudit keeps them from crowding out anything else.
-	questionsAnAudit = 8
-	// distantDraws make up for most hints being of gateways near by.
-	distantDraws = 8
-)
+// maxSightings are several times the neighbors of a gateway among 60,000. The oldest goes first.
+const maxSightings = 192
 
 // Retirements is the register of the gateways that are dark on purpose.
 type Retirements struct {
@@ -44,41 +33,54 @@ type Sighting struct {
 	Moment
 }
 
+// Witnessed is what a gateway leaves for its next run.
+type Witnessed struct {
+	// Sightings are in order, the oldest first.
+	Sightings []Sighting
+	// Timeline, unless zero, is the one that began at Began. Only a driver whose clock has run on since may give it to the next run, in that run's time.
+	Timeline uint32
+	Began    base.Time
+}
+
 // sighting also has that time by this run's own clock.
 type sighting struct {
 	Sighting
 	at tick
 	// check tells it from junk, which would undo a retirement for good.
 	check uint16
-	// questions are left to ask about its retirement.
-	questions uint8
 }
 
 func (s sighting) hash() uint16 {
 	return uint16(hashOf(Entry{Key: s.ID ^ skipplus.ID(s.Timeline), Version: uint64(s.Seconds)<<32 | uint64(uint32(s.at))}))
 }
 
-// NewRetirements is [New] for that register. With certificates, no member is trusted with the one version that nothing could undo.
-func NewRetirements(parts Parts, saved Table, sightings []Sighting, certified bool) Retirements {
+// NewRetirements is [New] for that register. It admits no version above the ceiling.
+func NewRetirements(parts Parts, saved Table, earlier Witnessed, ceiling func() uint64) Retirements {
 	admits := func(e Entry) bool {
-		return len(e.Note) <= dateBytes+momentBytes && (!certified || e.Version < math.MaxUint64)
+		return len(e.Note) <= dateBytes+momentBytes && e.Version <= ceiling()
 	}
 	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), timeline: timeline{toldAt: base.LongAgo}}
-	for _, earlier := range sightings {
-		s := r.addSighting(sighting{Sighting: earlier, at: r.tickAt(base.LongAgo)})
+	for _, seen := range earlier.Sightings {
+		s := r.addSighting(sighting{Sighting: seen, at: -maxTicks})
 		s.check = s.hash()
+	}
+	if earlier.Timeline != 0 && earlier.Began <= r.Self.Now {
+		r.takeUp(earlier.Timeline, earlier.Began)
 	}
 	return r
 }
 
-// Sightings returns those for the disk, oldest first.
-func (r *Retirements) Sightings() (sound []Sighting) {
+// Witnessed returns what is for the disk.
+func (r *Retirements) Witnessed() (w Witnessed) {
 	for _, s := range slices.SortedStableFunc(slices.Values(r.sightings), byTime) {
 		if s.check == s.hash() {
-			sound = append(sound, s.Sighting)
+			w.Sightings = append(w.Sightings, s.Sighting)
 		}
 	}
-	return sound
+	if r.timeline.exists() {
+		w.Timeline, w.Began = r.timeline.name, r.timeline.began
+	}
+	return w
 }
 
 func byTime(a, b sighting) int { return cmp.Compare(a.at, b.at) }
@@ -91,7 +93,8 @@ func (r *Retirements) Write(entries ...Entry) {
 		case len(e.Note) != dateBytes || e.Version < firstDecision:
 		case held.Version == e.Version && DateOf(held) == DateOf(e):
 			entries[i] = held
-		case r.timeline.exists():
+		default:
+			r.needTimeline()
 			entries[i] = withMoment(e, r.timeline.momentOf(r.Self.Now))
 		}
 	}
@@ -160,26 +163,23 @@ func (r *Retirements) addSighting(s sighting) *sighting {
 // Hear also holds each retirement that a message has against what this gateway has seen.
 func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 	var entries []wire.AgedEntry
-	fetched, before := false, r.table
 	if m, is := message.(*wire.Digest); is && m.Topic == retirementTopic {
 		entries = m.News
 	} else if m, is := message.(*wire.Excerpt); is && m.Topic == retirementTopic {
-		entries, fetched = m.Entries, true
+		entries = m.Entries
 	} else if m, is := message.(*wire.Timeline); is {
 		r.onTimeline(from.ID, m)
 	}
 	r.Register.Hear(from, message)
 	for _, e := range entries {
-		switch s := r.sightingOf(e.Key); {
-		case s == nil || s.check != s.hash() || !IsRetired(e.Version) || r.table.Get(e.Key) != e.Entry:
-		case s.at >= r.madeBy(e.Age) || s.follows(e.Entry):
+		s := r.sightingOf(e.Key)
+		if s != nil && s.check == s.hash() && r.table.Get(e.Key) == e.Entry && (s.at >= r.madeBy(e.Age) || s.follows(e.Entry)) {
 			r.undo(e.Key)
-		case fetched && before.Get(e.Key) != e.Entry:
-			s.questions = ageQuestions
 		}
 	}
 }
 
+// follows needs no age, so it serves even if all who shared the timeline have lost power since.
 func (s Sighting) follows(retirement Entry) bool {
 	made, known := momentOf(retirement)
 	return known && s.surelyAfter(made)
@@ -197,31 +197,8 @@ func (r *Retirements) Advance() base.Time {
 	return r.Register.Advance()
 }
 
-// Audit also drops junk sightings, and asks for ages.
+// Audit also drops junk sightings.
 func (r *Retirements) Audit() {
 	r.Register.Audit()
 	r.sightings = slices.DeleteFunc(r.sightings, func(s sighting) bool { return s.check != s.hash() })
-	asked := 0
-	for i := range r.sightings {
-		s := &r.sightings[i]
-		if s.questions > ageQuestions || s.questions > 0 && !IsRetired(r.table.Get(s.ID).Version) {
-			s.questions = 0
-		}
-		if s.questions > 0 && asked < questionsAnAudit && len(r.Overlay.Hints.Entries) > 0 {
-			s.questions, asked = s.questions-1, asked+1
-			// It says that it lacks the entry.
-			question := wire.Fetch{Topic: retirementTopic, From: s.ID, Excerpts: 1, Ends: []skipplus.ID{s.ID}, Sums: []uint32{0}}
-			r.Pacer.Post(pacer.Queries, r.drawDistant(), &question)
-		}
-	}
-}
-
-// drawDistant returns a neighbor's neighbor whose id is far off, since a district tends to restart as a whole.
-func (r *Retirements) drawDistant() netip.AddrPort {
-	hints, drawn := &r.Overlay.Hints, [distantDraws]wire.Pointer{}
-	for i := range drawn {
-		drawn[i] = hints.Pointer(hints.Entries[r.Self.Random.IntN(len(hints.Entries))])
-	}
-	distance := func(p wire.Pointer) skipplus.ID { return max(p.ID, r.Self.ID) - min(p.ID, r.Self.ID) }
-	return slices.MaxFunc(drawn[:], func(a, b wire.Pointer) int { return cmp.Compare(distance(a), distance(b)) }).Address
 }

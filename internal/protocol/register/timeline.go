@@ -15,14 +15,15 @@ import (
 )
 
 // A restart loses every age. So retirements and sightings are also dated on a timeline: a steady clock that the fleet shares, and that outlasts each of its gateways.
-// A gateway that needs one and has none begins one, and a senior one replaces that.
-// None is ever resumed from a disk, so none has a gap, and two moments on the same one can be compared.
+// Whoever takes it up again gets their ages back. A gateway that needs one and has none begins one, and a senior one replaces that.
+// None is resumed after a power cut, so none has a gap.
 
 const (
 	// One Sync in firstTellPause tells of a timeline that is new here. The pause then doubles. The last keeps the clocks' drift far within timelineMargin.
 	firstTellPause, lastTellPause = time.Second, time.Minute
-	// timelineMargin covers the delays on the way to a gateway, and two days of a cut between clocks that differ by 100 in a million.
-	timelineMargin = 20 * time.Second
+	// timelineMargin covers the delays on the way to a gateway, and rounding. Clocks drift further apart only across a cut,
+	// where they misplace only the end of a run that the retirement's maker has not seen.
+	timelineMargin = safety.LongestRoundTrip + 2*time.Second
 	// maxReading is 68 years.
 	maxReading = math.MaxInt32 * time.Second
 )
@@ -56,12 +57,12 @@ func (t *timeline) hash() uint32 {
 
 func (t *timeline) exists() bool { return t.name != 0 && t.check == t.hash() }
 
-// momentOf is zero if there is none. That is after nothing.
+// momentOf is zero if there was none. That is after nothing.
 func (t *timeline) momentOf(at base.Time) Moment {
-	if !t.exists() {
+	if !t.exists() || at < t.began {
 		return Moment{}
 	}
-	return Moment{t.name, uint32(max(at-t.began, 0) / time.Second)}
+	return Moment{t.name, uint32((at - t.began) / time.Second)}
 }
 
 // seniority is coarse, so that two which began at about the same time are ordered alike everywhere, by their names.
@@ -92,8 +93,35 @@ func (r *Retirements) takeUp(name uint32, began base.Time) {
 	t := &r.timeline
 	t.set(name, began)
 	t.pause = 0
+	r.restoreAges()
+	r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
 	for i := 0; i < 2*fanOut && r.Self.Joined && len(r.Overlay.Neighbors) > 0; i++ {
 		r.Pacer.Post(pacer.Notices, r.Overlay.Draw().Address, t.message(r.Self.Now))
+	}
+}
+
+// restoreAges dates by this run's clock all that has a moment on the timeline.
+func (r *Retirements) restoreAges() {
+	t := &r.timeline
+	r.table = r.table.redated(func(i item) tick {
+		if made, known := momentOf(i.Entry); known && made.Timeline == t.name {
+			return min(i.madeBy, r.tickAt(t.timeOf(made)+timelineMargin)+1)
+		}
+		return i.madeBy
+	})
+	for i := range r.sightings {
+		if s := &r.sightings[i]; s.Timeline == t.name && s.check == s.hash() && s.at == -maxTicks {
+			s.at = r.tickAt(min(t.timeOf(s.Moment)-safety.LongestRoundTrip, r.began))
+			s.check = s.hash()
+		}
+	}
+}
+
+func (t *timeline) timeOf(m Moment) base.Time { return t.began + base.Time(m.Seconds)*time.Second }
+
+func (r *Retirements) needTimeline() {
+	if !r.timeline.exists() {
+		r.takeUp(r.Self.Random.Uint32()|1, r.Self.Now)
 	}
 }
 
@@ -114,8 +142,8 @@ func (r *Retirements) Accompany(n *overlay.Neighbor) {
 // AuditTimeline begins one if it is needed. A center is a gateway at which the first retirement may be made.
 func (r *Retirements) AuditTimeline(center bool) {
 	t, now := &r.timeline, r.Self.Now
-	if !t.exists() && r.Self.Joined && (center || len(r.table.pieces) > 0) {
-		r.takeUp(r.Self.Random.Uint32()|1, now)
+	if r.Self.Joined && (center || len(r.table.pieces) > 0) {
+		r.needTimeline()
 	}
 	t.toldAt, t.pause = min(max(t.toldAt, base.LongAgo), now), min(max(t.pause, 0), lastTellPause)
 }

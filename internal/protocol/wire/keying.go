@@ -44,6 +44,8 @@ type Keying struct {
 	Set    uint64
 	Sum    uint32
 	Weight uint64
+	// Lenient: the sender has a key file, and admits gateways with no certificate.
+	Lenient bool
 	// Sender and Number name its certificate.
 	Sender skipplus.ID
 	Number uint64
@@ -59,6 +61,7 @@ func (m *Keying) fields(c *codec) {
 	integer(c, &m.Set, 8)
 	integer(c, &m.Sum, 4)
 	c.varying(&m.Weight)
+	c.flags(&m.Lenient)
 	c.id(&m.Sender)
 	c.blob(&m.Content, PackedBytes)
 	c.blob(&m.Signature, maxSignatureBytes)

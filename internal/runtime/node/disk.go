@@ -74,8 +74,7 @@ type disk struct {
 	rateNoticed bool
 	keyringDue  bool
 	newcomers   newcomers
-	// sightingsDue: a neighbor has come or gone since the last save.
-	sightingsDue, sightingAwaited bool
+	sightings   sightings
 
 	// mu is held while writing, so that the node's mutex never is.
 	mu      sync.Mutex
@@ -97,8 +96,8 @@ type keepsake struct {
 	peers  []wire.Pointer
 	roster gateway.Roster
 	rate   int
-	// sightings are nil unless they are worth a write.
-	sightings []register.Sighting
+	// witnessed is empty but for the last save, since it has saves of its own.
+	witnessed register.Witnessed
 	// last: the core has said goodbye.
 	last bool
 }
@@ -106,8 +105,8 @@ type keepsake struct {
 // keepsake is called under the node's mutex.
 func (n *Node) keepsake() keepsake {
 	k := keepsake{peers: n.core.Remembered(), roster: n.core.Roster(), rate: n.core.OwnLink().MeasuredRate, last: n.closing || n.rejoin != nil}
-	if d := n.disk; d != nil && (k.last || d.sightingsDue || d.failing.Load()&sightingsFile != 0) {
-		k.sightings, d.sightingsDue = n.core.Sightings(), false
+	if k.last {
+		k.witnessed = n.core.Witnessed()
 	}
 	return k
 }
@@ -253,7 +252,7 @@ func (d *disk) save(network string, k keepsake) error {
 		if try(linkFile, k.rate != d.savedRate, func() error { return folder.SaveRate(k.rate) }) {
 			d.savedRate, saved = k.rate, true
 		}
-		try(sightingsFile, len(k.sightings) > 0, func() error { return folder.SaveSightings(k.sightings) })
+		failures = errors.Join(failures, d.saveSightings(k.witnessed))
 		if saved {
 			d.saves.Add(1)
 		}

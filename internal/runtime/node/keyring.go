@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/keyring"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
@@ -97,13 +97,16 @@ func (n *Node) Revoke(entries ...register.Entry) error {
 	}
 	endsKey := slices.ContainsFunc(entries, func(e register.Entry) bool { return credential.Number(e.Key) == credential.FleetKey })
 	after, _ := held.With(slices.Values(entries))
+	var filer skipplus.ID
+	filed := false
+	n.turn(func() { filer, filed = n.core.KeyFileAt(entries) })
 	switch {
 	case slices.ContainsFunc(entries, func(e register.Entry) bool { return !n.credentials.Trust.Admits(e) }):
 		return invalid.Errorf("nothing is revoked: the signer is not in this agent's ca.crt, or is another network's")
 	case after.Summary().Len > register.MaxWritten:
 		return invalid.Errorf("nothing is revoked: a fleet holds at most %d revocations, so replace the authority", register.MaxWritten)
-	case !endsKey && slices.Contains(n.Status().Warnings, base.Warning{Code: base.WarnFleetKey}):
-		return invalid.Errorf("nothing is revoked: the fleet still admits gateways with only its key file. End that first, with 'fernmoor revoke --fleet-key'")
+	case !endsKey && filed:
+		return invalid.Errorf("nothing is revoked: the fleet still admits gateways with only its key file, as %v says of itself. End that first, with 'fernmoor revoke --fleet-key'", filer)
 	case !n.call(func() { n.core.Revoke(n.now, entries...) }):
 		return ErrStopping
 	}

@@ -70,10 +70,10 @@ func (n *Node) startCore(config gateway.Config) {
 	config.Entropy = freshEntropy()
 	config.Address, config.Keys, config.Workspace = n.socket.Address(), n.keys, n.workspace
 	if n.core != nil {
-		config.Retirements, config.Sightings, config.Keyring = n.core.Retirements(), n.core.Sightings(), n.core.Keyring()
+		config.Retirements, config.Witnessed, config.Keyring = n.core.Retirements(), n.core.Witnessed(), n.core.Keyring()
 	}
 	n.core = gateway.New(n.now, config, (*driver)(n))
 	config.Remembered, config.Roster, config.Workspace = nil, gateway.Roster{}, nil
-	config.Retirements, config.Sightings = register.Table{}, nil
+	config.Retirements, config.Witnessed = register.Table{}, register.Witnessed{}
 	n.coreConfig = config
 }

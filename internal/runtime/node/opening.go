@@ -24,7 +24,7 @@ type legacy struct {
 	roster    gateway.Roster
 	rate      int
 	keyring   gateway.Keyring
-	sightings []register.Sighting
+	witnessed register.Witnessed
 	// read: all those files have been. Refused is why the folder may not be used.
 	read    bool
 	refused error
@@ -96,7 +96,7 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 	if l.roster, err = d.folder.LoadRoster(n.network); err != nil {
 		n.log.Warn("the roster is lost: fetching it from the neighbors", "error", err)
 	}
-	l.rate, l.sightings, l.read = d.folder.LoadRate(), d.folder.LoadSightings(), true
+	l.rate, l.witnessed, l.read = d.folder.LoadRate(), d.folder.LoadSightings(machineClock()), true
 	d.savedFleet, d.savedRoster, d.savedRate = l.fleet, l.roster, l.rate
 	if errors.Is(err, store.ErrForeignRoster) {
 		// The size names no network. Recalled, it would let this gateway found a fleet behind a silent seed. The next save clears it.
@@ -119,7 +119,7 @@ func (n *Node) inherit(core *gateway.Config, l legacy) {
 		return
 	}
 	core.Remembered, core.Fleet, core.Roster, core.MeasuredRate = l.peers, l.fleet, l.roster, l.rate
-	core.Retirements, core.Sightings, core.Keyring = l.retirements, l.sightings, l.keyring
+	core.Retirements, core.Witnessed, core.Keyring = l.retirements, l.witnessed, l.keyring
 	n.disk.fleet.Store(new(l.fleet))
 	n.disk.newcomers.stored = l.roster
 	n.remembers = len(l.peers) > 0 || !l.read

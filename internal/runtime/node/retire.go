@@ -92,4 +92,5 @@ func (n *Node) noticeRegister() {
 		m.scribe.post(func() { m.ledger.Follow(table, now) })
 	}
 	n.planTending()
+	n.noticeSighting()
 }

@@ -1,25 +1,67 @@
 package node
 
-import "time"
+import (
+	"time"
 
-// sightingPause lets a new neighbor be heard.
-const sightingPause = 3 * time.Second
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/runtime/store"
+)
 
-// noticeSighting follows a neighbor's coming or going, after which the next save has the sightings too.
-// Behind a cut that is soon, since only those few may know that a retired gateway has run.
+// The sightings are saved firstSightingPause after a change, which lets a new neighbor be heard. While changes go on, the pause doubles, to spare the flash.
+// A gateway has dozens of witnesses, so one of them still saves soon. Behind a cut it may have only a few.
+const firstSightingPause, cutOffSightingPause, lastSightingPause = 3 * time.Second, 12 * time.Second, 15 * time.Minute
+
+// sightings is under the node's mutex.
+type sightings struct {
+	// due: a look is planned. The next save comes pause after savedAt.
+	due            bool
+	savedAt, pause time.Duration
+}
+
+func machineClock() store.MachineClock {
+	return store.MachineClock{Boot: bootNumber(), Origin: originSinceBoot}
+}
+
+// noticeSighting follows a neighbor's coming or going, or a new timeline.
 func (n *Node) noticeSighting() {
-	d := n.disk
-	if d == nil || d.sightingAwaited {
-		return
+	if d := n.disk; d != nil && !d.sightings.due {
+		d.sightings.due = true
+		time.AfterFunc(firstSightingPause, n.tendSightings)
 	}
-	d.sightingAwaited = true
-	time.AfterFunc(sightingPause, func() {
-		n.turn(func() {
-			d.sightingAwaited, d.sightingsDue = false, true
-			if n.planSave(); n.core.CutOff() {
-				d.newcomers.due = true
-				n.saveNewcomers()
-			}
-		})
+}
+
+func (n *Node) tendSightings() {
+	var witnessed register.Witnessed
+	d := n.disk
+	n.turn(func() {
+		if d.sightings.due = false; !n.paused && d.sightings.maySave(n.now, n.core.CutOff()) {
+			witnessed = n.core.Witnessed()
+		} else {
+			n.noticeSighting()
+		}
 	})
+	if witnessed.Timeline != 0 && d.write(func(*store.Folder) error { return d.saveSightings(witnessed) }) != nil {
+		n.turn(n.noticeSighting)
+	}
+}
+
+func (s *sightings) maySave(now time.Duration, cutOff bool) bool {
+	switch rested := now - s.savedAt; {
+	case rested > 2*s.pause:
+		s.pause = firstSightingPause
+	case rested >= s.pause:
+		s.pause = min(2*s.pause, lastSightingPause)
+	case !cutOff || rested < cutOffSightingPause:
+		return false
+	}
+	s.savedAt = now
+	return true
+}
+
+// saveSightings has the disk's turn. With no timeline there is nothing that another run could use.
+func (d *disk) saveSightings(w register.Witnessed) error {
+	if w.Timeline == 0 {
+		return nil
+	}
+	return d.note(sightingsFile, d.folder.SaveSightings(w, machineClock()))
 }

@@ -3,41 +3,58 @@ package store
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 )
 
-// The sightings file is sealed. Each later line has an id, and the timeline and second at which that gateway last ran.
-// It needs no network's name, since no other fleet has that timeline.
+// The sightings file is sealed. Its second line has the machine's boot number, the timeline, and when that began, in nanoseconds after the boot.
+// Each later line has an id, and the timeline and second at which that gateway last ran. It needs no network's name, since no other fleet has that timeline.
 const (
 	sightingsName   = "sightings"
 	sightingsHeader = "fernmoor sightings 1\n"
+	timelineFormat  = "timeline %08x %08x %d\n"
 	sightingFormat  = "%016x %08x %d\n"
 )
 
-// LoadSightings returns none if the file is missing or damaged.
-func (f *Folder) LoadSightings() (sightings []register.Sighting) {
+// MachineClock is a steady clock that outlasts the process.
+type MachineClock struct {
+	// Boot is zero if there is none.
+	Boot uint32
+	// Origin is what it read when the core's read zero.
+	Origin time.Duration
+}
+
+// LoadSightings returns none if the file is missing or damaged, and no timeline if the machine has been off since.
+func (f *Folder) LoadSightings(clock MachineClock) (w register.Witnessed) {
 	stored, _ := f.read(sightingsName)
+	var boot uint32
 	for line := range strings.Lines(stored) {
 		var s register.Sighting
 		if _, err := fmt.Sscanf(line, sightingFormat, (*uint64)(&s.ID), &s.Timeline, &s.Seconds); err == nil {
-			sightings = append(sightings, s)
+			w.Sightings = append(w.Sightings, s)
+		} else {
+			_, _ = fmt.Sscanf(line, timelineFormat, &boot, &w.Timeline, (*int64)(&w.Began)) // The comparison finds any fault.
 		}
 	}
-	if stored != string(formatSightings(sightings)) {
-		return nil
+	switch {
+	case stored != string(formatSightings(w, MachineClock{Boot: boot})):
+		return register.Witnessed{}
+	case boot == 0 || boot != clock.Boot:
+		return register.Witnessed{Sightings: w.Sightings}
 	}
-	return sightings
+	w.Began -= clock.Origin
+	return w
 }
 
 // SaveSightings replaces them, atomically and durably.
-func (f *Folder) SaveSightings(sightings []register.Sighting) error {
-	return f.replace(sightingsName, formatSightings(sightings))
+func (f *Folder) SaveSightings(w register.Witnessed, clock MachineClock) error {
+	return f.replace(sightingsName, formatSightings(w, clock))
 }
 
-func formatSightings(sightings []register.Sighting) []byte {
-	text := []byte(sightingsHeader)
-	for _, s := range sightings {
+func formatSightings(w register.Witnessed, clock MachineClock) []byte {
+	text := fmt.Appendf([]byte(sightingsHeader), timelineFormat, clock.Boot, w.Timeline, w.Began+clock.Origin)
+	for _, s := range w.Sightings {
 		text = fmt.Appendf(text, sightingFormat, uint64(s.ID), s.Timeline, s.Seconds)
 	}
 	return seal(string(text))

@@ -1,8 +1,9 @@
 package store
 
 import (
-	"slices"
+	"reflect"
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 )
@@ -12,16 +13,22 @@ func TestSightingsAreReadWholeOrNotAtAll(t *testing.T) {
 	folder, err := Open(dir)
 	must(t, err)
 	defer folder.Close()
-	want := []register.Sighting{{ID: 1<<64 - 1, Moment: register.Moment{Timeline: 1<<32 - 1, Seconds: 1<<32 - 1}}, {ID: 7}}
-	must(t, folder.SaveSightings(want))
-	if got := folder.LoadSightings(); !slices.Equal(got, want) {
-		t.Fatalf("got %v", got)
+	clock, seen := MachineClock{Boot: 9, Origin: time.Minute}, []register.Sighting{{ID: 1<<64 - 1, Moment: register.Moment{Timeline: 1<<32 - 1, Seconds: 1<<32 - 1}}, {ID: 7}}
+	saved := register.Witnessed{Sightings: seen, Timeline: 5, Began: -time.Hour}
+	must(t, folder.SaveSightings(saved, clock))
+	for next, want := range map[MachineClock]register.Witnessed{
+		{Boot: 9, Origin: time.Hour + time.Minute}: {Sightings: seen, Timeline: 5, Began: -2 * time.Hour},
+		{Boot: 8, Origin: time.Minute}:             {Sightings: seen},
+	} {
+		if got := folder.LoadSightings(next); !reflect.DeepEqual(got, want) {
+			t.Errorf("by the clock %v: got %v, want %v", next, got, want)
+		}
 	}
-	for i := range formatSightings(want) {
-		damaged := formatSightings(want)
+	for i := range formatSightings(saved, clock) {
+		damaged := formatSightings(saved, clock)
 		damaged[i] ^= 1
 		must(t, folder.replace(sightingsName, damaged))
-		if got := folder.LoadSightings(); got != nil {
+		if got := folder.LoadSightings(clock); !reflect.DeepEqual(got, register.Witnessed{}) {
 			t.Errorf("%q gave %v", damaged, got)
 		}
 	}
