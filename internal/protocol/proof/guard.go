@@ -144,15 +144,15 @@ func (g *Guard) Audit() {
 		g.Renew()
 		g.answered.Age()
 		g.challenges.Age()
-		g.located.Age()
 		g.callers.Age()
 		g.waiting.asked.Age()
-		g.Certificates.chains.Age()
 		g.Certificates.partial.Age()
 	}
 	if (now - g.agedAt).Abs() > ageEvery {
 		g.agedAt = now
 		g.places.Age()
+		g.located.Age()
+		g.Certificates.chains.Age()
 		g.lastAt.Age()
 		g.farewells.Age()
 		g.Certificates.holders.Age()

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+func TestTheTimelineOutlastsAKilledProcess(t *testing.T) {
+	if t.Parallel(); bootNumber() == 0 {
+		t.Skip("this machine does not tell its boots apart")
+	}
+	witnessed := func(n *Node) (w register.Witnessed) {
+		n.turn(func() { w = n.core.Witnessed() })
+		return w
+	}
+	dir := t.TempDir()
+	n := startWithOneDark(t, dir)
+	if _, err := n.Retire(skipplus.Only(2)); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "it is saved", func() bool { _, err := os.Stat(filepath.Join(dir, "sightings")); return err == nil })
+	before := witnessed(n)
+	_ = n.Kill()
+	if after := witnessed(startWithOneDark(t, dir)); before.Timeline == 0 || after.Timeline != before.Timeline || after.Began != before.Began {
+		t.Errorf("it was %+v, and is %+v", before, after)
+	}
+}
+
+func TestEndlessSightingsSpareTheFlashUnlessCutOff(t *testing.T) {
+	for cutOff, want := range map[bool]int{false: 4, true: 300} {
+		var s sightings
+		inTheSecondHour := 0
+		for now := firstSightingPause; now <= 2*time.Hour; now += firstSightingPause {
+			if s.maySave(now, cutOff) && now > time.Hour {
+				inTheSecondHour++
+			}
+		}
+		if calm := 3 * time.Hour; inTheSecondHour != want || !s.maySave(calm, false) || !s.maySave(calm+firstSightingPause, false) {
+			t.Errorf("cut off: %v: %d saves an hour, want %d, and then two soon after a calm", cutOff, inTheSecondHour, want)
+		}
+	}
+}
