@@ -92,6 +92,8 @@ Simulated at 300, key and then certificates. None had a false denial.
 The first three rows are from before a peer could say which proofs and certificates it has. That took 6 to 8% off the bytes of `mixed-storm`, and did not help its give-ups (18 in all before).
 Its first form had a keeper say so for any proved neighbor. It then had no proof to pass on, and live p99 rose from 4.5 to 6.8 s.
 
+[The give-ups on slow links](bugs/n-certificates-weigh-on-slow-links.md) have since been mended.
+
 Real agents, 60 on two cores of a machine that was otherwise overloaded, in turn. The CPU time includes the lab and the fleet's first start, in which all agree on a key.
 
 | | Key | Certificates |
@@ -104,7 +106,6 @@ So the aims of 5% for storm p99 and 25% for CPU are **missed** there. The slow r
 
 ## Left open
 
-- [Slow links and small budgets](bugs/n-certificates-weigh-on-slow-links.md) refuse more.
 - The exchange of keys uses no relay. A gateway with no key must reach some member directly.
 - A gateway that has checked 60,000 others keeps an estimated 10 MB for that, which was not measured.
 - [Retirements are unsigned](bugs/n-retirements-need-no-proof.md), so a member can retire a dark gateway or undo that.

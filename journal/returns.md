@@ -55,5 +55,22 @@ The simulated tests then passed, but a real center still lost the time at its re
 
 A note grows from 6 to 14 bytes. By that arithmetic a datagram holds about 20 single retirements, where it held 30.
 
-This is still wider than the limit. Two restarts of processes alone hide a return, though their machines' clocks run on. So does one restart, if the run came within 20 s of the retirement, or had not been saved. A side that is not marked as cut off may take an hour to save.
-The margin of 20 s covers two days of a cut between clocks that differ by 100 in a million. Beyond that, a run just before a retirement can undo it, which lists the gateway as dark.
+## Two restarts
+
+That was still wider than the limit, and there were now three mechanisms: ages, the timeline, and questions to distant gateways.
+
+| Could one do? | No, by argument |
+|---|---|
+| Ages alone, stored | A stored sighting needs to say how long ago it was *at most*, and a power cut is of unknown length |
+| The timeline alone | Two readings of it differ by seconds, so it misses a short run just after a retirement. And a site that lost power and backhaul at once is on a timeline of its own |
+
+So ages decide, and the timeline gives them back after a restart. The questions went: whoever takes up the timeline knows what they asked for.
+
+| What hid a return | Now |
+|---|---|
+| Two restarts of a lone center's process | The timeline is stored by the machine's steady clock, and resumed within the same boot |
+| A center's power cut before it decided, and a rollout among the witnesses after the run | The witnesses get their sightings' ages back |
+| One restart, if the run ended within 20 s of the retirement | The margin is 5 s. The other 15 were for drift over two days of a cut. But that misplaces only a run which the retirement's maker never saw, and then lists a dark gateway as dark |
+| A power cut within an hour, on a side that was not marked as cut off | Sightings have their own save, 3 s after a change. While changes go on, that grows to 15 minutes for each of a gateway's dozens of witnesses |
+
+Still hidden is a run that no witness has saved when all lose power. That includes a gateway which was retired while it ran, and died with them. To save every sighting would be a write every 2 s on each gateway's flash.

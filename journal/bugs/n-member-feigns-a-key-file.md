@@ -1,6 +1,6 @@
 # A stolen gateway can have its own revocation refused
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,9 +16,11 @@ A key's rank is taken on its giver's word, and the rank of a key file beats all 
 
 ## Fix
 
-None yet. An agent with no key file cannot tell the feigned rank from the true one. If it went by its own file alone, a revocation through it in a fleet that is really moving would shut out every gateway without a certificate.
-That is worse than the second command, which the error names. The authority could say in a certificate that its fleet has no key file.
+An agent goes by its own key file, or by another gateway's signed word that it has one itself. It asks its neighbors until it has two such words, and disregards those of the certificates that are being revoked.
+A second stolen gateway can still cover for the first. The error names it, and one command revokes both.
+
+Going by its own file alone would have let a revocation shut out every gateway without a certificate, in a fleet that is really moving.
 
 ## Test
 
-`TestAMemberCannotMakeAFleetBelieveInAKeyFile` in lab/sim.
+`TestAMemberCannotMakeAFleetBelieveInAKeyFile` and `TestAGatewayWithNoKeyFileKnowsThatOthersHaveOne` in lab/sim.

@@ -1,6 +1,6 @@
 # A restart during a cut leaves a gateway retired that has run since
 
-Status: open. One restart is fixed, but for [some narrow cases](../returns.md#one-restart), which have no test yet. With a power cut both before the run and after it, this is [a limit](../limits-checked.md#addresses-and-returns).
+Status: fixed. With a power cut both before the run and after it, this is [a limit](../limits-checked.md#addresses-and-returns), as it is for [a run that no disk has](../returns.md#two-restarts).
 
 ## Found by
 
@@ -17,8 +17,8 @@ A sighting, and a retirement's age, were kept only in memory.
 
 ## Fix
 
-Both are also dated on a steady clock that the fleet shares, and stored.
+Both are also dated on a steady clock that the fleet shares, and stored. That clock outlasts a process, and gives both their ages back.
 
 ## Test
 
-restart_test.go and timeline_test.go in protocol/register.
+restart_test.go and timeline_test.go in protocol/register, and sightings_test.go in runtime/node.

@@ -153,3 +153,18 @@ func TestAMemberCannotJoinUnderAnothersID(t *testing.T) {
 		}) || m.dupe.Lookup(m.victim.ID()).Outcome == search.Found
 	})
 }
+
+func TestAnUnprovedEchoHoldsUpNothingElse(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 20)
+	m := &forger{fleet: f, dupe: nodes[9], sealer: wire.NewSealer(skipplus.DefaultNetwork, keysOf(nodes[9]))}
+	stranger, answered, encoder := f.Address(5000), false, new(wire.Encoder)
+	m.overhear(m.dupe, func(_ wire.Header, message wire.Message) {
+		_, is := message.(*wire.Excerpt)
+		answered = answered || is
+	})
+	payload := encoder.Append(encoder.Append(nil, &wire.Sync{Echo: 1 << 20}), &wire.Fetch{Excerpts: 1})
+	m.dupe.Inject(stranger, m.sealer.Seal(nil, wire.Header{Sender: 7, Boot: 1}, payload))
+	if f.RunFor(time.Second); !answered {
+		t.Error("the message behind the echo was not read")
+	}
+}

@@ -174,6 +174,9 @@ func TestTheNextKeyCrossesABridge(t *testing.T) {
 	f.Block(rest, site)
 	f.RunFor(time.Minute)
 	calls, old := f.load(nodes, time.Minute), keysOf(nodes[0])
+	for _, call := range calls {
+		call.Timeout = 10 * time.Second // With only a key too, one in a thousand takes over 3 s across a bridge.
+	}
 	rest[0].Revoke(f.Authority.Revocation(1))
 	f.mustAll(nodes, f.Now(), 5*time.Second, "the next key is accepted", func(n *Node) bool { return len(keysOf(n)) > 1 })
 	f.mustShutOut(nodes, old)
