@@ -11,22 +11,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// Condition is the part of a far gateway's [Status] that crosses the overlay.
-type Condition struct {
-	Gateway Record `json:"gateway"`
-	// Run is a random number that tells this run of the gateway from any other. It is zero through an agent before 0.5.0.
-	Run     uint64 `json:"run,omitempty"`
-	Version string `json:"version"`
-	Joined  bool   `json:"joined"`
-	Stable  bool   `json:"stable"`
-	// Neighbors counts its stable neighbors.
-	Neighbors int       `json:"neighbors"`
-	Reach     Reach     `json:"reach"`
-	Warnings  []Warning `json:"warnings"`
-	Keys      []string  `json:"keys"`
-	Caveats
-}
-
 // StatusOf finds a gateway and asks how it is doing. It fails as [Gateway.Lookup] does.
 func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeoutOf(ctx))
@@ -44,7 +28,7 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	far := answer.Condition
 	condition := Condition{
 		Gateway: found.Gateway, Caveats: found.Caveats, Run: far.Boot, Version: far.Version, Joined: far.Joined, Stable: far.Stable,
-		Neighbors: int(far.Neighbors), Reach: Reach{int(far.Reachable), int(far.Remembered), far.SeedsSilent},
+		Neighbors: int(far.Neighbors), Reach: Reach{Now: int(far.Reachable), Before: int(far.Remembered), SeedsSilent: far.SeedsSilent},
 		Warnings: make([]Warning, len(far.Troubles)), Keys: make([]string, len(far.Keys)),
 	}
 	for i, trouble := range far.Troubles {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/deadline"
 )
 
@@ -20,7 +21,7 @@ const largestFeeder = 64
 // Beyond [DefaultLimit] gateways, that is after two thirds of its time, but not before [DefaultTimeout], which leaves the rest for its way to a distant client.
 func (g *Gateway) Records(ctx context.Context, r Range, limit int, tags ...string) (PageOf[Record], error) {
 	page := PageOf[Record]{Gateways: []Record{}}
-	if err := cmp.Or(checkRange(r), checkLimit(limit)); err != nil {
+	if err := cmp.Or(directory.CheckRange(r), checkLimit(limit)); err != nil {
 		return page, err
 	}
 	ctx, release := deadline.In(ctx, timeoutOf(ctx))

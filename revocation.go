@@ -8,25 +8,6 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
-// MaxRevocations is the most that one call takes or returns.
-const MaxRevocations = 1024
-
-// Revocation is an authority's signed word that a certificate no longer counts. 'fernmoor revoke' makes them.
-type Revocation struct {
-	// Number stands for the certificate. It is written like an id, and is none.
-	Number ID `json:"number"`
-	// Version rises each time that it is signed anew.
-	Version   uint64 `json:"version"`
-	Signature []byte `json:"signature"`
-}
-
-// Revocations is a page of them, in order.
-type Revocations struct {
-	Revocations []Revocation `json:"revocations"`
-	// Next, unless nil, is where the next page starts.
-	Next *ID `json:"next,omitempty"`
-}
-
 // Revocations returns those that the gateway holds, from a number on. It must have credentials.
 func (g *Gateway) Revocations(start ID) (Revocations, error) {
 	table, err := (*node.Node)(g).Revocations()
@@ -36,7 +17,7 @@ func (g *Gateway) Revocations(start ID) (Revocations, error) {
 			page.Next = &e.Key
 			break
 		}
-		page.Revocations = append(page.Revocations, Revocation{e.Key, e.Version, []byte(e.Note)})
+		page.Revocations = append(page.Revocations, Revocation{Number: e.Key, Version: e.Version, Signature: []byte(e.Note)})
 	}
 	return page, err
 }

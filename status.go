@@ -1,88 +1,10 @@
 package fernmoor
 
 import (
-	"net/netip"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/build"
 )
-
-// Status is a snapshot of a gateway. It marshals as the HTTP API's status.
-type Status struct {
-	ID ID `json:"id"`
-	// Bits, as 16 hex digits, place the gateway in the overlay's levels.
-	Bits    string `json:"bits"`
-	Network string `json:"network"`
-	// Version names the build, as 'fernmoor --version' does.
-	Version string         `json:"version"`
-	Address netip.AddrPort `json:"address"`
-	Profile
-	// Boot differs after each restart. It is the number that watches give for this gateway.
-	Boot uint32 `json:"boot"`
-	// Joined says that the join was acknowledged, so that others find this gateway.
-	Joined bool `json:"joined"`
-	// Stable says that nothing the gateway knows would change its neighbors.
-	Stable bool `json:"stable"`
-	// Neighbors are in id order.
-	Neighbors []Neighbor `json:"neighbors"`
-	// Temporary counts pointers that repair has yet to prove or hand on.
-	Temporary int `json:"temporary"`
-	// Lost counts peers that fell silent and are probed slowly, to heal partitions.
-	Lost int `json:"lost"`
-	// Evictions counts the neighbors that it has given up for silence in this run, and Goodbyes those that left.
-	Evictions uint64 `json:"evictions"`
-	Goodbyes  uint64 `json:"goodbyes"`
-	// Hints counts the entries of its neighbors' own tables, which shorten lookups.
-	Hints    int       `json:"hints"`
-	Reach    Reach     `json:"reach"`
-	Roster   Roster    `json:"roster"`
-	Budget   Budget    `json:"budget"`
-	Sent     Traffic   `json:"sent"`
-	Received Traffic   `json:"received"`
-	Warnings []Warning `json:"warnings"`
-	// Keys are the fingerprints of the accepted keys, the sealing key first.
-	Keys []string `json:"keys"`
-}
-
-// Neighbor is one of a gateway's stable neighbors.
-type Neighbor struct {
-	Peer
-	// Level is the highest level of the overlay that the two share.
-	Level int `json:"level"`
-	// RoundTripMs is zero until it has been measured.
-	RoundTripMs float64 `json:"round_trip_ms"`
-}
-
-// Reach counts the gateways that one can reach, itself included. Beyond a few dozen the
-// figures are estimates, mostly within a quarter. Under half of Before is the warning partitioned.
-type Reach struct {
-	Now int `json:"now"`
-	// Before is the most that it has reached in its last day of running, or [Config.ExpectGateways].
-	Before int `json:"before"`
-	// SeedsSilent says that it has never counted its fleet, and that most of its seeds have not answered. That is partitioned too.
-	SeedsSilent bool `json:"seeds_silent,omitempty"`
-}
-
-// Roster describes a gateway's list of the ids that have lately been in the fleet.
-type Roster struct {
-	IDs int `json:"ids"`
-	// Trusted says that it has caught up with the fleet's. Until then, ranges over fresh damage take longer.
-	Trusted bool `json:"trusted"`
-}
-
-// Budget is a gateway's cap on sending, and how near it has come.
-type Budget struct {
-	RoundMs float64 `json:"round_ms"`
-	// Datagrams is the most that may be sent in a round, and Peak the most that were.
-	Datagrams int `json:"datagrams"`
-	Peak      int `json:"peak"`
-}
-
-// Traffic counts datagrams since the start. Bytes leaves out IP and UDP headers.
-type Traffic struct {
-	Datagrams uint64 `json:"datagrams"`
-	Bytes     uint64 `json:"bytes"`
-}
 
 // Status returns a snapshot of the gateway.
 func (g *Gateway) Status() Status {
@@ -95,15 +17,15 @@ func (g *Gateway) Status() Status {
 		Neighbors: make([]Neighbor, len(core.Neighbors)),
 		Temporary: core.Temporary, Lost: core.Lost, Hints: core.Hints, Reach: Reach{Now: core.Reach.Now, Before: core.Reach.Before, SeedsSilent: core.Reach.SeedsSilent},
 		Evictions: core.Counters.Evictions, Goodbyes: core.Counters.Goodbyes,
-		Roster:   Roster{core.RosterIDs, core.RosterTrusted},
+		Roster:   Roster{IDs: core.RosterIDs, Trusted: core.RosterTrusted},
 		Budget:   Budget{RoundMs: milliseconds(core.Round), Datagrams: core.Budget, Peak: core.Peak},
-		Sent:     Traffic{core.Counters.SentDatagrams, core.Counters.SentBytes},
-		Received: Traffic{core.Counters.ReceivedDatagrams, core.Counters.ReceivedBytes},
+		Sent:     Traffic{Datagrams: core.Counters.SentDatagrams, Bytes: core.Counters.SentBytes},
+		Received: Traffic{Datagrams: core.Counters.ReceivedDatagrams, Bytes: core.Counters.ReceivedBytes},
 		Warnings: make([]Warning, len(core.Warnings)),
 		Keys:     g.node().KeyFingerprints(),
 	}
 	for i, neighbor := range core.Neighbors {
-		status.Neighbors[i] = Neighbor{Peer(neighbor.Pointer), neighbor.Level, milliseconds(neighbor.RoundTrip)}
+		status.Neighbors[i] = Neighbor{Peer: Peer(neighbor.Pointer), Level: neighbor.Level, RoundTripMs: milliseconds(neighbor.RoundTrip)}
 	}
 	for i, warning := range core.Warnings {
 		status.Warnings[i] = explain(warning)

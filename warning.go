@@ -1,23 +1,9 @@
 package fernmoor
 
 import (
-	"net/netip"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
-
-// Warning is trouble that holds now.
-type Warning struct {
-	// Code is stable: isolated, partitioned, silent_seed, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
-	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, address_gone, untrusted_certificate, revoked or fleet_key_in_use.
-	Code string `json:"code"`
-	// Peer is the other party, if there is one.
-	Peer netip.AddrPort `json:"peer,omitzero"`
-	// Explanation says in plain words what is wrong, and NextStep what to do about it.
-	Explanation string `json:"explanation"`
-	NextStep    string `json:"next_step"`
-}
 
 func explain(w base.Warning) Warning {
 	peer := "another gateway"

@@ -12,9 +12,9 @@ import (
 	"strconv"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/invalid"
-	"fernmoor.example/fernmoor/internal/runtime/store"
+	"fernmoor.example/fernmoor/internal/base/permit"
 )
 
 const (
@@ -86,7 +86,7 @@ func (a *agent) sendWith(ctx context.Context, c call, token string) (*http.Respo
 		request.Header.Set("Expect", "100-continue")
 	}
 	if a.permit != "" {
-		request.Header.Set(store.PermitHeader, a.permit)
+		request.Header.Set(permit.Header, a.permit)
 	}
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
@@ -116,7 +116,7 @@ func (a *agent) get(ctx context.Context, path string, query url.Values, body any
 	return a.read(ctx, reply, body)
 }
 
-func (a *agent) status(ctx context.Context) (status fernmoor.Status, err error) {
+func (a *agent) status(ctx context.Context) (status directory.Status, err error) {
 	err = a.getOwn(ctx, "v1/status", nil, &status, func() bool { return status.Bits != "" })
 	return status, err
 }
@@ -152,9 +152,9 @@ func parseRetryAfter(header string) time.Duration {
 func (a *agent) refusal(r response) error {
 	switch {
 	case r.code == http.StatusNotFound && r.Outcome == "not_found":
-		return fernmoor.ErrNotFound
+		return directory.ErrNotFound
 	case r.Outcome == "retry":
-		return &fernmoor.RetryError{Reason: r.Reason, After: r.retryAfter}
+		return &directory.RetryError{Reason: r.Reason, After: r.retryAfter}
 	case r.code == http.StatusUnauthorized:
 		return ErrUnauthorized
 	case r.code == http.StatusGone && r.Outcome == "error":

@@ -14,26 +14,26 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // triesPerID is how many of its timeouts an agent may spend on one id before it has a line to send.
 const triesPerID = 3
 
-// Lookups yields a result for each id, as [fernmoor.Gateway.Lookups] does. It asks again for the ids that
+// Lookups yields a result for each id, as [fernmoor.example/fernmoor.Gateway.Lookups] does. It asks again for the ids that
 // are unsure, until [Config.Timeout] has passed with no sure result. That is also the default of
-// [fernmoor.Batch.Timeout]. If ids are left that no agent answered, it ends with an error.
-func (c *Client) Lookups(ctx context.Context, b fernmoor.Batch) iter.Seq2[fernmoor.Result, error] {
+// [directory.Batch.Timeout]. If ids are left that no agent answered, it ends with an error.
+func (c *Client) Lookups(ctx context.Context, b directory.Batch) iter.Seq2[directory.Result, error] {
 	if len(c.agents) == 1 {
 		return c.lookups(ctx, b)
 	}
-	return func(yield func(fernmoor.Result, error) bool) { c.lookupsOfAll(ctx, b, yield) }
+	return func(yield func(directory.Result, error) bool) { c.lookupsOfAll(ctx, b, yield) }
 }
 
-func (c *Client) lookups(ctx context.Context, b fernmoor.Batch) iter.Seq2[fernmoor.Result, error] {
-	return func(yield func(fernmoor.Result, error) bool) {
+func (c *Client) lookups(ctx context.Context, b directory.Batch) iter.Seq2[directory.Result, error] {
+	return func(yield func(directory.Result, error) bool) {
 		if err := b.Check(); err != nil {
-			yield(fernmoor.Result{}, err)
+			yield(directory.Result{}, err)
 			return
 		}
 		ctx, cancel := context.WithCancel(ctx)
@@ -43,7 +43,7 @@ func (c *Client) lookups(ctx context.Context, b fernmoor.Batch) iter.Seq2[fernmo
 			return
 		}
 		if err := ctx.Err(); errors.Is(err, context.Canceled) {
-			yield(fernmoor.Result{}, err)
+			yield(directory.Result{}, err)
 			return
 		}
 		run.questionDenials()
@@ -53,25 +53,25 @@ func (c *Client) lookups(ctx context.Context, b fernmoor.Batch) iter.Seq2[fernmo
 			}
 		}
 		if run.open > 0 {
-			yield(fernmoor.Result{}, cmp.Or(run.panel.rejected(), silenceAsRetry(run.panel.failure())))
+			yield(directory.Result{}, cmp.Or(run.panel.rejected(), silenceAsRetry(run.panel.failure())))
 		}
 	}
 }
 
 // batchRun is one batch under way.
 type batchRun struct {
-	batch    fernmoor.Batch
+	batch    directory.Batch
 	patience time.Duration
-	panel    *panel[*fernmoor.Result]
+	panel    *panel[*directory.Result]
 	// ids are distinct and in order. Neither they nor the keys of entries change.
-	ids     []fernmoor.ID
-	entries map[fernmoor.ID]*entry
+	ids     []directory.ID
+	entries map[directory.ID]*entry
 	// progressAt is when an agent last gave a sure result.
 	progressAt atomic.Pointer[time.Time]
 
 	open int
 	// held are the entries that an agent has not found, while others are awaited.
-	held map[fernmoor.ID]*entry
+	held map[directory.ID]*entry
 	// awaited has whether each agent was unexcused at the last review, for each worth of a negative result.
 	awaited map[worth][]bool
 	// finds wait for twins, the oldest first. They do so while an agent keeps sending, as lineAt shows.
@@ -81,17 +81,17 @@ type batchRun struct {
 
 // entry is what is known of one id.
 type entry struct {
-	best      *fernmoor.Result
+	best      *directory.Result
 	words     tally
 	foundAt   time.Time
 	delivered atomic.Bool
 }
 
-func newBatchRun(ctx context.Context, c *Client, b fernmoor.Batch) *batchRun {
-	b.Timeout = cmp.Or(b.Timeout, min(c.patience(), fernmoor.MaxTimeout))
+func newBatchRun(ctx context.Context, c *Client, b directory.Batch) *batchRun {
+	b.Timeout = cmp.Or(b.Timeout, min(c.patience(), directory.MaxTimeout))
 	r := &batchRun{
 		batch: b, patience: c.patience(), ids: slices.Compact(slices.Sorted(slices.Values(b.IDs))),
-		entries: map[fernmoor.ID]*entry{}, held: map[fernmoor.ID]*entry{}, awaited: map[worth][]bool{},
+		entries: map[directory.ID]*entry{}, held: map[directory.ID]*entry{}, awaited: map[worth][]bool{},
 		lineAt: make([]time.Time, len(c.agents)),
 	}
 	for _, id := range r.ids {
@@ -99,12 +99,12 @@ func newBatchRun(ctx context.Context, c *Client, b fernmoor.Batch) *batchRun {
 	}
 	r.open = len(r.ids)
 	r.progressAt.Store(new(time.Now()))
-	left := map[*agent]map[fernmoor.ID]*entry{}
+	left := map[*agent]map[directory.ID]*entry{}
 	for _, a := range c.agents {
 		left[a] = maps.Clone(r.entries)
 	}
-	r.panel = convene(ctx, c.agents, errand[*fernmoor.Result]{
-		try:      func(a *agent, tell func(*fernmoor.Result) bool) error { return r.try(ctx, a, left[a], tell) },
+	r.panel = convene(ctx, c.agents, errand[*directory.Result]{
+		try:      func(a *agent, tell func(*directory.Result) bool) error { return r.try(ctx, a, left[a], tell) },
 		deadline: func() time.Time { return r.progressAt.Load().Add(r.patience) },
 		// An agent hangs up on a reader that stalls, so its lines are taken in however slow the caller is.
 		queue: len(r.ids),
@@ -113,8 +113,8 @@ func newBatchRun(ctx context.Context, c *Client, b fernmoor.Batch) *batchRun {
 }
 
 // try asks an agent for the ids that it has left, and takes out those that it is sure of.
-func (r *batchRun) try(ctx context.Context, a *agent, left map[fernmoor.ID]*entry, tell func(*fernmoor.Result) bool) error {
-	maps.DeleteFunc(left, func(_ fernmoor.ID, e *entry) bool { return e.delivered.Load() })
+func (r *batchRun) try(ctx context.Context, a *agent, left map[directory.ID]*entry, tell func(*directory.Result) bool) error {
+	maps.DeleteFunc(left, func(_ directory.ID, e *entry) bool { return e.delivered.Load() })
 	if len(left) == 0 {
 		return nil
 	}
@@ -122,7 +122,7 @@ func (r *batchRun) try(ctx context.Context, a *agent, left map[fernmoor.ID]*entr
 	if r.batch.Profiles {
 		query.Set("include", "profile")
 	}
-	body, err := json.Marshal(map[string][]fernmoor.ID{"ids": slices.Sorted(maps.Keys(left))})
+	body, err := json.Marshal(map[string][]directory.ID{"ids": slices.Sorted(maps.Keys(left))})
 	if err != nil {
 		return err
 	}
@@ -151,13 +151,13 @@ func (r *batchRun) try(ctx context.Context, a *agent, left map[fernmoor.ID]*entr
 	})
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		// An agent breaks a stream off when its token is replaced, among other causes. The next attempt shows if it has gone.
-		err = &fernmoor.RetryError{Reason: err.Error()}
+		err = &directory.RetryError{Reason: err.Error()}
 	}
 	return cmp.Or(err, retry)
 }
 
 // gather yields the results that are settled until no more will be. It reports whether the caller wants more.
-func (r *batchRun) gather(ctx context.Context, yield func(fernmoor.Result, error) bool) bool {
+func (r *batchRun) gather(ctx context.Context, yield func(directory.Result, error) bool) bool {
 	reviews := time.NewTicker(reviewEvery)
 	defer reviews.Stop()
 	for r.open > 0 && r.panel.rejected() == nil {
@@ -198,7 +198,7 @@ func (r *batchRun) over() bool {
 }
 
 // note takes in an agent's result, and returns its entry if that is still open.
-func (r *batchRun) note(from int, result *fernmoor.Result) []*entry {
+func (r *batchRun) note(from int, result *directory.Result) []*entry {
 	e, value := r.entries[result.ID], worthOf(result.Err, result.Partitioned)
 	if r.lineAt[from] = time.Now(); e.delivered.Load() {
 		return nil
@@ -210,7 +210,7 @@ func (r *batchRun) note(from int, result *fernmoor.Result) []*entry {
 	}
 	switch e.words[from] = value; {
 	case value == final && best == final:
-		e.best.Conflict = joinConflicts(e.best.Gateway.Peer, slices.Concat(e.best.Conflict, []fernmoor.Peer{result.Gateway.Peer}, result.Conflict))
+		e.best.Conflict = joinConflicts(e.best.Gateway.Peer, slices.Concat(e.best.Conflict, []directory.Peer{result.Gateway.Peer}, result.Conflict))
 	case value == final:
 		e.foundAt, r.finds = time.Now(), append(r.finds, e)
 		fallthrough
@@ -280,7 +280,7 @@ func (r *batchRun) settled(e *entry) bool {
 	return true
 }
 
-func (r *batchRun) deliver(e *entry, yield func(fernmoor.Result, error) bool) bool {
+func (r *batchRun) deliver(e *entry, yield func(directory.Result, error) bool) bool {
 	if e.delivered.Swap(true) {
 		return true
 	}
@@ -291,22 +291,22 @@ func (r *batchRun) deliver(e *entry, yield func(fernmoor.Result, error) bool) bo
 	return yield(result, nil)
 }
 
-func parseLine(text []byte) (result fernmoor.Result, known bool) {
+func parseLine(text []byte) (result directory.Result, known bool) {
 	var line struct {
-		ID             *fernmoor.ID
+		ID             *directory.ID
 		Status, Reason string
-		Gateway        fernmoor.Record
-		fernmoor.Caveats
+		Gateway        directory.Record
+		directory.Caveats
 	}
 	if json.Unmarshal(text, &line) != nil || line.ID == nil {
 		return result, false
 	}
-	result = fernmoor.Result{ID: *line.ID, Gateway: line.Gateway, Caveats: line.Caveats}
+	result = directory.Result{ID: *line.ID, Gateway: line.Gateway, Caveats: line.Caveats}
 	if isTwinned(line.Gateway.Peer, line.Caveats) {
 		return result, true
 	}
 	result.Err, known = map[string]error{
-		"found": nil, "not_found": fernmoor.ErrNotFound, "retry": &fernmoor.RetryError{Reason: line.Reason, After: time.Second},
+		"found": nil, "not_found": directory.ErrNotFound, "retry": &directory.RetryError{Reason: line.Reason, After: time.Second},
 	}[line.Status]
 	return result, known
 }

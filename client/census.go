@@ -4,18 +4,18 @@ import (
 	"context"
 	"sync"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // census is a range as all agents list it, with the part of each. A report on health names only its outliers,
 // so this is what shows whom it lacks.
 type census struct {
-	ids         []fernmoor.ID
-	conflict    []fernmoor.Peer
+	ids         []directory.ID
+	conflict    []directory.Peer
 	partitioned bool
 	// With an error, the list ends before unlistedFrom.
 	err          error
-	unlistedFrom fernmoor.ID
+	unlistedFrom directory.ID
 
 	// An attempt may outlast its page.
 	mu     sync.Mutex
@@ -24,12 +24,12 @@ type census struct {
 
 type sighting struct {
 	by *agent
-	id fernmoor.ID
+	id directory.ID
 }
 
-func (c *Client) takeCensus(ctx context.Context, r fernmoor.Range) *census {
+func (c *Client) takeCensus(ctx context.Context, r directory.Range) *census {
 	all := &census{listed: map[sighting]bool{}}
-	for page, err := range fernmoor.Follow(r, func(rest fernmoor.Range) (fernmoor.Page, error) {
+	for page, err := range directory.Follow(r, func(rest directory.Range) (directory.Page, error) {
 		return askDirectory(ctx, c, all.noting(peersOf(rest, 0)))
 	}) {
 		if err != nil {
@@ -44,9 +44,9 @@ func (c *Client) takeCensus(ctx context.Context, r fernmoor.Range) *census {
 	return all
 }
 
-func (c *census) noting(q question[fernmoor.Page]) question[fernmoor.Page] {
+func (c *census) noting(q question[directory.Page]) question[directory.Page] {
 	try := q.try
-	q.try = func(ctx context.Context, a *agent) reply[fernmoor.Page] {
+	q.try = func(ctx context.Context, a *agent) reply[directory.Page] {
 		r := try(ctx, a)
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -58,7 +58,7 @@ func (c *census) noting(q question[fernmoor.Page]) question[fernmoor.Page] {
 	return q
 }
 
-func (c *census) lists(a *agent, id fernmoor.ID) bool {
+func (c *census) lists(a *agent, id directory.ID) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.listed[sighting{a, id}]

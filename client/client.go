@@ -1,13 +1,13 @@
 // Package client asks running agents, over their HTTP API, where gateways are.
 //
 // A [Client] has the same methods, results and errors as an embedded
-// [fernmoor.Gateway]. It also asks again when the agent says retry, backing off
+// [fernmoor.example/fernmoor.Gateway]. It also asks again when the agent says retry, backing off
 // for at least as long as the agent's Retry-After, until its time is up.
 //
 // Given several agents, it asks all at once, and finds or lists a gateway that any of them reaches.
 // A negative answer stands only once each agent has given it too, or is shown to be gone, frozen or isolated.
 // That takes up to a second for one on this machine, and else 4 s. An agent that refuses, rejects the token or
-// the handshake, or is still at work when time is up makes it a [*fernmoor.RetryError] that names that agent.
+// the handshake, or is still at work when time is up makes it a [*directory.RetryError] that names that agent.
 package client
 
 import (
@@ -23,7 +23,7 @@ import (
 	"strings"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/base/loopback"
 )
@@ -56,7 +56,7 @@ type Config struct {
 	// CAFile holds the PEM certificates to trust, and counts as TLS. It is read for each connection.
 	CAFile string
 	// Timeout is the longest that one lookup or page takes, retries included. A context's deadline can shorten it.
-	// By default that deadline holds, up to [fernmoor.MaxTimeout], or [DefaultTimeout] if there is none.
+	// By default that deadline holds, up to [directory.MaxTimeout], or [DefaultTimeout] if there is none.
 	Timeout time.Duration
 }
 
@@ -87,7 +87,7 @@ func New(config Config) (*Client, error) {
 			MaxConnsPerHost:       maxConnections,
 			MaxIdleConnsPerHost:   maxIdleConnections,
 			IdleConnTimeout:       30 * time.Second,
-			ExpectContinueTimeout: fernmoor.MaxTimeout,
+			ExpectContinueTimeout: directory.MaxTimeout,
 			DisableCompression:    true,
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -113,7 +113,7 @@ func (c *Client) patience() time.Duration { return cmp.Or(c.timeout, DefaultTime
 // timeFor returns how long one lookup or page may take, unless its context ends sooner.
 func (c *Client) timeFor(ctx context.Context) time.Duration {
 	if _, bounded := ctx.Deadline(); bounded && c.timeout == 0 {
-		return fernmoor.MaxTimeout
+		return directory.MaxTimeout
 	}
 	return c.patience()
 }
@@ -148,35 +148,35 @@ func baseURLs(config Config) (bases []*url.URL, err error) {
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // Lookup finds the gateway with an id. The directory's refusals are
-// [fernmoor.ErrNotFound], [fernmoor.ErrConflict] and, once time is up, a [*fernmoor.RetryError].
-func (c *Client) Lookup(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error) {
+// [directory.ErrNotFound], [directory.ErrConflict] and, once time is up, a [*directory.RetryError].
+func (c *Client) Lookup(ctx context.Context, id directory.ID) (directory.Found, error) {
 	return c.lookup(ctx, id, url.Values{})
 }
 
 // Trace is like [Client.Lookup], and also fills in the path that the lookup took.
-func (c *Client) Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error) {
+func (c *Client) Trace(ctx context.Context, id directory.ID) (directory.Found, error) {
 	return c.lookup(ctx, id, url.Values{"trace": {"true"}})
 }
 
-func (c *Client) lookup(ctx context.Context, id fernmoor.ID, query url.Values) (fernmoor.Found, error) {
+func (c *Client) lookup(ctx context.Context, id directory.ID, query url.Values) (directory.Found, error) {
 	found, err := askDirectory(ctx, c, lookupOf(id, query))
 	return found, cmp.Or(err, found.Contested())
 }
 
-func lookupOf(id fernmoor.ID, query url.Values) question[fernmoor.Found] {
+func lookupOf(id directory.ID, query url.Values) question[directory.Found] {
 	return aboutGateway(id, "", query,
-		func(f *fernmoor.Found) (fernmoor.Peer, *fernmoor.Caveats) { return f.Gateway.Peer, &f.Caveats })
+		func(f *directory.Found) (directory.Peer, *directory.Caveats) { return f.Gateway.Peer, &f.Caveats })
 }
 
 // Range returns the first page of a range: at most limit gateways, or
-// [fernmoor.DefaultLimit] if limit is zero. With a [*fernmoor.RetryError], the
+// [directory.DefaultLimit] if limit is zero. With a [*directory.RetryError], the
 // page holds the gateways confirmed so far, and others may be missing.
-func (c *Client) Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error) {
+func (c *Client) Range(ctx context.Context, r directory.Range, limit int) (directory.Page, error) {
 	return askDirectory(ctx, c, peersOf(r, limit))
 }
 
-// Records is like [Client.Range], with profiles. See [fernmoor.Gateway.Records].
-func (c *Client) Records(ctx context.Context, r fernmoor.Range, limit int, tags ...string) (page fernmoor.PageOf[fernmoor.Record], err error) {
+// Records is like [Client.Range], with profiles. See [fernmoor.example/fernmoor.Gateway.Records].
+func (c *Client) Records(ctx context.Context, r directory.Range, limit int, tags ...string) (page directory.PageOf[directory.Record], err error) {
 	// The agent is sent one tag, which any release takes. It asks every member anyway.
 	tag := cmp.Or(tags...)
 	if tag == "" || len(c.agents) == 1 {
@@ -184,24 +184,24 @@ func (c *Client) Records(ctx context.Context, r fernmoor.Range, limit int, tags 
 	} else {
 		page, err = c.tagged(ctx, recordsOf(r, limit, tag))
 	}
-	page.Gateways = slices.DeleteFunc(page.Gateways, func(record fernmoor.Record) bool { return !record.HasTags(tags...) })
+	page.Gateways = slices.DeleteFunc(page.Gateways, func(record directory.Record) bool { return !record.HasTags(tags...) })
 	return page, err
 }
 
-// All yields every gateway of a range in id order. See [fernmoor.Members].
-func (c *Client) All(ctx context.Context, r fernmoor.Range) iter.Seq2[fernmoor.Peer, error] {
-	return fernmoor.Members(ctx, c, r)
+// All yields every gateway of a range in id order. See [directory.Members].
+func (c *Client) All(ctx context.Context, r directory.Range) iter.Seq2[directory.Peer, error] {
+	return directory.Members(ctx, c, r)
 }
 
 // StatusOf finds a gateway and asks how it is doing. It fails as [Client.Lookup] does.
-func (c *Client) StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error) {
+func (c *Client) StatusOf(ctx context.Context, id directory.ID) (directory.Condition, error) {
 	condition, err := askDirectory(ctx, c, conditionOf(id))
 	return condition, cmp.Or(err, condition.Contested())
 }
 
 // Status returns a snapshot of an agent's own gateway: of the first in the list that answers. It is not merged with any other's.
-func (c *Client) Status(ctx context.Context) (fernmoor.Status, error) {
-	return ask(ctx, c, fromFirst(c, func(ctx context.Context, a *agent) (fernmoor.Status, error) { return a.status(ctx) }))
+func (c *Client) Status(ctx context.Context) (directory.Status, error) {
+	return ask(ctx, c, fromFirst(c, func(ctx context.Context, a *agent) (directory.Status, error) { return a.status(ctx) }))
 }
 
 // fromFirst is the question for what an agent knows by itself. The later agents' replies stand in for the first one's.

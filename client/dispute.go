@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // An outage and a report on health are each one agent's, so what they miss may lie in another's part of the network.
@@ -24,19 +24,19 @@ func (a *agent) atWork(ctx context.Context) bool {
 }
 
 // settle looks some ids up, and returns in order those that an agent reaches, and those that are neither found nor denied.
-func (c *Client) settle(ctx context.Context, ids []fernmoor.ID) (reached, unsure []fernmoor.ID) {
-	open := make(map[fernmoor.ID]bool, len(ids))
+func (c *Client) settle(ctx context.Context, ids []directory.ID) (reached, unsure []directory.ID) {
+	open := make(map[directory.ID]bool, len(ids))
 	for _, id := range ids {
 		open[id] = true
 	}
-	for batch := range slices.Chunk(ids, fernmoor.MaxBatch) {
-		for result, err := range c.Lookups(ctx, fernmoor.Batch{IDs: batch}) {
+	for batch := range slices.Chunk(ids, directory.MaxBatch) {
+		for result, err := range c.Lookups(ctx, directory.Batch{IDs: batch}) {
 			switch {
 			case err != nil: // The rest stay open.
-			case result.Err == nil || errors.Is(result.Err, fernmoor.ErrConflict):
+			case result.Err == nil || errors.Is(result.Err, directory.ErrConflict):
 				reached = append(reached, result.ID)
 				delete(open, result.ID)
-			case errors.Is(result.Err, fernmoor.ErrNotFound):
+			case errors.Is(result.Err, directory.ErrNotFound):
 				delete(open, result.ID)
 			}
 		}
@@ -45,7 +45,7 @@ func (c *Client) settle(ctx context.Context, ids []fernmoor.ID) (reached, unsure
 	return reached, slices.Sorted(maps.Keys(open))
 }
 
-func has(sorted []fernmoor.ID, id fernmoor.ID) bool {
+func has(sorted []directory.ID, id directory.ID) bool {
 	_, found := slices.BinarySearch(sorted, id)
 	return found
 }

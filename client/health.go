@@ -14,9 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/protocol/base"
-	survey "fernmoor.example/fernmoor/internal/runtime/health"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // healthPause is how long an agent may leave out the line that it sends each second, while there is another to ask.
@@ -25,11 +23,11 @@ const healthPause = 3 * time.Second
 // maxAsking gateways at a time leave most of an agent's budget to other clients.
 const maxAsking = 16
 
-// Health gathers the versions, keys and warnings of a range, as [fernmoor.Gateway.Health] does. That is much work
+// Health gathers the versions, keys and warnings of a range, as [fernmoor.example/fernmoor.Gateway.Health] does. That is much work
 // for the fleet, so agents are asked in turn, until one lists the whole range and is not cut off. Otherwise
 // the fullest report is taken. The gateways that only other agents reach are then asked one by one, for which
 // all list the range before and after. [Config.Timeout] bounds each wait, not the whole.
-func (c *Client) Health(ctx context.Context, r fernmoor.Range, progress func(answered int)) (fernmoor.Health, error) {
+func (c *Client) Health(ctx context.Context, r directory.Range, progress func(answered int)) (directory.Health, error) {
 	if len(c.agents) == 1 {
 		report, _, err := c.survey(ctx, r, progress)
 		return report, cmp.Or(err, report.Err())
@@ -43,8 +41,8 @@ func (c *Client) Health(ctx context.Context, r fernmoor.Range, progress func(ans
 	if before.err == nil {
 		after = c.takeCensus(ctx, r)
 	}
-	stayed := slices.DeleteFunc(slices.Clone(after.ids), func(id fernmoor.ID) bool { return !has(before.ids, id) })
-	var missed, unsure []fernmoor.ID
+	stayed := slices.DeleteFunc(slices.Clone(after.ids), func(id directory.ID) bool { return !has(before.ids, id) })
+	var missed, unsure []directory.ID
 	for _, id := range stayed {
 		switch early, late := before.lists(author, id), after.lists(author, id); {
 		case early && late, has(report.Silent, id), has(report.Unanswered, id):
@@ -56,21 +54,21 @@ func (c *Client) Health(ctx context.Context, r fernmoor.Range, progress func(ans
 	}
 	c.amend(ctx, &report, missed, unsure)
 	for twins := range slices.Chunk(after.conflict, 2) {
-		addWarning(&report, twins[0].ID, fernmoor.Warning{Code: string(base.WarnDuplicateID), Peer: twins[1].Address})
+		addWarning(&report, twins[0].ID, directory.Warning{Code: directory.WarnDuplicateID, Peer: twins[1].Address})
 	}
 	if err = after.err; err != nil {
-		report.Unlisted = append(report.Unlisted, fernmoor.Stretch{From: after.unlistedFrom, To: r.To})
+		report.Unlisted = append(report.Unlisted, directory.Stretch{From: after.unlistedFrom, To: r.To})
 	} else if lacksSome(report, stayed) {
-		err, report.Unlisted = errShort, append(report.Unlisted, fernmoor.Stretch(r))
+		err, report.Unlisted = errShort, append(report.Unlisted, directory.Stretch(r))
 	}
 	report.Partitioned = report.Partitioned || before.partitioned || after.partitioned
 	return report, cmp.Or(err, report.Err())
 }
 
-var errShort error = &fernmoor.RetryError{Reason: "the agents reach more gateways than were counted", After: maxBackoff}
+var errShort error = &directory.RetryError{Reason: "the agents reach more gateways than were counted", After: maxBackoff}
 
 // lacksSome reports whether a report has too few gateways to account for these.
-func lacksSome(report fernmoor.Health, ids []fernmoor.ID) bool {
+func lacksSome(report directory.Health, ids []directory.ID) bool {
 	owed := 0
 	for _, id := range ids {
 		if !has(report.Silent, id) && !has(report.Unanswered, id) {
@@ -81,8 +79,8 @@ func lacksSome(report fernmoor.Health, ids []fernmoor.ID) bool {
 }
 
 // survey returns one agent's report.
-func (c *Client) survey(ctx context.Context, r fernmoor.Range, progress func(int)) (fernmoor.Health, *agent, error) {
-	var fullest *fernmoor.Health
+func (c *Client) survey(ctx context.Context, r directory.Range, progress func(int)) (directory.Health, *agent, error) {
+	var fullest *directory.Health
 	var author *agent
 	var failures []error
 	for i, a := range c.adriftLast() {
@@ -101,7 +99,7 @@ func (c *Client) survey(ctx context.Context, r fernmoor.Range, progress func(int
 		}
 	}
 	if fullest == nil {
-		return fernmoor.Health{}, nil, errors.Join(failures...)
+		return directory.Health{}, nil, errors.Join(failures...)
 	}
 	return *fullest, author, nil
 }
@@ -120,16 +118,16 @@ func (c *Client) adriftLast() []*agent {
 }
 
 // amend enters into one agent's report the gateways that only the others reach: some of its silent, and those that it has missed.
-func (c *Client) amend(ctx context.Context, report *fernmoor.Health, missed, unsure []fernmoor.ID) {
+func (c *Client) amend(ctx context.Context, report *directory.Health, missed, unsure []directory.ID) {
 	reached, unanswered := c.settle(ctx, report.Silent)
-	report.Silent = slices.DeleteFunc(report.Silent, func(id fernmoor.ID) bool { return has(reached, id) || has(unanswered, id) })
+	report.Silent = slices.DeleteFunc(report.Silent, func(id directory.ID) bool { return has(reached, id) || has(unanswered, id) })
 	reached, unanswered = append(reached, missed...), append(unanswered, unsure...)
-	conditions := make([]*fernmoor.Condition, len(reached))
+	conditions := make([]*directory.Condition, len(reached))
 	var asking errgroup.Group
 	asking.SetLimit(maxAsking)
 	for i, id := range reached {
 		asking.Go(func() error {
-			if condition, err := c.StatusOf(ctx, id); err == nil || errors.Is(err, fernmoor.ErrConflict) {
+			if condition, err := c.StatusOf(ctx, id); err == nil || errors.Is(err, directory.ErrConflict) {
 				conditions[i] = &condition
 			}
 			return nil
@@ -147,7 +145,7 @@ func (c *Client) amend(ctx context.Context, report *fernmoor.Health, missed, uns
 	slices.Sort(report.Unanswered)
 }
 
-func addCondition(report *fernmoor.Health, id fernmoor.ID, condition *fernmoor.Condition) {
+func addCondition(report *directory.Health, id directory.ID, condition *directory.Condition) {
 	report.Answered++
 	join(&report.Versions, condition.Version, id)
 	join(&report.Keys, strings.Join(condition.Keys, ","), id)
@@ -156,21 +154,21 @@ func addCondition(report *fernmoor.Health, id fernmoor.ID, condition *fernmoor.C
 	}
 }
 
-func addWarning(report *fernmoor.Health, id fernmoor.ID, warning fernmoor.Warning) {
-	if slices.ContainsFunc(report.Warnings, func(g fernmoor.Group) bool { return g.Value == warning.Code && has(g.IDs, id) }) {
+func addWarning(report *directory.Health, id directory.ID, warning directory.Warning) {
+	if slices.ContainsFunc(report.Warnings, func(g directory.Group) bool { return g.Value == warning.Code && has(g.IDs, id) }) {
 		return
 	}
 	group := join(&report.Warnings, warning.Code, id)
-	if warning.Peer.IsValid() && len(group.Peers) < survey.MaxPeers && !slices.Contains(group.Peers, warning.Peer) {
+	if warning.Peer.IsValid() && len(group.Peers) < directory.MaxGroupPeers && !slices.Contains(group.Peers, warning.Peer) {
 		group.Peers = append(group.Peers, warning.Peer)
 	}
 }
 
 // join counts a gateway in the group with a value. One that names nobody stays so.
-func join(groups *[]fernmoor.Group, value string, id fernmoor.ID) *fernmoor.Group {
-	i := slices.IndexFunc(*groups, func(g fernmoor.Group) bool { return g.Value == value })
+func join(groups *[]directory.Group, value string, id directory.ID) *directory.Group {
+	i := slices.IndexFunc(*groups, func(g directory.Group) bool { return g.Value == value })
 	if i < 0 {
-		i, *groups = len(*groups), append(*groups, fernmoor.Group{Value: value})
+		i, *groups = len(*groups), append(*groups, directory.Group{Value: value})
 	}
 	group := &(*groups)[i]
 	if len(group.IDs) == group.Count {
@@ -184,11 +182,11 @@ func join(groups *[]fernmoor.Group, value string, id fernmoor.ID) *fernmoor.Grou
 // healthLine is a line of progress, or the report.
 type healthLine struct {
 	Status string `json:"status"`
-	fernmoor.Health
+	directory.Health
 }
 
 // health asks again, for up to the pause, if the agent says retry.
-func (a *agent) health(ctx context.Context, r fernmoor.Range, pause time.Duration, progress func(int)) (fernmoor.Health, error) {
+func (a *agent) health(ctx context.Context, r directory.Range, pause time.Duration, progress func(int)) (directory.Health, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	deadline := time.Now().Add(pause)
@@ -213,13 +211,13 @@ func (a *agent) health(ctx context.Context, r fernmoor.Range, pause time.Duratio
 				progress(report.news.Answered)
 			}
 		case <-ctx.Done():
-			return fernmoor.Health{}, ctx.Err()
+			return directory.Health{}, ctx.Err()
 		}
 	}
-	return fernmoor.Health{}, p.failure()
+	return directory.Health{}, p.failure()
 }
 
-func (a *agent) followHealth(ctx context.Context, r fernmoor.Range, pause time.Duration, tell func(healthLine) bool) error {
+func (a *agent) followHealth(ctx context.Context, r directory.Range, pause time.Duration, tell func(healthLine) bool) error {
 	return a.follow(ctx, stream{
 		call:    call{method: http.MethodGet, path: "v1/health", query: url.Values{"from": {r.From.String()}, "to": {r.To.String()}}},
 		opening: pause, pause: pause,

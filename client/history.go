@@ -7,40 +7,40 @@ import (
 	"net/http"
 	"strconv"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
-// cursorError is [fernmoor.ErrCursorGone] in the agent's words.
+// cursorError is [directory.ErrCursorGone] in the agent's words.
 type cursorError string
 
 func (e cursorError) Error() string { return string(e) }
 
-func (cursorError) Unwrap() error { return fernmoor.ErrCursorGone }
+func (cursorError) Unwrap() error { return directory.ErrCursorGone }
 
-// History is [fernmoor.Gateway.History] of the first agent, since each has its own cursors. It asks once.
-// After any error but [fernmoor.ErrCursorGone], ask again with the cursor of the last event, and nothing is missed or repeated.
-func (c *Client) History(ctx context.Context, request fernmoor.HistoryRequest) iter.Seq2[fernmoor.StoredEvent, error] {
+// History is [fernmoor.example/fernmoor.Gateway.History] of the first agent, since each has its own cursors. It asks once.
+// After any error but [directory.ErrCursorGone], ask again with the cursor of the last event, and nothing is missed or repeated.
+func (c *Client) History(ctx context.Context, request directory.HistoryRequest) iter.Seq2[directory.StoredEvent, error] {
 	query := rangesQuery(request.Ranges...)
 	query.Set("after", request.After)
 	query.Set("follow", strconv.FormatBool(request.Follow))
 	// They tell a quiet history from a frozen agent, and its end from a broken connection.
 	query.Set("heartbeats", "true")
-	return func(yield func(fernmoor.StoredEvent, error) bool) {
-		patience := c.patience() + fernmoor.HeartbeatEvery
+	return func(yield func(directory.StoredEvent, error) bool) {
+		patience := c.patience() + directory.HeartbeatEvery
 		err := c.agents[0].follow(ctx, stream{call{http.MethodGet, "v1/events", query, nil}, patience, patience, func(line []byte) error {
-			var event fernmoor.StoredEvent
+			var event directory.StoredEvent
 			switch {
 			case json.Unmarshal(line, &event) != nil || event.Kind == "":
 				return errGarbled
 			case event.Kind == "error":
-				return &fernmoor.RetryError{Reason: event.Reason}
-			case (event.Stored() || request.Heartbeats) && !yield(event, nil), event.Kind == fernmoor.EventSynced && !request.Follow:
+				return &directory.RetryError{Reason: event.Reason}
+			case (event.Stored() || request.Heartbeats) && !yield(event, nil), event.Kind == directory.EventSynced && !request.Follow:
 				return errEnough
 			}
 			return nil
 		}})
 		if err != nil {
-			yield(fernmoor.StoredEvent{}, err)
+			yield(directory.StoredEvent{}, err)
 		}
 	}
 }

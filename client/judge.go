@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // This file decides whether one gateway of a roll is up or down.
 
 // judge tells the caller what the agents' words about a gateway now come to.
-func (r *roll) judge(id fernmoor.ID) {
+func (r *roll) judge(id directory.ID) {
 	m := r.members[id]
 	life, down, stands := r.weigh(m)
 	switch {
@@ -32,7 +32,7 @@ func (r *roll) judge(id fernmoor.ID) {
 	case r.doubts[id] == nil || r.doubts[id].twins || !r.doubts[id].foundAt.IsZero() && down.at.After(r.doubts[id].foundAt):
 		r.doubts[id] = &doubt{since: time.Now()}
 	}
-	if m.told == nil && !slices.ContainsFunc(m.words, func(w word) bool { return w.Event != nil && w.Kind != fernmoor.EventDown }) {
+	if m.told == nil && !slices.ContainsFunc(m.words, func(w word) bool { return w.Event != nil && w.Kind != directory.EventDown }) {
 		delete(r.members, id)
 	}
 }
@@ -42,11 +42,11 @@ func (r *roll) weigh(m *member) (life, down word, stands bool) {
 	words := make(tally, len(m.words))
 	for i, w := range m.words {
 		if v := &r.views[i]; w.Event == nil && v.vouches() {
-			w = word{Event: &fernmoor.Event{Kind: fernmoor.EventDown, Partitioned: v.partitioned}}
+			w = word{Event: &directory.Event{Kind: directory.EventDown, Partitioned: v.partitioned}}
 		} else if w.Event == nil || w.at.Before(v.trustFrom) {
 			continue
 		}
-		if w.Kind == fernmoor.EventDown {
+		if w.Kind == directory.EventDown {
 			if words[i] = denial(w.Partitioned); !down.at.After(w.at) {
 				down = word{new(*w.Event), w.at}
 			}
@@ -61,9 +61,9 @@ func (r *roll) weigh(m *member) (life, down word, stands bool) {
 }
 
 // rivals returns where else other agents have another run of the gateway up. That is a twin, or else a move that they have yet to learn of.
-func (r *roll) rivals(m *member, life word) (peers []fernmoor.Peer) {
+func (r *roll) rivals(m *member, life word) (peers []directory.Peer) {
 	for i, w := range m.words {
-		up := w.Event != nil && w.Kind == fernmoor.EventUp && !w.at.Before(r.views[i].trustFrom)
+		up := w.Event != nil && w.Kind == directory.EventUp && !w.at.Before(r.views[i].trustFrom)
 		if up && w.Gateway.Peer != life.Gateway.Peer && w.Gateway.Boot != life.Gateway.Boot {
 			peers = append(peers, w.Gateway.Peer)
 		}
@@ -90,7 +90,7 @@ func (r *roll) judgeRivals(m *member, life word) {
 // compareLife prefers up to suspect, then news of a conflict, and then the later word.
 func compareLife(a, b word) int {
 	rank := func(w word) int {
-		if w.Kind == fernmoor.EventUp {
+		if w.Kind == directory.EventUp {
 			return 1
 		}
 		return 0
@@ -98,9 +98,9 @@ func compareLife(a, b word) int {
 	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(len(a.Conflict), len(b.Conflict)), a.at.Compare(b.at))
 }
 
-func (r *roll) tellAlive(m *member, event *fernmoor.Event) {
+func (r *roll) tellAlive(m *member, event *directory.Event) {
 	was := m.told
-	if was == nil && event.Kind == fernmoor.EventSuspect {
+	if was == nil && event.Kind == directory.EventSuspect {
 		return // It is down already, on better evidence.
 	}
 	for _, v := range r.views {
@@ -112,12 +112,12 @@ func (r *roll) tellAlive(m *member, event *fernmoor.Event) {
 	}
 }
 
-func (r *roll) tellDown(m *member, event fernmoor.Event) {
+func (r *roll) tellDown(m *member, event directory.Event) {
 	// A goodbye tells nothing of another run.
 	if event.Reason = "silent"; m.goodbye != nil && (m.goodbye.Gateway.Boot == m.told.Gateway.Boot || m.told.Gateway.Boot == 0) {
 		event.Reason, event.Time, event.After = m.goodbye.Reason, m.goodbye.Time, m.goodbye.After
 	}
-	event.Kind, event.Gateway, m.told, m.goodbye = fernmoor.EventDown, m.told.Gateway, nil, nil
+	event.Kind, event.Gateway, m.told, m.goodbye = directory.EventDown, m.told.Gateway, nil, nil
 	delete(r.doubts, event.Gateway.ID)
 	r.tell(event)
 }
@@ -126,7 +126,7 @@ func (r *roll) tellDown(m *member, event fernmoor.Event) {
 func (r *roll) seekOwn(agent int) {
 	v := &r.views[agent]
 	own, _ := r.agents[agent].pulse.ownGateway()
-	if time.Since(v.soughtAt) < findLasts || !slices.ContainsFunc(r.ranges, func(ids fernmoor.Range) bool { return ids.Contains(own) }) {
+	if time.Since(v.soughtAt) < findLasts || !slices.ContainsFunc(r.ranges, func(ids directory.Range) bool { return ids.Contains(own) }) {
 		return
 	}
 	if r.member(own).told == nil && r.doubts[own] == nil {
@@ -135,12 +135,12 @@ func (r *roll) seekOwn(agent int) {
 }
 
 // toCheck returns the ids to look up now. Their results go to checked.
-func (r *roll) toCheck() (ids []fernmoor.ID) {
+func (r *roll) toCheck() (ids []directory.ID) {
 	if slices.ContainsFunc(r.views, func(v view) bool { return v.restarting() }) {
 		return nil
 	}
 	for id, d := range r.doubts {
-		if len(ids) < fernmoor.MaxBatch && time.Now().After(d.checkAt) {
+		if len(ids) < directory.MaxBatch && time.Now().After(d.checkAt) {
 			ids, d.asked = append(ids, id), true
 		}
 	}
@@ -148,7 +148,7 @@ func (r *roll) toCheck() (ids []fernmoor.ID) {
 }
 
 // checked takes in a lookup's result or, if there are no more, the end of the batch.
-func (r *roll) checked(result fernmoor.Result, more bool) {
+func (r *roll) checked(result directory.Result, more bool) {
 	d, m := r.doubts[result.ID], r.members[result.ID]
 	switch {
 	case !more:
@@ -165,7 +165,7 @@ func (r *roll) checked(result fernmoor.Result, more bool) {
 		r.judge(result.ID)
 	case result.Err == nil:
 		*d, m.goodbye = doubt{since: time.Now().Add(findLasts), foundAt: time.Now(), checkAt: time.Now().Add(min(r.patience, findLasts))}, nil
-		found := fernmoor.Member{Record: result.Gateway}
+		found := directory.Member{Record: result.Gateway}
 		if m.told != nil && found.Peer == m.told.Gateway.Peer {
 			found.Boot = m.told.Gateway.Boot
 		}
@@ -175,12 +175,12 @@ func (r *roll) checked(result fernmoor.Result, more bool) {
 				found.Boot = cmp.Or(a.pulse.bootOf(result.ID), found.Boot)
 			}
 		}
-		r.tellAlive(m, &fernmoor.Event{Kind: fernmoor.EventUp, Gateway: found, Conflict: result.Conflict})
-	case errors.Is(result.Err, fernmoor.ErrNotFound) && m.told == nil:
+		r.tellAlive(m, &directory.Event{Kind: directory.EventUp, Gateway: found, Conflict: result.Conflict})
+	case errors.Is(result.Err, directory.ErrNotFound) && m.told == nil:
 		delete(r.doubts, result.ID)
 		r.judge(result.ID)
-	case errors.Is(result.Err, fernmoor.ErrNotFound):
-		r.tellDown(m, fernmoor.Event{Partitioned: result.Partitioned})
+	case errors.Is(result.Err, directory.ErrNotFound):
+		r.tellDown(m, directory.Event{Partitioned: result.Partitioned})
 		r.judge(result.ID)
 	}
 	r.conclude()

@@ -6,27 +6,27 @@ import (
 	"slices"
 	"sync"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // muster merges the streams that several agents give of one range. Its methods are safe for concurrent use, and only those that take something wait.
 type muster struct {
-	ids fernmoor.Range
+	ids directory.Range
 
 	mu      sync.Mutex
 	changed sync.Cond
 	views   []streamView
-	members map[fernmoor.ID]*mustered
+	members map[directory.ID]*mustered
 	// held have been denied by some agents, while others are needed.
-	held map[fernmoor.ID]bool
+	held map[directory.ID]bool
 	// rivals are pairs of addresses of one id, which are yet to be looked into.
-	rivals []fernmoor.Peer
+	rivals []directory.Peer
 	// closed: no more of the agents' lines count.
 	closed bool
 
 	// unread are for the caller. Once it has ended, the last is the verdict, which goes with err.
-	unread  []fernmoor.Line
-	caveats fernmoor.Caveats
+	unread  []directory.Line
+	caveats directory.Caveats
 	ended   bool
 	err     error
 }
@@ -34,20 +34,20 @@ type muster struct {
 // streamView is how far one agent has come.
 type streamView struct {
 	// rest is what it has yet to complete, unless it is done. Partitioned is the mark of all before that.
-	rest                      fernmoor.Range
+	rest                      directory.Range
 	done, partitioned, needed bool
 }
 
 // mustered is one gateway: what each agent has last said of it, and what the caller has.
 type mustered struct {
 	words tally
-	told  fernmoor.Line
+	told  directory.Line
 	// finder is the agent whose word told is, if that is up.
 	finder int
 }
 
-func newMuster(ids fernmoor.Range, agents int) *muster {
-	m := &muster{ids: ids, members: map[fernmoor.ID]*mustered{}, held: map[fernmoor.ID]bool{}}
+func newMuster(ids directory.Range, agents int) *muster {
+	m := &muster{ids: ids, members: map[directory.ID]*mustered{}, held: map[directory.ID]bool{}}
 	m.changed.L, m.views = &m.mu, slices.Repeat([]streamView{{rest: ids, needed: true}}, agents)
 	return m
 }
@@ -62,7 +62,7 @@ func (m *muster) change() (done func()) {
 }
 
 // hear takes in an agent's line about a gateway.
-func (m *muster) hear(agent int, line fernmoor.Line) error {
+func (m *muster) hear(agent int, line directory.Line) error {
 	defer m.change()()
 	id := line.Gateway.ID
 	if !m.ids.Contains(id) {
@@ -74,22 +74,22 @@ func (m *muster) hear(agent int, line fernmoor.Line) error {
 		m.members[id] = &mustered{words: make(tally, len(m.views))}
 	}
 	switch g := m.members[id]; line.State {
-	case fernmoor.StateUp:
+	case directory.StateUp:
 		m.hearUp(agent, g, line)
-	case fernmoor.StateDown:
+	case directory.StateDown:
 		g.words[agent], m.held[id] = denial(line.Partitioned), true
 		fallthrough
 	default:
 		g.told.Gateway.ID, g.told.Gateway.Address = id, cmp.Or(g.told.Gateway.Address, line.Gateway.Address)
 		if m.judge(id); g.told.State == "" {
-			m.tell(g, fernmoor.Line{State: fernmoor.StateWaiting, Gateway: line.Gateway, Caveats: line.Caveats})
+			m.tell(g, directory.Line{State: directory.StateWaiting, Gateway: line.Gateway, Caveats: line.Caveats})
 		}
 	}
 	return nil
 }
 
-func (m *muster) hearUp(agent int, g *mustered, line fernmoor.Line) {
-	same, fresh := g.told.Gateway.Peer == line.Gateway.Peer, g.told.State != fernmoor.StateUp
+func (m *muster) hearUp(agent int, g *mustered, line directory.Line) {
+	same, fresh := g.told.Gateway.Peer == line.Gateway.Peer, g.told.State != directory.StateUp
 	switch g.words[agent] = final; {
 	case fresh, len(line.Conflict) > len(g.told.Conflict), !same && (agent == g.finder || g.words[g.finder] != final) && len(g.told.Conflict) == 0:
 		g.finder = agent
@@ -100,7 +100,7 @@ func (m *muster) hearUp(agent int, g *mustered, line fernmoor.Line) {
 }
 
 // tallyOf counts an agent that has completed a gateway's part of the range without it as denying it.
-func (m *muster) tallyOf(id fernmoor.ID) tally {
+func (m *muster) tallyOf(id directory.ID) tally {
 	words := slices.Clone(m.members[id].words)
 	for i, v := range m.views {
 		if words[i] < cutOff && (v.done || id < v.rest.From) {
@@ -111,13 +111,13 @@ func (m *muster) tallyOf(id fernmoor.ID) tally {
 }
 
 // judge tells the caller of a denial that stands.
-func (m *muster) judge(id fernmoor.ID) {
+func (m *muster) judge(id directory.ID) {
 	g, words := m.members[id], m.tallyOf(id)
 	if !words.denies(func(agent int, _ bool) bool { return m.views[agent].needed }) {
 		return
 	}
-	if delete(m.held, id); g.told.State != fernmoor.StateDown {
-		m.tell(g, fernmoor.Line{State: fernmoor.StateDown, Gateway: fernmoor.Record{Peer: g.told.Gateway.Peer}, Caveats: fernmoor.Caveats{Partitioned: words.marked()}})
+	if delete(m.held, id); g.told.State != directory.StateDown {
+		m.tell(g, directory.Line{State: directory.StateDown, Gateway: directory.Record{Peer: g.told.Gateway.Peer}, Caveats: directory.Caveats{Partitioned: words.marked()}})
 	}
 }
 
@@ -127,12 +127,12 @@ func (m *muster) judgeHeld() {
 	}
 }
 
-func (m *muster) tell(g *mustered, line fernmoor.Line) {
+func (m *muster) tell(g *mustered, line directory.Line) {
 	g.told, m.unread, m.caveats.Conflict = line, append(m.unread, line), append(m.caveats.Conflict, line.Conflict...)
 }
 
 // advance notes that an agent has completed all before next, or the whole range if that is nil.
-func (m *muster) advance(agent int, next *fernmoor.ID, partitioned bool) {
+func (m *muster) advance(agent int, next *directory.ID, partitioned bool) {
 	defer m.change()()
 	if v := &m.views[agent]; !m.closed && (next == nil || *next > v.rest.From && *next <= v.rest.To) {
 		v.rest.From, v.done, v.partitioned = *cmp.Or(next, &v.rest.To), next == nil, v.partitioned || partitioned
@@ -158,10 +158,10 @@ func (m *muster) viewOf(agent int) streamView {
 }
 
 // next returns the id before which all agents that are needed have completed the range.
-func (m *muster) next() fernmoor.ID {
+func (m *muster) next() directory.ID {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var reached []fernmoor.ID
+	var reached []directory.ID
 	for _, v := range m.views {
 		if v.needed {
 			reached = append(reached, v.rest.From)
@@ -174,7 +174,7 @@ func (m *muster) next() fernmoor.ID {
 }
 
 // takeRivals waits for some, and returns nil once no more can come.
-func (m *muster) takeRivals() (pairs []fernmoor.Peer) {
+func (m *muster) takeRivals() (pairs []directory.Peer) {
 	defer m.change()()
 	for m.rivals == nil && !m.closed {
 		m.changed.Wait()
@@ -184,9 +184,9 @@ func (m *muster) takeRivals() (pairs []fernmoor.Peer) {
 }
 
 // twinned names a gateway again, with its twin.
-func (m *muster) twinned(pair []fernmoor.Peer) {
+func (m *muster) twinned(pair []directory.Peer) {
 	defer m.change()()
-	if g := m.members[pair[0].ID]; g.told.State == fernmoor.StateUp && len(g.told.Conflict) == 0 {
+	if g := m.members[pair[0].ID]; g.told.State == directory.StateUp && len(g.told.Conflict) == 0 {
 		line := g.told
 		line.Conflict = joinConflicts(line.Gateway.Peer, pair)
 		m.tell(g, line)
@@ -200,7 +200,7 @@ func (m *muster) close() {
 
 // end gives the verdict. If that is complete, no more agents are needed.
 func (m *muster) end(partitioned bool, err error) {
-	last := fernmoor.Line{Next: m.next()}
+	last := directory.Line{Next: m.next()}
 	defer m.change()()
 	if err == nil {
 		for i := range m.views {
@@ -212,14 +212,14 @@ func (m *muster) end(partitioned bool, err error) {
 			}
 		}
 		m.judgeHeld()
-		last = fernmoor.Line{State: fernmoor.StateComplete}
+		last = directory.Line{State: directory.StateComplete}
 	}
 	last.Conflict, last.Partitioned = m.caveats.Conflict, partitioned
 	m.unread, m.ended, m.err = append(m.unread, last), true, err
 }
 
 // take waits for lines.
-func (m *muster) take() (lines []fernmoor.Line, ended bool, err error) {
+func (m *muster) take() (lines []directory.Line, ended bool, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for m.unread == nil {

@@ -9,23 +9,22 @@ import (
 	"strconv"
 	"time"
 
-	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/directory"
 )
 
-// Picture is like [fernmoor.Gateway.Picture]. All agents keep the range watched, and the picture is that of one: of the
+// Picture is like [fernmoor.example/fernmoor.Gateway.Picture]. All agents keep the range watched, and the picture is that of one: of the
 // first to answer that is live and not cut off, if there is any. Another agent's cursor gives a whole picture.
 // For who is dark to all of them, use [Client.Outage].
-func (c *Client) Picture(ctx context.Context, request fernmoor.PictureRequest) (fernmoor.Picture, error) {
+func (c *Client) Picture(ctx context.Context, request directory.PictureRequest) (directory.Picture, error) {
 	query := rangesQuery(request.Range)
 	query.Set("district", strconv.Itoa(request.Layout.District))
 	query.Set("feeder", strconv.Itoa(request.Layout.Feeder))
 	query.Set("cursor", request.Cursor)
-	return ask(ctx, c, question[fernmoor.Picture]{try: func(ctx context.Context, a *agent) reply[fernmoor.Picture] {
-		var picture fernmoor.Picture
+	return ask(ctx, c, question[directory.Picture]{try: func(ctx context.Context, a *agent) reply[directory.Picture] {
+		var picture directory.Picture
 		err := a.getOwn(ctx, "v1/picture", query, &picture, func() bool { return picture.Cursor != "" })
-		if err == nil && picture.Status == fernmoor.PictureLive && picture.Searched && !picture.Partitioned {
-			return reply[fernmoor.Picture]{picture, nil, final}
+		if err == nil && picture.Status == directory.PictureLive && picture.Searched && !picture.Partitioned {
+			return reply[directory.Picture]{picture, nil, final}
 		}
 		return ownReply(picture, err, false)
 	}})
@@ -44,7 +43,7 @@ func ownReply[Value any](value Value, err error, sure bool) reply[Value] {
 
 // record is an agent's outage.
 type record struct {
-	fernmoor.Outage
+	directory.Outage
 	agent *agent
 }
 
@@ -59,9 +58,9 @@ func (r record) rank() int {
 	return 2
 }
 
-// Outage is like [fernmoor.Gateway.Outage]. Given several agents, a gateway is dark only if none reaches it, and
+// Outage is like [fernmoor.example/fernmoor.Gateway.Outage]. Given several agents, a gateway is dark only if none reaches it, and
 // has the date of the last to lose it. Those about which they differ are looked up, and Complete needs that to succeed.
-func (c *Client) Outage(ctx context.Context, ranges ...fernmoor.Range) (fernmoor.Outage, error) {
+func (c *Client) Outage(ctx context.Context, ranges ...directory.Range) (directory.Outage, error) {
 	var records []record
 	best, err := ask(ctx, c, question[record]{
 		try: func(ctx context.Context, a *agent) reply[record] {
@@ -84,7 +83,7 @@ func (c *Client) Outage(ctx context.Context, ranges ...fernmoor.Range) (fernmoor
 	beyond, listed := c.darkBeyondCut(ctx, outage, records)
 	outage.Dark = distinct(append(outage.Dark, beyond...), idOfDark)
 	reached, unsure := c.settle(ctx, c.disputed(ctx, outage.Dark, records))
-	outage.Dark = slices.DeleteFunc(outage.Dark, func(d fernmoor.Dark) bool { return has(reached, d.Gateway.ID) })
+	outage.Dark = slices.DeleteFunc(outage.Dark, func(d directory.Dark) bool { return has(reached, d.Gateway.ID) })
 	// Near half of the fleet, neither side of a cut is marked. Then one agent reaches what the other has lost.
 	dateDeaths(outage.Dark, records, len(reached) > 0 || slices.ContainsFunc(records, func(r record) bool { return r.Partitioned }))
 	outage.Complete = outage.Complete && listed && len(unsure) == 0
@@ -92,10 +91,10 @@ func (c *Client) Outage(ctx context.Context, ranges ...fernmoor.Range) (fernmoor
 }
 
 // joinRecords lists the dark of the records that rank highest. Of equals, the first gives the other fields.
-func joinRecords(records []record) fernmoor.Outage {
+func joinRecords(records []record) directory.Outage {
 	best := slices.MaxFunc(records, func(a, b record) int { return a.rank() - b.rank() })
 	outage := best.Outage
-	outage.Dark = []fernmoor.Dark{}
+	outage.Dark = []directory.Dark{}
 	for _, r := range records {
 		if r.rank() == best.rank() {
 			outage.Dark = append(outage.Dark, r.Dark...)
@@ -107,28 +106,28 @@ func joinRecords(records []record) fernmoor.Outage {
 
 // darkBeyondCut returns those that only an agent which is cut off has as dark, and that no agent lists. They may have come and gone on its side.
 // Its other dark are most of the fleet, which is far cheaper to list than to look up. It reports false if that fails.
-func (c *Client) darkBeyondCut(ctx context.Context, outage fernmoor.Outage, records []record) (dark []fernmoor.Dark, listed bool) {
+func (c *Client) darkBeyondCut(ctx context.Context, outage directory.Outage, records []record) (dark []directory.Dark, listed bool) {
 	for _, r := range records {
 		if r.Partitioned && r.rank() > 0 {
 			dark = append(dark, r.Dark...)
 		}
 	}
-	dark = slices.DeleteFunc(distinct(dark, idOfDark), func(d fernmoor.Dark) bool {
+	dark = slices.DeleteFunc(distinct(dark, idOfDark), func(d directory.Dark) bool {
 		_, found := search(d.Gateway.ID, outage.Dark, idOfDark)
 		return found
 	})
 	if len(dark) == 0 {
 		return nil, true
 	}
-	living := c.takeCensus(ctx, fernmoor.Range{From: dark[0].Gateway.ID, To: dark[len(dark)-1].Gateway.ID})
+	living := c.takeCensus(ctx, directory.Range{From: dark[0].Gateway.ID, To: dark[len(dark)-1].Gateway.ID})
 	if living.err != nil {
 		return nil, false
 	}
-	return slices.DeleteFunc(dark, func(d fernmoor.Dark) bool { return has(living.ids, d.Gateway.ID) }), true
+	return slices.DeleteFunc(dark, func(d directory.Dark) bool { return has(living.ids, d.Gateway.ID) }), true
 }
 
 // accountsOf returns what the records say of a gateway, each brought up to date by those that rank higher.
-func accountsOf(id fernmoor.ID, records []record) (accounts []fernmoor.Dark) {
+func accountsOf(id directory.ID, records []record) (accounts []directory.Dark) {
 	for _, r := range records {
 		at, found := search(id, r.Dark, idOfDark)
 		if !found {
@@ -146,8 +145,8 @@ func accountsOf(id fernmoor.ID, records []record) (accounts []fernmoor.Dark) {
 }
 
 // widenOutdated treats an account as after a gap, if it stops short of a time at which a better one says that the gateway may have run.
-func widenOutdated(d, better fernmoor.Dark) fernmoor.Dark {
-	if !better.Time.After(d.Time) || !better.Time.After(d.Checked.Add(-ledger.NoticeWithin)) {
+func widenOutdated(d, better directory.Dark) directory.Dark {
+	if !better.Time.After(d.Time) || !better.Time.After(d.Checked.Add(-directory.NoticeWithin)) {
 		return d
 	}
 	d = widenTo(d, better)
@@ -158,27 +157,27 @@ func widenOutdated(d, better fernmoor.Dark) fernmoor.Dark {
 }
 
 // dateDeaths gives each of the dark the date that all records together allow.
-func dateDeaths(dark []fernmoor.Dark, records []record, cut bool) {
+func dateDeaths(dark []directory.Dark, records []record, cut bool) {
 	for i := range dark {
 		accounts := accountsOf(dark[i].Gateway.ID, records)
 		for _, account := range accounts {
 			dark[i] = betterAccount(dark[i], account)
 		}
-		if latest := slices.MaxFunc(accounts, func(a, b fernmoor.Dark) int { return a.Time.Compare(b.Time) }); cut {
+		if latest := slices.MaxFunc(accounts, func(a, b directory.Dark) int { return a.Time.Compare(b.Time) }); cut {
 			dark[i] = widenAcrossCut(dark[i], latest)
 		}
 	}
 }
 
 // betterAccount takes the one in which the gateway ran longer, unless the other has heard that same run say goodbye.
-func betterAccount(a, b fernmoor.Dark) fernmoor.Dark {
-	ranUntil := func(d fernmoor.Dark) time.Time {
+func betterAccount(a, b directory.Dark) directory.Dark {
+	ranUntil := func(d directory.Dark) time.Time {
 		if d.Witnessed {
 			return d.Time
 		}
 		return d.After
 	}
-	saidGoodbye := func(d fernmoor.Dark) bool {
+	saidGoodbye := func(d directory.Dark) bool {
 		return d.Reason != "silent" || d.First != nil && d.First.Reason != "silent"
 	}
 	switch {
@@ -193,7 +192,7 @@ func betterAccount(a, b fernmoor.Dark) fernmoor.Dark {
 }
 
 // widenAcrossCut dates a silence by the last to notice it. On one side of a cut, it shows nothing of what the gateway did on the other.
-func widenAcrossCut(d, latest fernmoor.Dark) fernmoor.Dark {
+func widenAcrossCut(d, latest directory.Dark) directory.Dark {
 	if d.Reason != "silent" || !latest.Time.After(d.Time) {
 		return d
 	}
@@ -201,26 +200,26 @@ func widenAcrossCut(d, latest fernmoor.Dark) fernmoor.Dark {
 }
 
 // widenTo moves a date's later bound to that of another account, and keeps what was seen.
-func widenTo(d, latest fernmoor.Dark) fernmoor.Dark {
-	d.First = cmp.Or(d.First, &fernmoor.Sighting{Reason: d.Reason, Date: d.Date})
+func widenTo(d, latest directory.Dark) directory.Dark {
+	d.First = cmp.Or(d.First, &directory.Sighting{Reason: d.Reason, Date: d.Date})
 	if d.Witnessed {
-		d.After = d.Time.Add(-ledger.NoticeWithin)
+		d.After = d.Time.Add(-directory.NoticeWithin)
 	}
 	d.Time, d.Witnessed, d.Seconds = latest.Time, false, latest.Seconds
 	return d
 }
 
 // disputed returns those of the dark that some agent may reach: it does not vouch that they are dark, and is at work or is that gateway.
-func (c *Client) disputed(ctx context.Context, dark []fernmoor.Dark, records []record) (ids []fernmoor.ID) {
+func (c *Client) disputed(ctx context.Context, dark []directory.Dark, records []record) (ids []directory.ID) {
 	for _, a := range c.agents {
-		var denied []fernmoor.Dark
+		var denied []directory.Dark
 		vouches := false
 		for _, r := range records {
 			if r.agent == a && r.rank() > 0 {
 				denied, vouches = r.Dark, true
 			}
 		}
-		var undenied []fernmoor.ID
+		var undenied []directory.ID
 		for _, d := range dark {
 			if _, found := search(d.Gateway.ID, denied, idOfDark); !found {
 				undenied = append(undenied, d.Gateway.ID)
@@ -236,12 +235,12 @@ func (c *Client) disputed(ctx context.Context, dark []fernmoor.Dark, records []r
 	return slices.Compact(ids)
 }
 
-func idOfDark(d fernmoor.Dark) fernmoor.ID { return d.Gateway.ID }
+func idOfDark(d directory.Dark) directory.ID { return d.Gateway.ID }
 
-func (a *agent) outage(ctx context.Context, ranges []fernmoor.Range) (fernmoor.Outage, error) {
-	query, dark, complete := rangesQuery(ranges...), []fernmoor.Dark{}, true
-	for next := fernmoor.ID(0); ; {
-		var page fernmoor.Outage
+func (a *agent) outage(ctx context.Context, ranges []directory.Range) (directory.Outage, error) {
+	query, dark, complete := rangesQuery(ranges...), []directory.Dark{}, true
+	for next := directory.ID(0); ; {
+		var page directory.Outage
 		query.Set("page", next.String())
 		err := a.getOwn(ctx, "v1/watch/outage", query, &page, func() bool { return page.Dark != nil && (page.Next == nil || *page.Next > next) })
 		dark, complete = append(dark, page.Dark...), complete && page.Complete
@@ -262,7 +261,7 @@ func (a *agent) getOwn(ctx context.Context, path string, query url.Values, body 
 	return err
 }
 
-func rangesQuery(ranges ...fernmoor.Range) url.Values {
+func rangesQuery(ranges ...directory.Range) url.Values {
 	query := url.Values{}
 	for _, r := range ranges {
 		query.Add("from", r.From.String())

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 const (
@@ -88,7 +88,7 @@ func (p *panel[News]) keepAsking(ctx context.Context, i int, e errand[News]) {
 			backoff = firstBackoff
 		}
 		wait := backoff
-		if retry, ok := errors.AsType[*fernmoor.RetryError](err); ok {
+		if retry, ok := errors.AsType[*directory.RetryError](err); ok {
 			wait = max(wait, retry.After)
 		}
 		// Jitter keeps clients that were refused together from returning together.
@@ -170,7 +170,7 @@ func (p *panel[News]) dissent(words tally) error {
 		return nil
 	}
 	a, err, cause := p.agents[holdouts[0]], p.seats[holdouts[0]].err, "it is still at work"
-	if retry, refused := errors.AsType[*fernmoor.RetryError](err); refused {
+	if retry, refused := errors.AsType[*directory.RetryError](err); refused {
 		cause = retry.Reason
 	} else if err != nil {
 		cause = err.Error()
@@ -178,7 +178,7 @@ func (p *panel[News]) dissent(words tally) error {
 	if a.pulse.distant && a.pulse.isUnheard(p.began) && (err == nil || errors.As(err, new(silenceError))) {
 		cause = "it is silent, and only a timeout of 4 s or more tells a distant agent from one that is off"
 	}
-	return &fernmoor.RetryError{Reason: unheard(a.base.Host, cause), After: maxBackoff}
+	return &directory.RetryError{Reason: unheard(a.base.Host, cause), After: maxBackoff}
 }
 
 func unheard(host, cause string) string {
@@ -200,7 +200,7 @@ func (p *panel[News]) exhausted() bool {
 // rejected returns an agent's complaint about the request itself, which no other would take either.
 func (p *panel[News]) rejected() error {
 	for _, s := range p.seats {
-		if errors.Is(s.err, fernmoor.ErrInvalid) {
+		if errors.Is(s.err, directory.ErrInvalid) {
 			return s.err
 		}
 	}

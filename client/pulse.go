@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 const (
@@ -43,7 +43,7 @@ const (
 // pulse tells an agent that is still searching from one that is frozen, gone or deaf, all of which leave a
 // request unanswered alike. It asks for the agent's status, and only while an answer is waiting for that agent.
 type pulse struct {
-	probe func(context.Context) (fernmoor.Status, error)
+	probe func(context.Context) (directory.Status, error)
 	// distant holds for all but an agent on plain loopback.
 	distant bool
 
@@ -59,7 +59,7 @@ type pulse struct {
 	// cutOff says that its latest status had it on the small side of a split.
 	cutOff bool
 	// id and boot are those of its own gateway.
-	id   fernmoor.ID
+	id   directory.ID
 	boot uint32
 	// heardAt is when it last gave any sign of life, and connecting how long its latest TCP handshake took.
 	heardAt    time.Time
@@ -118,14 +118,14 @@ func (p *pulse) isAdrift() bool {
 }
 
 // ownGateway returns its id, and how long the agent may take to find that while it is isolated.
-func (p *pulse) ownGateway() (fernmoor.ID, time.Duration) {
+func (p *pulse) ownGateway() (directory.ID, time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.id, grace + p.roundTrip + 2*p.connecting
 }
 
 // bootOf returns the boot number of a gateway if it is the agent's own and that has just said so, or else zero.
-func (p *pulse) bootOf(id fernmoor.ID) uint32 {
+func (p *pulse) bootOf(id directory.ID) uint32 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if id != p.id || time.Since(p.answeredAt) > pulseLingers {
@@ -230,7 +230,7 @@ func (p *pulse) begin() bool {
 }
 
 // note takes in a probe's result, and returns the pause before the next.
-func (p *pulse) note(began time.Time, status fernmoor.Status, err error) time.Duration {
+func (p *pulse) note(began time.Time, status directory.Status, err error) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.probing, p.tunneled = nil, false
@@ -240,7 +240,7 @@ func (p *pulse) note(began time.Time, status fernmoor.Status, err error) time.Du
 	took := time.Since(began)
 	p.unansweredSince, p.answeredAt, p.took, p.roundTrip = time.Time{}, time.Now(), took, min(took, p.took)
 	warns := func(code string) bool {
-		return slices.ContainsFunc(status.Warnings, func(w fernmoor.Warning) bool { return w.Code == code })
+		return slices.ContainsFunc(status.Warnings, func(w directory.Warning) bool { return w.Code == code })
 	}
 	p.cutOff, p.id, p.boot = warns("partitioned"), status.ID, status.Boot
 	mark(&p.isolatedSince, warns("isolated"))

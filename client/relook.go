@@ -4,16 +4,16 @@ import (
 	"context"
 	"errors"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
-// drain gives the caller the events that it has yet to get, with what [fernmoor.DownAfter] needs. It reports whether the caller wants more.
-func (r *watchRun) drain(yield func(fernmoor.Event) bool) bool {
+// drain gives the caller the events that it has yet to get, with what [directory.DownAfter] needs. It reports whether the caller wants more.
+func (r *watchRun) drain(yield func(directory.Event) bool) bool {
 	for i := range r.vouching {
 		r.vouching[i].Store(r.roll.views[i].vouches() && !r.roll.views[i].lapsed)
 	}
-	more := r.roll.drain(func(event fernmoor.Event) bool {
-		if event.Kind == fernmoor.EventDown {
+	more := r.roll.drain(func(event directory.Event) bool {
+		if event.Kind == directory.EventDown {
 			event = event.From(r.source)
 		}
 		return yield(event)
@@ -22,7 +22,7 @@ func (r *watchRun) drain(yield func(fernmoor.Event) bool) bool {
 		return more
 	}
 	r.woken = false
-	return yield(fernmoor.Event{Kind: fernmoor.EventHeartbeat, Steady: r.roll.steady}.From(r.source))
+	return yield(directory.Event{Kind: directory.EventHeartbeat, Steady: r.roll.steady}.From(r.source))
 }
 
 // finds takes the first plain answer of any agent that has the gateway down. One whose link works will do to bear that out.
@@ -37,9 +37,9 @@ func (r *watchRun) finds(ctx context.Context, id uint64) bool {
 		}
 		asked++
 		go func() {
-			result, err := c.only(a).Lookup(ctx, fernmoor.ID(id))
-			found := err == nil || errors.Is(err, fernmoor.ErrConflict)
-			answers <- answer{found, found || errors.Is(err, fernmoor.ErrNotFound) && !result.Partitioned}
+			result, err := c.only(a).Lookup(ctx, directory.ID(id))
+			found := err == nil || errors.Is(err, directory.ErrConflict)
+			answers <- answer{found, found || errors.Is(err, directory.ErrNotFound) && !result.Partitioned}
 		}()
 	}
 	for range asked {

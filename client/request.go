@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 const (
@@ -35,11 +35,11 @@ type question[Value any] struct {
 	merge func([]reply[Value]) Value
 	// caveats is set for a question to the fleet, and returns those of a value.
 	// There a negative answer needs every agent's word, and a final one waits a little for twins.
-	caveats func(*Value) *fernmoor.Caveats
+	caveats func(*Value) *directory.Caveats
 	// thorough has any answer need every agent's word.
 	thorough bool
 	// ofIsolated, if set, asks an isolated agent that was passed over for the part that it can answer.
-	ofIsolated func(ctx context.Context, a *agent, own fernmoor.ID) reply[Value]
+	ofIsolated func(ctx context.Context, a *agent, own directory.ID) reply[Value]
 	// review, if set, is told every so often which agents are excused.
 	review func(excused need)
 }
@@ -189,13 +189,13 @@ func awaitsTwins[Value any](p *panel[reply[Value]], replies []reply[Value], foun
 // silenceAsRetry makes running out of time a retry, as it is for an embedded gateway.
 func silenceAsRetry(err error) error {
 	if errors.As(err, new(silenceError)) {
-		return &fernmoor.RetryError{Reason: err.Error()}
+		return &directory.RetryError{Reason: err.Error()}
 	}
 	return err
 }
 
 // aboutGateway is the question for a path below a gateway's, whose positive answer is found. Parts returns the gateway and the caveats of such an answer.
-func aboutGateway[Value any](id fernmoor.ID, path string, query url.Values, parts func(*Value) (fernmoor.Peer, *fernmoor.Caveats)) question[Value] {
+func aboutGateway[Value any](id directory.ID, path string, query url.Values, parts func(*Value) (directory.Peer, *directory.Caveats)) question[Value] {
 	try := func(ctx context.Context, a *agent) (r reply[Value]) {
 		partitioned, err := a.ask(ctx, "v1/gateways/"+id.String()+path, query, "found", &r.value)
 		if gateway, caveats := parts(&r.value); isRetry(err) && isTwinned(gateway, *caveats) {
@@ -206,13 +206,13 @@ func aboutGateway[Value any](id fernmoor.ID, path string, query url.Values, part
 	}
 	return question[Value]{
 		try: try,
-		ofIsolated: func(ctx context.Context, a *agent, own fernmoor.ID) (part reply[Value]) {
+		ofIsolated: func(ctx context.Context, a *agent, own directory.ID) (part reply[Value]) {
 			if own != id {
 				return part
 			}
 			r := try(ctx, a)
-			if retry, refused := errors.AsType[*fernmoor.RetryError](r.err); refused && !cannotFindItself(retry) {
-				part.err = &fernmoor.RetryError{Reason: unheard(a.base.Host, retry.Reason), After: retry.After}
+			if retry, refused := errors.AsType[*directory.RetryError](r.err); refused && !cannotFindItself(retry) {
+				part.err = &directory.RetryError{Reason: unheard(a.base.Host, retry.Reason), After: retry.After}
 			}
 			if r.worth == final {
 				return r
@@ -224,14 +224,14 @@ func aboutGateway[Value any](id fernmoor.ID, path string, query url.Values, part
 			gateway, caveats := parts(&value)
 			for _, r := range replies[1:] {
 				if other, its := parts(&r.value); r.worth == final {
-					caveats.Conflict = joinConflicts(gateway, slices.Concat(caveats.Conflict, []fernmoor.Peer{other}, its.Conflict))
+					caveats.Conflict = joinConflicts(gateway, slices.Concat(caveats.Conflict, []directory.Peer{other}, its.Conflict))
 				} else if r.worth >= cutOff {
 					caveats.SilentMs = min(caveats.SilentMs, its.SilentMs)
 				}
 			}
 			return value
 		},
-		caveats: func(value *Value) *fernmoor.Caveats {
+		caveats: func(value *Value) *directory.Caveats {
 			_, caveats := parts(value)
 			return caveats
 		},
@@ -239,12 +239,12 @@ func aboutGateway[Value any](id fernmoor.ID, path string, query url.Values, part
 }
 
 // isTwinned tells the retry for an id that two gateways use, which is a whole answer, from any other.
-func isTwinned(gateway fernmoor.Peer, caveats fernmoor.Caveats) bool {
+func isTwinned(gateway directory.Peer, caveats directory.Caveats) bool {
 	return gateway.Address.IsValid() && len(caveats.Conflict) > 0
 }
 
 // joinConflicts pairs the gateway of an answer with each other address that was given for its id.
-func joinConflicts(shown fernmoor.Peer, given []fernmoor.Peer) (conflict []fernmoor.Peer) {
+func joinConflicts(shown directory.Peer, given []directory.Peer) (conflict []directory.Peer) {
 	for _, other := range given {
 		if other != shown && !slices.Contains(conflict, other) {
 			conflict = append(conflict, shown, other)
@@ -257,7 +257,7 @@ func joinConflicts(shown fernmoor.Peer, given []fernmoor.Peer) (conflict []fernm
 func withTimeout(ctx context.Context, query url.Values) url.Values {
 	deadline, _ := ctx.Deadline()
 	left, query := max(time.Until(deadline), time.Millisecond), maps.Clone(query)
-	query.Set("timeout", min(left-min(left/10, maxReplyMargin), fernmoor.MaxTimeout).Truncate(time.Microsecond).String())
+	query.Set("timeout", min(left-min(left/10, maxReplyMargin), directory.MaxTimeout).Truncate(time.Microsecond).String())
 	return query
 }
 

@@ -7,19 +7,19 @@ import (
 	"net/http"
 	"net/url"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/loopback"
-	"fernmoor.example/fernmoor/internal/runtime/store"
+	"fernmoor.example/fernmoor/internal/base/permit"
 )
 
-// Retire is like [fernmoor.Gateway.Retire], at each agent. It returns the largest count, and the errors of those that failed.
+// Retire is like [fernmoor.example/fernmoor.Gateway.Retire], at each agent. It returns the largest count, and the errors of those that failed.
 // An agent wants its token for this, on loopback too. One on this machine also yields to a program that may write its data folder.
-func (c *Client) Retire(ctx context.Context, r fernmoor.Range) (int, error) {
+func (c *Client) Retire(ctx context.Context, r directory.Range) (int, error) {
 	return c.changeAll(ctx, call{method: http.MethodPost, path: "v1/picture/retire", query: rangesQuery(r)})
 }
 
 // Unretire undoes [Client.Retire], in the same way.
-func (c *Client) Unretire(ctx context.Context, r fernmoor.Range) (int, error) {
+func (c *Client) Unretire(ctx context.Context, r directory.Range) (int, error) {
 	return c.changeAll(ctx, call{method: http.MethodPost, path: "v1/picture/unretire", query: rangesQuery(r)})
 }
 
@@ -58,12 +58,12 @@ func (a *agent) change(ctx context.Context, change call) (int, error) {
 }
 
 func (a *agent) changeByPermit(ctx context.Context, change call, folder string, refusal error) (int, error) {
-	permit, withdraw, err := store.MakePermit(folder, "/"+change.path+"?"+change.query.Encode())
+	word, withdraw, err := permit.Make(folder, "/"+change.path+"?"+change.query.Encode())
 	if err != nil {
 		return 0, fmt.Errorf("%w (this user %w)", refusal, err)
 	}
 	defer withdraw()
-	permitted := &agent{base: a.base, token: a.token, http: a.http, permit: permit}
+	permitted := &agent{base: a.base, token: a.token, http: a.http, permit: word}
 	count, _, err := permitted.tryChange(ctx, change)
 	return count, err
 }
@@ -77,23 +77,23 @@ func (a *agent) tryChange(ctx context.Context, change call) (count int, folder s
 	var body struct{ Retired, Unretired int }
 	response, err := a.read(ctx, reply, &body)
 	if err == nil && response.code != http.StatusOK {
-		folder, _ = url.PathUnescape(reply.Header.Get(store.FolderHeader)) // A malformed one is none.
+		folder, _ = url.PathUnescape(reply.Header.Get(permit.FolderHeader)) // A malformed one is none.
 		err = a.refusal(response)
 	}
 	return body.Retired + body.Unretired, folder, err
 }
 
-// Retired is like [fernmoor.Gateway.Retired]. It has each gateway that any agent has retired.
+// Retired is like [fernmoor.example/fernmoor.Gateway.Retired]. It has each gateway that any agent has retired.
 // It is a retry while an agent that is neither gone nor isolated gives no list.
-func (c *Client) Retired(ctx context.Context, ranges ...fernmoor.Range) ([]fernmoor.Dark, error) {
-	return ask(ctx, c, question[[]fernmoor.Dark]{
+func (c *Client) Retired(ctx context.Context, ranges ...directory.Range) ([]directory.Dark, error) {
+	return ask(ctx, c, question[[]directory.Dark]{
 		thorough: true,
-		try: func(ctx context.Context, a *agent) reply[[]fernmoor.Dark] {
+		try: func(ctx context.Context, a *agent) reply[[]directory.Dark] {
 			retired, err := a.retired(ctx, ranges)
 			return ownReply(retired, err, true)
 		},
-		merge: func(replies []reply[[]fernmoor.Dark]) []fernmoor.Dark {
-			all := []fernmoor.Dark{}
+		merge: func(replies []reply[[]directory.Dark]) []directory.Dark {
+			all := []directory.Dark{}
 			for _, r := range replies {
 				all = append(all, r.value...)
 			}
@@ -102,10 +102,10 @@ func (c *Client) Retired(ctx context.Context, ranges ...fernmoor.Range) ([]fernm
 	})
 }
 
-func (a *agent) retired(ctx context.Context, ranges []fernmoor.Range) (retired []fernmoor.Dark, err error) {
+func (a *agent) retired(ctx context.Context, ranges []directory.Range) (retired []directory.Dark, err error) {
 	query := rangesQuery(ranges...)
-	for next := fernmoor.ID(0); ; {
-		var page fernmoor.Retirements
+	for next := directory.ID(0); ; {
+		var page directory.Retirements
 		query.Set("page", next.String())
 		err := a.getOwn(ctx, "v1/picture/retired", query, &page, func() bool { return page.Retired != nil && (page.Next == nil || *page.Next > next) })
 		if retired = append(retired, page.Retired...); err != nil || page.Next == nil {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 	// A gateway that only lookups reach is looked up again after findLasts. A doubt that is open for doubtLasts makes the list stale.
 	findLasts, doubtLasts = 10 * time.Second, 10 * time.Second
 	// heartbeatIsLate is how long a stream may be quiet before its agent is asked whether it runs.
-	heartbeatIsLate = fernmoor.HeartbeatEvery + reviewEvery
+	heartbeatIsLate = directory.HeartbeatEvery + reviewEvery
 )
 
 // roll merges the streams of several agents into one list, and into the events that keep a caller's copy right.
@@ -28,23 +28,23 @@ const (
 // awaited denies it too. Anything between is a doubt, which a lookup settles.
 type roll struct {
 	agents   []*agent
-	ranges   []fernmoor.Range
+	ranges   []directory.Range
 	excused  func(agent int, cutOff bool) bool
 	patience time.Duration
 	views    []view
-	members  map[fernmoor.ID]*member
-	doubts   map[fernmoor.ID]*doubt
+	members  map[directory.ID]*member
+	doubts   map[directory.ID]*doubt
 	// disputedAt is when an agent last missed a gateway for which another vouched.
 	disputedAt time.Time
 	// overdue says that some doubt was so at the last review.
 	overdue bool
 
 	// What the caller has been told of the list: synced, stale or neither, and when it last was given anything.
-	told   fernmoor.Event
+	told   directory.Event
 	toldAt time.Time
 	// vouchedSince is when the present run of time began in which some agent has been synced.
 	vouchedSince time.Time
-	events       []fernmoor.Event
+	events       []directory.Event
 	// steady is the time up to which every stream has been heard.
 	steady time.Time
 }
@@ -74,7 +74,7 @@ type view struct {
 	// those on it that the caller does not have as up. The next is due at listAt.
 	listing          bool
 	listAt, listedAt time.Time
-	extra            map[fernmoor.Peer]bool
+	extra            map[directory.Peer]bool
 	// accountedAt is when it last was not missing.
 	accountedAt time.Time
 }
@@ -84,15 +84,15 @@ func (v *view) vouches() bool { return v.synced && v.trustFrom.IsZero() }
 // member is one gateway: what each agent has last said of it, and what the caller has. That is nil while it is down.
 type member struct {
 	words []word
-	told  *fernmoor.Event
+	told  *directory.Event
 	// goodbye is a down with its reason, which outlasts the stream that brought it.
-	goodbye *fernmoor.Event
+	goodbye *directory.Event
 	// twins are what a lookup has found, while agents have it up at different addresses.
-	twins []fernmoor.Peer
+	twins []directory.Peer
 }
 
 type word struct {
-	*fernmoor.Event
+	*directory.Event
 	at time.Time
 }
 
@@ -110,15 +110,15 @@ type doubt struct {
 
 func (d *doubt) overdue() bool { return !d.twins && time.Since(d.since) > doubtLasts }
 
-func newRoll(agents []*agent, ranges []fernmoor.Range, patience time.Duration, excused func(int, bool) bool) *roll {
+func newRoll(agents []*agent, ranges []directory.Range, patience time.Duration, excused func(int, bool) bool) *roll {
 	return &roll{
 		agents: agents, ranges: ranges, excused: excused, patience: patience, views: make([]view, len(agents)), steady: time.Now(),
-		members: map[fernmoor.ID]*member{}, doubts: map[fernmoor.ID]*doubt{},
+		members: map[directory.ID]*member{}, doubts: map[directory.ID]*doubt{},
 	}
 }
 
 // drain gives the caller the events that it has yet to get, and reports whether it wants more.
-func (r *roll) drain(yield func(fernmoor.Event) bool) bool {
+func (r *roll) drain(yield func(directory.Event) bool) bool {
 	for _, event := range r.events {
 		if !yield(event) {
 			return false
@@ -129,9 +129,9 @@ func (r *roll) drain(yield func(fernmoor.Event) bool) bool {
 	return true
 }
 
-func (r *roll) tell(event fernmoor.Event) {
+func (r *roll) tell(event directory.Event) {
 	event.Time, event.Steady = cmp.Or(event.Time, stamp()), r.steady
-	if event.Kind == fernmoor.EventDown {
+	if event.Kind == directory.EventDown {
 		// A stream that lags must not make a down seem older than it is.
 		for _, v := range r.views {
 			event.Steady = later(event.Steady, v.steady)
@@ -151,7 +151,7 @@ func later(a, b time.Time) time.Time {
 // Beside such a one, a frozen agent's holds nothing up.
 func (r *roll) advance(idle bool) {
 	upTo, known := time.Now(), idle
-	upToDate := func(v view) bool { return idle && time.Since(v.steady) <= 2*fernmoor.HeartbeatEvery }
+	upToDate := func(v view) bool { return idle && time.Since(v.steady) <= 2*directory.HeartbeatEvery }
 	relieved := slices.ContainsFunc(r.views, func(v view) bool { return v.vouches() && upToDate(v) })
 	for i, v := range r.views {
 		if !v.open || v.lapsed || relieved && time.Since(v.steady) > heartbeatIsLate && r.excused(i, true) {
@@ -169,25 +169,25 @@ func (r *roll) advance(idle bool) {
 func stamp() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
 
 // hear takes in an event from an agent.
-func (r *roll) hear(from int, event *fernmoor.Event) {
+func (r *roll) hear(from int, event *directory.Event) {
 	v := &r.views[from]
 	v.open, v.steady, r.toldAt = true, event.Steady, cmp.Or(r.toldAt, time.Now())
 	r.advance(false)
 	switch event.Kind {
-	case fernmoor.EventUp, fernmoor.EventSuspect, fernmoor.EventDown:
+	case directory.EventUp, directory.EventSuspect, directory.EventDown:
 		id := event.Gateway.ID
 		r.member(id).hear(from, event)
-		if r.judge(id); event.Kind != fernmoor.EventUp && r.members[id] != nil && r.members[id].told != nil {
+		if r.judge(id); event.Kind != directory.EventUp && r.members[id] != nil && r.members[id].told != nil {
 			r.disputedAt = time.Now()
 		}
-	case fernmoor.EventStale:
+	case directory.EventStale:
 		v.synced, v.trouble, v.trustFrom = false, event.Reason, time.Now()
 		r.judgeAll()
-	case fernmoor.EventSynced:
+	case directory.EventSynced:
 		*v = view{synced: true, partitioned: event.Partitioned, open: true, steady: v.steady, listing: v.listing, accountedAt: time.Now()}
 		r.denyUnlisted(from, event)
 		r.judgeAll()
-	case fernmoor.EventHeartbeat:
+	case directory.EventHeartbeat:
 	default:
 		r.tell(*event)
 	}
@@ -198,15 +198,15 @@ func (r *roll) hear(from int, event *fernmoor.Event) {
 }
 
 // member returns a gateway's entry, which may be new.
-func (r *roll) member(id fernmoor.ID) *member {
+func (r *roll) member(id directory.ID) *member {
 	if r.members[id] == nil {
 		r.members[id] = &member{words: make([]word, len(r.views))}
 	}
 	return r.members[id]
 }
 
-func (m *member) hear(from int, event *fernmoor.Event) {
-	if event.Kind == fernmoor.EventDown && event.Reason != "silent" {
+func (m *member) hear(from int, event *directory.Event) {
+	if event.Kind == directory.EventDown && event.Reason != "silent" {
 		m.goodbye = event
 	} else if m.words[from].Event == m.goodbye {
 		m.goodbye = nil // It has outlived that.
@@ -215,15 +215,15 @@ func (m *member) hear(from int, event *fernmoor.Event) {
 }
 
 // denyUnlisted takes a complete list for a fresh denial of all that it lacks.
-func (r *roll) denyUnlisted(from int, synced *fernmoor.Event) {
+func (r *roll) denyUnlisted(from int, synced *directory.Event) {
 	var lastSeen time.Time
-	if r.told.Kind == fernmoor.EventStale {
+	if r.told.Kind == directory.EventStale {
 		lastSeen = r.told.After
 	}
 	for _, m := range r.members {
 		if w := &m.words[from]; w.Event == nil && m.told != nil {
-			*w = word{&fernmoor.Event{
-				Kind: fernmoor.EventDown, Gateway: m.told.Gateway, Reason: "silent", Partitioned: synced.Partitioned, After: lastSeen, Time: synced.Time,
+			*w = word{&directory.Event{
+				Kind: directory.EventDown, Gateway: m.told.Gateway, Reason: "silent", Partitioned: synced.Partitioned, After: lastSeen, Time: synced.Time,
 			}, time.Now()}
 		}
 	}
@@ -287,8 +287,8 @@ func (r *roll) review(idle bool) {
 	if changed {
 		r.judgeAll()
 	}
-	if r.conclude(); !r.toldAt.IsZero() && time.Since(r.toldAt) >= fernmoor.HeartbeatEvery*9/10 {
-		r.tell(fernmoor.Event{Kind: fernmoor.EventHeartbeat})
+	if r.conclude(); !r.toldAt.IsZero() && time.Since(r.toldAt) >= directory.HeartbeatEvery*9/10 {
+		r.tell(directory.Event{Kind: directory.EventHeartbeat})
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"time"
 	"unicode"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // This file decides when a roll is synced, and when it is stale.
@@ -44,7 +44,7 @@ func (r *roll) listed(l list) {
 	if v.listing, v.listAt = false, time.Now().Add(listEvery); !l.whole {
 		return
 	}
-	v.listedAt, v.extra = time.Now(), map[fernmoor.Peer]bool{}
+	v.listedAt, v.extra = time.Now(), map[directory.Peer]bool{}
 	for _, peer := range l.peers {
 		if m := r.members[peer.ID]; m == nil || m.told == nil || m.told.Gateway.Peer != peer {
 			v.extra[peer] = true
@@ -58,7 +58,7 @@ func (r *roll) absentees() (causes []string) {
 	for i := range r.views {
 		v := &r.views[i]
 		overdue := time.Since(v.accountedAt) > missedFor
-		if r.told.Kind != fernmoor.EventSynced {
+		if r.told.Kind != directory.EventSynced {
 			waited := time.Since(r.vouchedSince)
 			overdue = waited > r.patience || waited > nameAfter && v.trouble != ""
 		}
@@ -86,7 +86,7 @@ func (r *roll) standing() (vouched, partitioned bool) {
 func (r *roll) withdraw() {
 	vouched, partitioned := r.standing()
 	mark(&r.vouchedSince, vouched)
-	synced := r.told.Kind == fernmoor.EventSynced
+	synced := r.told.Kind == directory.EventSynced
 	causes := r.absentees()
 	if len(causes) == 0 && r.overdue && synced {
 		causes = []string{"no agent vouches for a gateway, and lookups of it settle nothing"}
@@ -95,11 +95,11 @@ func (r *roll) withdraw() {
 		causes = r.upsets(partitioned)
 	}
 	reason := strings.Join(slices.Compact(causes), "; ")
-	if r.toldAt.IsZero() || len(causes) == 0 || r.told.Kind == fernmoor.EventStale && wording(reason) == wording(r.told.Reason) {
+	if r.toldAt.IsZero() || len(causes) == 0 || r.told.Kind == directory.EventStale && wording(reason) == wording(r.told.Reason) {
 		return
 	}
-	r.tell(fernmoor.Event{Kind: fernmoor.EventStale, Reason: reason})
-	if r.told.Kind, r.told.Reason = fernmoor.EventStale, reason; synced {
+	r.tell(directory.Event{Kind: directory.EventStale, Reason: reason})
+	if r.told.Kind, r.told.Reason = directory.EventStale, reason; synced {
 		r.told.After = slices.MaxFunc(r.views, func(a, b view) int { return a.heardAt.Compare(b.heardAt) }).heardAt
 		if !r.told.After.IsZero() {
 			r.told.After = r.told.After.Add(-mayLag)
@@ -119,7 +119,7 @@ func (r *roll) upsets(partitioned bool) (causes []string) {
 			causes = append(causes, "an agent has stopped answering")
 		case v.trouble != "":
 			causes = append(causes, v.trouble)
-		case r.told.Kind != fernmoor.EventSynced:
+		case r.told.Kind != directory.EventSynced:
 			return nil
 		}
 	}
@@ -135,7 +135,7 @@ func wording(reason string) string {
 func (r *roll) conclude() {
 	r.withdraw()
 	vouched, partitioned := r.standing()
-	if !vouched || r.told.Kind == fernmoor.EventSynced {
+	if !vouched || r.told.Kind == directory.EventSynced {
 		return
 	}
 	if r.overdue || slices.ContainsFunc(r.views, func(v view) bool { return v.missing() }) {
@@ -146,6 +146,6 @@ func (r *roll) conclude() {
 			return
 		}
 	}
-	r.told = fernmoor.Event{Kind: fernmoor.EventSynced, Partitioned: partitioned}
+	r.told = directory.Event{Kind: directory.EventSynced, Partitioned: partitioned}
 	r.tell(r.told)
 }

@@ -12,16 +12,16 @@ import (
 	"slices"
 	"strings"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
-// Stream yields the lines of [fernmoor.Gateway.Stream]. A gateway is up as soon as any agent reaches it, and is named again if it proves
+// Stream yields the lines of [fernmoor.example/fernmoor.Gateway.Stream]. A gateway is up as soon as any agent reaches it, and is named again if it proves
 // to have a twin. It is down once all agents agree. It asks again after a retry, until [Config.Timeout] has passed with no more of the range complete.
-func (c *Client) Stream(ctx context.Context, request fernmoor.StreamRequest) iter.Seq2[fernmoor.Line, error] {
+func (c *Client) Stream(ctx context.Context, request directory.StreamRequest) iter.Seq2[directory.Line, error] {
 	// The agents are sent no tags, which could hide a twin.
-	return request.Filter(func(yield func(fernmoor.Line, error) bool) {
+	return request.Filter(func(yield func(directory.Line, error) bool) {
 		if err := request.Check(); err != nil {
-			yield(fernmoor.Line{Next: request.Range.From}, err)
+			yield(directory.Line{Next: request.Range.From}, err)
 			return
 		}
 		ctx, cancel := context.WithCancel(ctx)
@@ -55,12 +55,12 @@ type streamRun struct {
 func (r streamRun) run(ctx context.Context) (partitioned bool, err error) {
 	twins := make(chan error, 1)
 	go func() { twins <- r.tellTwins(ctx) }()
-	q := question[fernmoor.Caveats]{
-		try: r.try, ofIsolated: r.ofIsolated, caveats: itself[*fernmoor.Caveats],
+	q := question[directory.Caveats]{
+		try: r.try, ofIsolated: r.ofIsolated, caveats: itself[*directory.Caveats],
 		// An isolated agent is needed until the end, when it is asked for its own gateway.
 		review: func(excused need) { r.review(func(agent int) bool { return !excused(agent, true) }) },
 	}
-	var caveats fernmoor.Caveats
+	var caveats directory.Caveats
 	for more := true; more; {
 		from := r.next()
 		caveats, err = ask(ctx, r.client, q)
@@ -84,30 +84,30 @@ func (r streamRun) tellTwins(ctx context.Context) (err error) {
 }
 
 // try asks an agent for as much of the range as it has yet to complete.
-func (r streamRun) try(ctx context.Context, a *agent) reply[fernmoor.Caveats] {
+func (r streamRun) try(ctx context.Context, a *agent) reply[directory.Caveats] {
 	i := slices.Index(r.client.agents, a)
 	var err error
 	if v := r.viewOf(i); !v.done {
 		err = r.follow(ctx, i, v.rest)
 	}
-	if errors.Is(err, fernmoor.ErrInvalid) && strings.HasPrefix(err.Error(), `unknown parameter "stream"`) {
+	if errors.Is(err, directory.ErrInvalid) && strings.HasPrefix(err.Error(), `unknown parameter "stream"`) {
 		err = r.followPages(ctx, i)
 	}
 	partitioned := r.viewOf(i).partitioned
-	return reply[fernmoor.Caveats]{fernmoor.Caveats{Partitioned: partitioned}, err, worthOf(cmp.Or(err, fernmoor.ErrNotFound), partitioned)}
+	return reply[directory.Caveats]{directory.Caveats{Partitioned: partitioned}, err, worthOf(cmp.Or(err, directory.ErrNotFound), partitioned)}
 }
 
-func (r streamRun) follow(ctx context.Context, agent int, rest fernmoor.Range) error {
+func (r streamRun) follow(ctx context.Context, agent int, rest directory.Range) error {
 	query := rangesQuery(rest)
 	if query.Set("stream", "true"); r.profiles {
 		query.Set("include", "profile")
 	}
 	err := r.client.agents[agent].follow(ctx, stream{
-		call: call{http.MethodGet, "v1/gateways", withTimeout(ctx, query), nil}, opening: fernmoor.MaxTimeout, pause: fernmoor.MaxTimeout,
+		call: call{http.MethodGet, "v1/gateways", withTimeout(ctx, query), nil}, opening: directory.MaxTimeout, pause: directory.MaxTimeout,
 		take: func(text []byte) error { return r.parse(agent, text) },
 	})
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return &fernmoor.RetryError{Reason: err.Error()}
+		return &directory.RetryError{Reason: err.Error()}
 	}
 	return err
 }
@@ -115,25 +115,25 @@ func (r streamRun) follow(ctx context.Context, agent int, rest fernmoor.Range) e
 // parse takes in one line.
 func (r streamRun) parse(agent int, text []byte) error {
 	var line struct {
-		fernmoor.Peer
-		fernmoor.Caveats
-		State          fernmoor.State
-		Gateway        fernmoor.Record
+		directory.Peer
+		directory.Caveats
+		State          directory.State
+		Gateway        directory.Record
 		Status, Reason string
-		Next           fernmoor.ID
+		Next           directory.ID
 	}
 	switch err := json.Unmarshal(text, &line); {
 	case err != nil:
-	case line.State == fernmoor.StateUp && line.Gateway.Address.IsValid():
-		return r.hear(agent, fernmoor.Line{State: line.State, Gateway: line.Gateway, Caveats: line.Caveats})
-	case line.State == fernmoor.StateWaiting, line.State == fernmoor.StateDown:
-		return r.hear(agent, fernmoor.Line{State: line.State, Gateway: fernmoor.Record{Peer: line.Peer}, Caveats: line.Caveats})
+	case line.State == directory.StateUp && line.Gateway.Address.IsValid():
+		return r.hear(agent, directory.Line{State: line.State, Gateway: line.Gateway, Caveats: line.Caveats})
+	case line.State == directory.StateWaiting, line.State == directory.StateDown:
+		return r.hear(agent, directory.Line{State: line.State, Gateway: directory.Record{Peer: line.Peer}, Caveats: line.Caveats})
 	case line.Status == "complete":
 		r.advance(agent, nil, line.Partitioned)
 		return errEnough
 	case line.Status == "retry":
 		r.advance(agent, &line.Next, line.Partitioned)
-		return &fernmoor.RetryError{Reason: line.Reason}
+		return &directory.RetryError{Reason: line.Reason}
 	}
 	return errGarbled
 }
@@ -141,7 +141,7 @@ func (r streamRun) parse(agent int, text []byte) error {
 // followPages is follow for an agent of release 0.5.0, which has no streams.
 func (r streamRun) followPages(ctx context.Context, agent int) error {
 	for v := r.viewOf(agent); !v.done; v = r.viewOf(agent) {
-		page := pageRequest[fernmoor.Record]{Range: v.rest, profiles: r.profiles}.question().try(ctx, r.client.agents[agent])
+		page := pageRequest[directory.Record]{Range: v.rest, profiles: r.profiles}.question().try(ctx, r.client.agents[agent])
 		for _, line := range linesOf(page.value) {
 			if err := r.hear(agent, line); err != nil {
 				return err
@@ -155,29 +155,29 @@ func (r streamRun) followPages(ctx context.Context, agent int) error {
 	return nil
 }
 
-func linesOf(page recordPage) (lines []fernmoor.Line) {
+func linesOf(page recordPage) (lines []directory.Line) {
 	for _, record := range page.Gateways {
-		line := fernmoor.Line{State: fernmoor.StateUp, Gateway: record}
+		line := directory.Line{State: directory.StateUp, Gateway: record}
 		if i, contested := search(record.ID, page.Conflict, idOfPeer); contested {
 			line.Conflict = page.Conflict[i:min(i+2, len(page.Conflict))]
 		}
 		lines = append(lines, line)
 	}
 	for _, peer := range page.Silent {
-		lines = append(lines, fernmoor.Line{State: fernmoor.StateDown, Gateway: fernmoor.Record{Peer: peer}, Caveats: fernmoor.Caveats{Partitioned: page.Partitioned}})
+		lines = append(lines, directory.Line{State: directory.StateDown, Gateway: directory.Record{Peer: peer}, Caveats: directory.Caveats{Partitioned: page.Partitioned}})
 	}
 	return lines
 }
 
-func (r streamRun) ofIsolated(ctx context.Context, a *agent, own fernmoor.ID) (part reply[fernmoor.Caveats]) {
+func (r streamRun) ofIsolated(ctx context.Context, a *agent, own directory.ID) (part reply[directory.Caveats]) {
 	if !r.ids.Contains(own) {
 		return part
 	}
 	found := lookupOf(own, url.Values{}).ofIsolated(ctx, a, own)
 	if part.err = found.err; found.worth == final {
-		line := fernmoor.Line{State: fernmoor.StateUp, Gateway: found.value.Gateway, Caveats: found.value.Caveats}
+		line := directory.Line{State: directory.StateUp, Gateway: found.value.Gateway, Caveats: found.value.Caveats}
 		if !r.profiles {
-			line.Gateway.Profile = fernmoor.Profile{}
+			line.Gateway.Profile = directory.Profile{}
 		}
 		part.err = r.hear(slices.Index(r.client.agents, a), line)
 	}

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // worth ranks what an agent has said.
@@ -28,7 +28,7 @@ func worthOf(err error, partitioned bool) worth {
 		return final
 	case isRetry(err):
 		return unsure
-	case errors.Is(err, fernmoor.ErrNotFound):
+	case errors.Is(err, directory.ErrNotFound):
 		return denial(partitioned)
 	}
 	return failed

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"syscall"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // This file sorts failed attempts by what they show of an agent. Any that it does not name, such as a broken
@@ -28,7 +28,7 @@ func (e silenceError) Error() string { return "the agent at " + e.host + " did n
 func (e goneError) Unwrap() error    { return e.error }
 func (e barredError) Unwrap() error  { return e.error }
 
-func isRetry(err error) bool { return errors.As(err, new(*fernmoor.RetryError)) }
+func isRetry(err error) bool { return errors.As(err, new(*directory.RetryError)) }
 
 func isGone(err error) bool {
 	network, failed := errors.AsType[*net.OpError](err)

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // Two agents that find one id at two addresses may have found twins. They may also have found one gateway,
@@ -20,7 +20,7 @@ func askDirectory[Value any](ctx context.Context, c *Client, q question[Value]) 
 	ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
 	defer cancel()
 	// twinned has the ids that are settled: true for twins, which a single agent's word shows too.
-	twinned, merge := map[fernmoor.ID]bool{}, q.merge
+	twinned, merge := map[directory.ID]bool{}, q.merge
 	q.merge = func(replies []reply[Value]) Value {
 		for _, r := range replies {
 			for _, peer := range q.caveats(&r.value).Conflict {
@@ -32,7 +32,7 @@ func askDirectory[Value any](ctx context.Context, c *Client, q question[Value]) 
 	for {
 		value, err := ask(ctx, c, q)
 		caveats := q.caveats(&value)
-		open := slices.DeleteFunc(slices.Clone(caveats.Conflict), func(p fernmoor.Peer) bool { _, settled := twinned[p.ID]; return settled })
+		open := slices.DeleteFunc(slices.Clone(caveats.Conflict), func(p directory.Peer) bool { _, settled := twinned[p.ID]; return settled })
 		if err != nil || len(open) == 0 {
 			caveats.Conflict = keepTwins(caveats.Conflict, twinned)
 			return value, silenceAsRetry(err)
@@ -51,7 +51,7 @@ func askDirectory[Value any](ctx context.Context, c *Client, q question[Value]) 
 	}
 }
 
-func keepTwins(conflict []fernmoor.Peer, twinned map[fernmoor.ID]bool) (kept []fernmoor.Peer) {
+func keepTwins(conflict []directory.Peer, twinned map[directory.ID]bool) (kept []directory.Peer) {
 	for _, peer := range conflict {
 		if twinned[peer.ID] {
 			kept = append(kept, peer)
@@ -67,7 +67,7 @@ type finding struct {
 }
 
 // tellTwins returns a finding for each pair of a conflict.
-func (c *Client) tellTwins(ctx context.Context, conflict []fernmoor.Peer) []finding {
+func (c *Client) tellTwins(ctx context.Context, conflict []directory.Peer) []finding {
 	findings := make([]finding, len(conflict)/2)
 	var asking errgroup.Group
 	asking.SetLimit(maxAsking)
@@ -82,29 +82,29 @@ func (c *Client) tellTwins(ctx context.Context, conflict []fernmoor.Peer) []find
 }
 
 // compareRuns has each agent ask the gateway that it finds which run it is.
-func (c *Client) compareRuns(ctx context.Context, a, b fernmoor.Peer) finding {
+func (c *Client) compareRuns(ctx context.Context, a, b directory.Peer) finding {
 	q := conditionOf(a.ID)
 	q.thorough = true
 	condition, err := ask(ctx, c, q)
-	if twins := len(condition.Conflict) > 0; twins || err == nil || errors.Is(err, fernmoor.ErrNotFound) {
+	if twins := len(condition.Conflict) > 0; twins || err == nil || errors.Is(err, directory.ErrNotFound) {
 		return finding{twins: twins}
 	}
 	cause := err.Error()
-	if retry, refused := errors.AsType[*fernmoor.RetryError](err); refused {
+	if retry, refused := errors.AsType[*directory.RetryError](err); refused {
 		cause = retry.Reason
 	}
 	reason := fmt.Sprintf("%s was found at both %s and %s, and it is not known whether those are twins: %s", a.ID, a.Address, b.Address, cause)
-	return finding{retry: &fernmoor.RetryError{Reason: reason, After: maxBackoff}}
+	return finding{retry: &directory.RetryError{Reason: reason, After: maxBackoff}}
 }
 
 // conditionOf is the question for a gateway's status. One run that answers at two addresses is no conflict.
-func conditionOf(id fernmoor.ID) question[fernmoor.Condition] {
+func conditionOf(id directory.ID) question[directory.Condition] {
 	q := aboutGateway(id, "/status", url.Values{},
-		func(c *fernmoor.Condition) (fernmoor.Peer, *fernmoor.Caveats) { return c.Gateway.Peer, &c.Caveats })
+		func(c *directory.Condition) (directory.Peer, *directory.Caveats) { return c.Gateway.Peer, &c.Caveats })
 	merge := q.merge
-	q.merge = func(replies []reply[fernmoor.Condition]) fernmoor.Condition {
+	q.merge = func(replies []reply[directory.Condition]) directory.Condition {
 		first := replies[0]
-		others := slices.DeleteFunc(slices.Clone(replies[1:]), func(r reply[fernmoor.Condition]) bool {
+		others := slices.DeleteFunc(slices.Clone(replies[1:]), func(r reply[directory.Condition]) bool {
 			return r.value.Run != 0 && r.value.Run == first.value.Run && len(r.value.Conflict) == 0
 		})
 		return merge(slices.Insert(others, 0, first))
@@ -113,12 +113,12 @@ func conditionOf(id fernmoor.ID) question[fernmoor.Condition] {
 }
 
 // lookupsOfAll is lookups for several agents. Its results have a conflict only for twins.
-func (c *Client) lookupsOfAll(ctx context.Context, b fernmoor.Batch, yield func(fernmoor.Result, error) bool) {
-	var contested []fernmoor.Result
-	var pairs []fernmoor.Peer
+func (c *Client) lookupsOfAll(ctx context.Context, b directory.Batch, yield func(directory.Result, error) bool) {
+	var contested []directory.Result
+	var pairs []directory.Peer
 	var ending error
 	for result, err := range c.lookups(ctx, b) {
-		if ending = err; errors.Is(result.Err, fernmoor.ErrConflict) && len(result.Conflict) >= 2 {
+		if ending = err; errors.Is(result.Err, directory.ErrConflict) && len(result.Conflict) >= 2 {
 			contested, pairs = append(contested, result), append(pairs, result.Conflict[:2]...)
 		} else if err == nil && !yield(result, nil) {
 			return
@@ -129,7 +129,7 @@ func (c *Client) lookupsOfAll(ctx context.Context, b fernmoor.Batch, yield func(
 	for i, finding := range c.tellTwins(ctx, pairs) {
 		result := contested[i]
 		if finding.retry != nil {
-			result = fernmoor.Result{ID: result.ID, Err: finding.retry}
+			result = directory.Result{ID: result.ID, Err: finding.retry}
 		}
 		if finding.retry == nil && !finding.twins {
 			again.IDs = append(again.IDs, result.ID)
@@ -139,7 +139,7 @@ func (c *Client) lookupsOfAll(ctx context.Context, b fernmoor.Batch, yield func(
 	}
 	if len(again.IDs) > 0 {
 		for result, err := range c.lookups(ctx, again) {
-			if errors.Is(result.Err, fernmoor.ErrConflict) {
+			if errors.Is(result.Err, directory.ErrConflict) {
 				result.Err, result.Conflict = nil, nil
 			}
 			if !yield(result, err) || err != nil {
@@ -148,6 +148,6 @@ func (c *Client) lookupsOfAll(ctx context.Context, b fernmoor.Batch, yield func(
 		}
 	}
 	if ending != nil {
-		yield(fernmoor.Result{}, ending)
+		yield(directory.Result{}, ending)
 	}
 }

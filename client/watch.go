@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/relook"
 )
 
@@ -24,15 +24,15 @@ const (
 	maxBehind = 30 * time.Second
 )
 
-// Watch yields the events of [fernmoor.Gateway.Watch]. It follows all agents at once, and a gateway is up while any
+// Watch yields the events of [fernmoor.example/fernmoor.Gateway.Watch]. It follows all agents at once, and a gateway is up while any
 // of them reaches it. When none can vouch for the list, or the caller has fallen 30 s behind, it yields a stale
 // event, and later the differences and a synced event. So it does while an agent that is neither gone nor isolated
 // gives no list, and may reach more. It ends with an error if no agent takes the watch at first,
 // if all refuse a token that is not from a file, or when the context ends.
-func (c *Client) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error] {
-	return func(yield func(fernmoor.Event, error) bool) {
-		if err := fernmoor.CheckWatch(ranges); err != nil {
-			yield(fernmoor.Event{}, err)
+func (c *Client) Watch(ctx context.Context, ranges ...directory.Range) iter.Seq2[directory.Event, error] {
+	return func(yield func(directory.Event, error) bool) {
+		if err := directory.CheckWatch(ranges); err != nil {
+			yield(directory.Event{}, err)
 			return
 		}
 		ctx, cancel := context.WithCancel(ctx)
@@ -40,11 +40,11 @@ func (c *Client) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[
 		run := newWatchRun(ctx, c, ranges)
 		for {
 			err := run.step(ctx)
-			if !run.drain(func(event fernmoor.Event) bool { return yield(event, nil) }) {
+			if !run.drain(func(event directory.Event) bool { return yield(event, nil) }) {
 				return
 			}
 			if err != nil {
-				yield(fernmoor.Event{}, err)
+				yield(directory.Event{}, err)
 				return
 			}
 		}
@@ -54,7 +54,7 @@ func (c *Client) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[
 // watchRun is one watch, over as many streams as it takes. It does the asking, and its roll the judging.
 type watchRun struct {
 	client *Client
-	ranges []fernmoor.Range
+	ranges []directory.Range
 	query  url.Values
 	panel  *panel[*arrival]
 	roll   *roll
@@ -62,10 +62,10 @@ type watchRun struct {
 	begun   atomic.Bool
 	reviews <-chan time.Time
 	// checks brings the results of the batch that is under way, if there is one.
-	checks <-chan fernmoor.Result
+	checks <-chan directory.Result
 	// lists brings what the agents reach whose streams vouch for nothing.
 	lists chan list
-	// source serves [fernmoor.DownAfter]. woken: that wants a heartbeat.
+	// source serves [directory.DownAfter]. woken: that wants a heartbeat.
 	source *relook.Source
 	woken  bool
 	// vouching says for the source's lookups which agents' streams do.
@@ -75,13 +75,13 @@ type watchRun struct {
 // list is all that one agent reaches of the ranges, if it is whole.
 type list struct {
 	from  int
-	peers []fernmoor.Peer
+	peers []directory.Peer
 	whole bool
 }
 
 // arrival is an event as it came in.
 type arrival struct {
-	fernmoor.Event
+	directory.Event
 	at     time.Time
 	stream *source
 }
@@ -107,7 +107,7 @@ func (s *source) place(event *arrival) {
 	s.ofDay, s.steady = event.Time, event.Steady
 }
 
-func newWatchRun(ctx context.Context, c *Client, ranges []fernmoor.Range) *watchRun {
+func newWatchRun(ctx context.Context, c *Client, ranges []directory.Range) *watchRun {
 	r := &watchRun{client: c, ranges: ranges, query: rangesQuery(ranges...), reviews: time.Tick(4 * reviewEvery), lists: make(chan list, len(c.agents))}
 	r.source = &relook.Source{Looks: new(relook.Looks), Now: time.Now, Finds: r.finds}
 	r.vouching = make([]atomic.Bool, len(c.agents))
@@ -133,7 +133,7 @@ func (r *watchRun) try(ctx context.Context, a *agent, tell func(*arrival) bool) 
 	from := &source{hangUp: hangUp}
 	err := a.follow(ctx, stream{
 		call:    call{http.MethodGet, "v1/watch", r.query, nil},
-		opening: r.client.patience(), pause: missedHeartbeats * fernmoor.HeartbeatEvery,
+		opening: r.client.patience(), pause: missedHeartbeats * directory.HeartbeatEvery,
 		take: func(line []byte) error {
 			event := &arrival{at: time.Now(), stream: from}
 			if json.Unmarshal(line, &event.Event) != nil || event.Kind == "" {
@@ -149,7 +149,7 @@ func (r *watchRun) try(ctx context.Context, a *agent, tell func(*arrival) bool) 
 		},
 	})
 	if from.dropped.Load() {
-		return fernmoor.ErrSlowReader
+		return directory.ErrSlowReader
 	}
 	return err
 }
@@ -191,26 +191,26 @@ func (r *watchRun) hear(from int, event *arrival) {
 	case time.Since(event.at) > maxBehind:
 		event.stream.dropped.Store(true)
 		event.stream.hangUp()
-		r.roll.lose(from, fernmoor.ErrSlowReader.Error())
+		r.roll.lose(from, directory.ErrSlowReader.Error())
 	default:
 		r.roll.hear(from, &event.Event)
 	}
 }
 
 // check looks up the gateways about which the streams leave doubt.
-func (r *watchRun) check(ctx context.Context, ids []fernmoor.ID) {
+func (r *watchRun) check(ctx context.Context, ids []directory.ID) {
 	if len(ids) == 0 {
 		return
 	}
-	results := make(chan fernmoor.Result)
+	results := make(chan directory.Result)
 	r.checks = results
 	go func() {
 		defer close(results)
-		for result, err := range r.client.Lookups(ctx, fernmoor.Batch{IDs: ids, Profiles: true}) {
+		for result, err := range r.client.Lookups(ctx, directory.Batch{IDs: ids, Profiles: true}) {
 			if err != nil {
 				return // They are asked for again.
 			}
-			if errors.Is(result.Err, fernmoor.ErrConflict) {
+			if errors.Is(result.Err, directory.ErrConflict) {
 				result.Err = nil // The id is in use, which is all that was in doubt.
 			}
 			select {

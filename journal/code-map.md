@@ -11,8 +11,9 @@ A test holds imports to pointing downward in these lists.
 | `cmd/fernmoor`, `cmd/fernlab` | Flags and wiring |
 | `internal/lab/...` | Scenarios, simulator, process fleets, checker, model check |
 | `internal/ways/...` | The agent, commands, audit, forwarder, list of outages, HTTP, DNS and status page |
-| root package, `client` | What other Go programs import |
+| root package, `client` | What other Go programs import: an embedded gateway, and the client of an agent |
 | `internal/runtime/...` | Socket, clock and disk around one core, and the loops that serve many |
+| `directory` | The public requests, answers and errors. It imports nothing of the core, so neither does `client` |
 | `internal/protocol/...` | The core: a state machine with no goroutine, lock, clock or socket |
 | `internal/base/...` | Small utilities |
 

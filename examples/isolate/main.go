@@ -21,14 +21,14 @@ import (
 	"slices"
 	"strings"
 
-	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/directory"
 )
 
 func main() {
 	addresses := flag.String("api", client.DefaultAddress, "the agents' HOST:PORT, separated by commas")
 	flag.Parse()
-	ids, err := fernmoor.ParsePrefix(flag.Arg(0))
+	ids, err := directory.ParsePrefix(flag.Arg(0))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -43,7 +43,7 @@ func main() {
 			log.Fatal(err)
 		}
 		if f.note(event) {
-			f.survey(agents.Stream(ctx, fernmoor.StreamRequest{Range: ids, Tags: []string{"recloser"}}))
+			f.survey(agents.Stream(ctx, directory.StreamRequest{Range: ids, Tags: []string{"recloser"}}))
 		}
 	}
 }
@@ -52,24 +52,24 @@ func main() {
 type feeder struct {
 	out io.Writer
 	// missing are the gateways that have stopped answering, each with whether it has been reported gone.
-	missing map[fernmoor.ID]bool
+	missing map[directory.ID]bool
 	// trusted holds while the watch's list is complete, and not just that of one side of a split network.
 	trusted bool
 }
 
-func newFeeder(out io.Writer) *feeder { return &feeder{out: out, missing: map[fernmoor.ID]bool{}} }
+func newFeeder(out io.Writer) *feeder { return &feeder{out: out, missing: map[directory.ID]bool{}} }
 
 // note takes in an event, and reports whether a survey is due.
-func (f *feeder) note(event fernmoor.Event) bool {
+func (f *feeder) note(event directory.Event) bool {
 	switch id := event.Gateway.ID; {
-	case event.Kind == fernmoor.EventUp, event.Kind == fernmoor.EventDown && event.Reason == "left": // A clean stop is no fault.
+	case event.Kind == directory.EventUp, event.Kind == directory.EventDown && event.Reason == "left": // A clean stop is no fault.
 		delete(f.missing, id)
-	case (event.Kind == fernmoor.EventSuspect || event.Kind == fernmoor.EventDown) && !f.missing[id]:
+	case (event.Kind == directory.EventSuspect || event.Kind == directory.EventDown) && !f.missing[id]:
 		f.missing[id] = false
-	case event.Kind == fernmoor.EventSynced && !event.Partitioned:
+	case event.Kind == directory.EventSynced && !event.Partitioned:
 		f.trusted = true
 		fmt.Fprintln(f.out, "synced")
-	case event.Kind == fernmoor.EventSynced, event.Kind == fernmoor.EventStale:
+	case event.Kind == directory.EventSynced, event.Kind == directory.EventStale:
 		f.trusted = false
 		fmt.Fprintln(f.out, "the feeder cannot be seen just now")
 	}
@@ -77,23 +77,23 @@ func (f *feeder) note(event fernmoor.Event) bool {
 }
 
 // survey reads one stream. Without a clean verdict it reports nobody gone, and the next event starts another.
-func (f *feeder) survey(lines iter.Seq2[fernmoor.Line, error]) {
-	reclosers, down := map[fernmoor.ID]netip.AddrPort{}, map[fernmoor.ID]bool{}
+func (f *feeder) survey(lines iter.Seq2[directory.Line, error]) {
+	reclosers, down := map[directory.ID]netip.AddrPort{}, map[directory.ID]bool{}
 	for line, err := range lines {
 		gateway := line.Gateway
 		if err != nil || line.Partitioned {
 			return
 		}
-		if line.State == fernmoor.StateComplete {
+		if line.State == directory.StateComplete {
 			break
 		}
 		delete(reclosers, gateway.ID)
-		down[gateway.ID] = line.State == fernmoor.StateDown
+		down[gateway.ID] = line.State == directory.StateDown
 		// Of two gateways with one id, either may be the copy.
-		if port := gateway.Ports["dnp3"]; line.State == fernmoor.StateUp && port != 0 && len(line.Conflict) == 0 {
+		if port := gateway.Ports["dnp3"]; line.State == directory.StateUp && port != 0 && len(line.Conflict) == 0 {
 			reclosers[gateway.ID] = netip.AddrPortFrom(gateway.Address.Addr(), port)
 		}
-		if reported, missing := f.missing[gateway.ID]; line.State == fernmoor.StateWaiting && missing && !reported {
+		if reported, missing := f.missing[gateway.ID]; line.State == directory.StateWaiting && missing && !reported {
 			f.report(gateway.ID, "is not answering", reclosers)
 		}
 	}
@@ -107,7 +107,7 @@ func (f *feeder) survey(lines iter.Seq2[fernmoor.Line, error]) {
 	}
 }
 
-func (f *feeder) report(missing fernmoor.ID, state string, reclosers map[fernmoor.ID]netip.AddrPort) {
+func (f *feeder) report(missing directory.ID, state string, reclosers map[directory.ID]netip.AddrPort) {
 	ids := slices.Sorted(maps.Keys(reclosers))
 	next, _ := slices.BinarySearch(ids, missing)
 	for _, id := range ids[max(next-1, 0):min(next+1, len(ids))] {

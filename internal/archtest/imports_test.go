@@ -30,6 +30,7 @@ var layers = [][]string{
 	{"internal/runtime/store"},
 	{"internal/runtime/ledger"},
 	{"internal/runtime/authority", "internal/runtime/transport", "internal/runtime/profile", "internal/runtime/link"},
+	{"directory"},
 	{"internal/protocol/gateway"},
 	{"internal/protocol/census", "internal/protocol/inquiry", "internal/protocol/watch"},
 	{"internal/protocol/search"},
@@ -49,7 +50,7 @@ var layers = [][]string{
 	{"internal/protocol/base", "internal/protocol/credential"},
 	{"internal/protocol/wire"},
 	{"internal/protocol/skipplus", "internal/protocol/safety"},
-	{"internal/base/agenda", "internal/base/build", "internal/base/deadline", "internal/base/invalid", "internal/base/knownbug", "internal/base/logqueue", "internal/base/loopback", "internal/base/rawio", "internal/base/relook", "internal/base/textfile"},
+	{"internal/base/agenda", "internal/base/build", "internal/base/deadline", "internal/base/ids", "internal/base/invalid", "internal/base/knownbug", "internal/base/logqueue", "internal/base/loopback", "internal/base/permit", "internal/base/rawio", "internal/base/relook", "internal/base/textfile"},
 }
 
 func under(path string, folders ...string) bool {
@@ -69,7 +70,7 @@ func imports(t *testing.T) map[string][]string {
 			return err
 		}
 		folder := filepath.ToSlash(filepath.Clean("./" + strings.TrimPrefix(dir, root)))
-		if folder != "." && !under(folder, "cmd", "client", "internal") || entry.Name() == "testdata" {
+		if folder != "." && !under(folder, "cmd", "client", "directory", "internal") || entry.Name() == "testdata" {
 			return filepath.SkipDir
 		}
 		found, err := build.ImportDir(dir, 0)
@@ -114,6 +115,9 @@ func TestForbiddenDependencies(t *testing.T) {
 		}},
 		{"the core has no socket, file, lock or global randomness", "internal/protocol/gateway", func(path string) bool {
 			return slices.Contains([]string{"net", "os", "sync", "sync/atomic", "context", "log", "log/slog", "crypto/rand"}, path)
+		}},
+		{"a program that only asks an agent links no gateway", "client", func(path string) bool {
+			return under(path, "internal/protocol", "internal/runtime")
 		}},
 		{"the checker shares no logic with what it judges", "internal/lab/check", func(path string) bool {
 			return under(path, "internal/protocol/gateway", "internal/protocol/wire", "internal/runtime/node")

@@ -21,7 +21,7 @@ func BitsOf(network string, id ID) Bits {
 }
 
 // String returns the bits as 16 lowercase hex digits.
-func (b Bits) String() string { return hex16(uint64(b)) }
+func (b Bits) String() string { return ID(b).String() }
 
 // MarshalText implements encoding.TextMarshaler.
 func (b Bits) MarshalText() ([]byte, error) { return []byte(b.String()), nil }

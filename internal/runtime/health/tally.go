@@ -5,12 +5,13 @@ import (
 	"slices"
 	"strings"
 
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // MaxPeers is how many other parties are named for one warning.
-const MaxPeers = 8
+const MaxPeers = directory.MaxGroupPeers
 
 // Tally is what a survey has found.
 type Tally struct {

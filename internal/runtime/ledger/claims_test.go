@@ -176,7 +176,7 @@ func TestAShortStretchOfWatchingIsNotForgotten(t *testing.T) {
 		t.Fatal(err)
 	}
 	b.open(1)
-	if got, want := b.trust().Gaps, []Gap{{To: start}, {start, b.now}}; !slices.Equal(got, want) {
+	if got, want := b.trust().Gaps, []Gap{{To: start}, {From: start, To: b.now}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
@@ -242,7 +242,7 @@ func TestAClockThatWasSlowAtBootCostsNoWatchingOfEarlierBoots(t *testing.T) {
 	b.open(1)
 	b.run(10)
 	b.SetClock(7, b.now, start.Add(time.Hour))
-	if got, want := b.trust().Gaps, []Gap{{To: start}, {start.Add(100 * time.Second), start.Add(time.Hour)}}; !slices.Equal(got, want) {
+	if got, want := b.trust().Gaps, []Gap{{To: start}, {From: start.Add(100 * time.Second), To: start.Add(time.Hour)}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -34,7 +34,7 @@ func (l *Ledger) Districts(ranges []skipplus.Range, bits int) (districts []Distr
 	for id, group := range byPrefix(members, bits) {
 		district := District{ID: id, Bits: bits, Name: nameOf(group)}
 		for _, m := range group {
-			if district.add(m); m.phase == retired {
+			if m.countIn(&district.Counts); m.phase == retired {
 				district.Retired++
 			}
 		}

@@ -3,26 +3,11 @@ package ledger
 import (
 	"math/bits"
 
-	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // MaxFeeders fit in one picture.
 const MaxFeeders = 8192
-
-// Layout gives the lengths of a district's and a feeder's prefix, in bits.
-type Layout struct {
-	District int `json:"district"`
-	Feeder   int `json:"feeder"`
-}
-
-// Check reports whether a layout can be asked for. A length of zero is to be guessed.
-func (l Layout) Check() error {
-	if min(l.District, l.Feeder) < 0 || max(l.District, l.Feeder) > 64 || l.Feeder != 0 && l.District > l.Feeder {
-		return invalid.Errorf("a district's prefix of %d bits and a feeder's of %d cannot be: each has up to 64, and the district's is no longer", l.District, l.Feeder)
-	}
-	return nil
-}
 
 // shape is what some ids show of how they were given out.
 type shape struct {

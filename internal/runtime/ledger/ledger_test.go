@@ -328,12 +328,12 @@ func TestTheLayoutIsGuessedFromTheIDs(t *testing.T) {
 		id   func(district, feeder, unit uint64) uint64
 		want Layout
 	}{
-		"bytes":          {func(d, f, u uint64) uint64 { return d<<56 | f<<48 | u }, Layout{8, 16}},
-		"words":          {func(d, f, u uint64) uint64 { return d<<48 | f<<32 | u }, Layout{16, 32}},
-		"sparse words":   {func(d, f, u uint64) uint64 { return d*0x333<<48 | f*77<<32 | u*9000 }, Layout{16, 32}},
-		"random units":   {func(d, f, _ uint64) uint64 { return (0x100+d)<<48 | f<<32 | uint64(random.Uint32()) }, Layout{16, 32}},
-		"one per feeder": {func(d, f, _ uint64) uint64 { return d<<48 | f<<32 | 1 }, Layout{16, 32}},
-		"small numbers":  {func(_, _, u uint64) uint64 { return u }, Layout{8, 16}},
+		"bytes":          {func(d, f, u uint64) uint64 { return d<<56 | f<<48 | u }, Layout{District: 8, Feeder: 16}},
+		"words":          {func(d, f, u uint64) uint64 { return d<<48 | f<<32 | u }, Layout{District: 16, Feeder: 32}},
+		"sparse words":   {func(d, f, u uint64) uint64 { return d*0x333<<48 | f*77<<32 | u*9000 }, Layout{District: 16, Feeder: 32}},
+		"random units":   {func(d, f, _ uint64) uint64 { return (0x100+d)<<48 | f<<32 | uint64(random.Uint32()) }, Layout{District: 16, Feeder: 32}},
+		"one per feeder": {func(d, f, _ uint64) uint64 { return d<<48 | f<<32 | 1 }, Layout{District: 16, Feeder: 32}},
+		"small numbers":  {func(_, _, u uint64) uint64 { return u }, Layout{District: 8, Feeder: 16}},
 	} {
 		b := newBench(t)
 		for i := range uint64(3 * 4 * 20) {

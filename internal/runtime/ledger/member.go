@@ -9,17 +9,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// State is what was last learned of a gateway.
-type State string
-
-// The states. A retired gateway is dark on purpose, and counts for nothing unless it returns.
-const (
-	Up      State = "up"
-	Suspect State = "suspect"
-	Dark    State = "dark"
-	Retired State = "retired"
-)
-
 // phase and cause are a state and a reason in a byte each, since a ledger may hold a whole fleet.
 type (
 	phase uint8
@@ -86,30 +75,6 @@ func (m *member) twinAddress() netip.AddrPort {
 // darkBy is the time by which its present outage had begun.
 func (m *member) darkBy() instant { return max(m.at, m.recheckedAt) }
 
-// Date says when a gateway entered its state: at Time if that was witnessed, and otherwise between After and Time.
-type Date struct {
-	Time time.Time `json:"time,omitzero"`
-	// After is zero if no earlier bound is known.
-	After     time.Time `json:"after,omitzero"`
-	Witnessed bool      `json:"witnessed"`
-}
-
-// Sighting is what was seen of a death.
-type Sighting struct {
-	Reason string `json:"reason"`
-	Date
-}
-
-// History is what the ledger knows of how a gateway came to be in its state.
-type History struct {
-	// Reason is why it is dark.
-	Reason string `json:"reason,omitempty"`
-	Date
-	// First is when it was first seen dark, if it has not been watched ever since. That may be an earlier outage.
-	First     *Sighting `json:"first,omitempty"`
-	RetiredAt time.Time `json:"retired_at,omitzero"`
-}
-
 // between leaves out a bound that a wrong clock, in this boot or an earlier one, has put after the other.
 func (c clock) between(after, by instant) Date {
 	date := Date{Time: c.time(by), After: c.time(after)}
@@ -135,7 +100,7 @@ func (c clock) history(m *member) History {
 	if m.recheckedAt == 0 {
 		return h
 	}
-	first := Sighting{h.Reason, h.Date}
+	first := Sighting{Reason: h.Reason, Date: h.Date}
 	h.Reason, h.Date = watch.ReasonSilent, c.between(m.aliveAt, m.recheckedAt)
 	if !first.Time.IsZero() && !first.Time.After(h.Time) {
 		h.First = &first

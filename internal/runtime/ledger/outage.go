@@ -39,32 +39,6 @@ func (l *Ledger) Watched() (watched []skipplus.Range) {
 	return watched
 }
 
-// Trust says how far what is known of some ranges can be relied on.
-type Trust struct {
-	// Since is when the present, unbroken watching began, and Earlier when the last before it ended.
-	Since   time.Time `json:"since,omitzero"`
-	Earlier time.Time `json:"earlier,omitzero"`
-	// Gaps are the times before Since, or before Earlier, in which they were not watched. The first ends where the record begins. Old ones are joined.
-	Gaps []Gap `json:"gaps,omitempty"`
-	// Searched says that they have been searched for gateways that were dark before they were watched.
-	Searched    bool `json:"searched"`
-	Partitioned bool `json:"partitioned,omitempty"`
-	// Lost is when some of what was remembered got lost, if that was in the last day.
-	Lost time.Time `json:"lost,omitzero"`
-}
-
-// Complete reports whether the dark that are known are all there are.
-func (t Trust) Complete() bool {
-	return !t.Since.IsZero() && t.Searched && !t.Partitioned && t.Lost.IsZero()
-}
-
-// Gap is a time in which a range was not watched.
-type Gap struct {
-	// From is zero if it is not known.
-	From time.Time `json:"from,omitzero"`
-	To   time.Time `json:"to"`
-}
-
 // lossMatters is for how long a loss is told of.
 const lossMatters = 24 * time.Hour
 
@@ -125,7 +99,7 @@ func (l *Ledger) trust(ids skipplus.Range, now instant) Trust {
 	t.Earlier = l.clock.time(earlier)
 	for _, g := range latest.gaps {
 		if date := l.clock.between(g.from, g.to); !date.Time.IsZero() {
-			t.Gaps = append(t.Gaps, Gap{date.After, date.Time})
+			t.Gaps = append(t.Gaps, Gap{From: date.After, To: date.Time})
 		}
 	}
 	return t

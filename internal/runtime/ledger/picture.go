@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"iter"
-	"net/netip"
 	"slices"
 	"sort"
 	"strings"
@@ -14,61 +13,7 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/profile"
 )
 
-// MaxListed is the most gateways that a picture lists one by one.
-const MaxListed = 256
-
-// Request asks for the picture of a range.
-type Request struct {
-	Range skipplus.Range
-	// Layout is guessed from the ids where it is zero.
-	Layout Layout
-	// Cursor, from an earlier picture of the same range, asks only for what has changed since.
-	Cursor string
-}
-
-// Status says how far a picture can be trusted.
-type Status string
-
-// The statuses. Only a live picture is of the present: the others have what was last known.
-const (
-	Live    Status = "live"
-	Filling Status = "filling"
-	Stale   Status = "stale"
-)
-
-// Picture is the state of a range, by feeder.
-type Picture struct {
-	Status Status `json:"status"`
-	// Reason is why it is stale.
-	Reason string    `json:"reason,omitempty"`
-	Time   time.Time `json:"time"`
-	Trust
-	// KeptUntil is when the gateway stops watching, unless it is asked again. A Standing picture is watched for good.
-	KeptUntil time.Time `json:"kept_until,omitzero"`
-	Standing  bool      `json:"standing,omitempty"`
-	Counts
-	// Retired counts those that are dark on purpose, and in no other count.
-	Retired int `json:"retired"`
-	// Unconfirmed counts those of the living that are only remembered, while the picture fills.
-	Unconfirmed int    `json:"unconfirmed"`
-	Layout      Layout `json:"layout"`
-
-	// Whole says that Feeders and Gateways replace all earlier ones. Otherwise they are the changes since the request's cursor.
-	Whole   bool     `json:"whole"`
-	Cursor  string   `json:"cursor"`
-	Feeders []Feeder `json:"feeders"`
-	// Gateways is nil if the range has over [MaxListed].
-	Gateways []Gateway `json:"gateways,omitzero"`
-}
-
-// Counts count gateways by their state.
-type Counts struct {
-	Up      int `json:"up"`
-	Suspect int `json:"suspect"`
-	Dark    int `json:"dark"`
-}
-
-func (c *Counts) add(m *member) {
+func (m *member) countIn(c *Counts) {
 	switch m.phase {
 	case up:
 		c.Up++
@@ -78,31 +23,6 @@ func (c *Counts) add(m *member) {
 		c.Dark++
 	case retired, unknown:
 	}
-}
-
-// Feeder is the gateways with one prefix.
-type Feeder struct {
-	// ID is the prefix, filled with zeros.
-	ID skipplus.ID `json:"id"`
-	// Name is the words with which its gateways' names begin.
-	Name string `json:"name,omitempty"`
-	Counts
-	// Twins counts those of its living whose id another gateway uses too.
-	Twins int `json:"twins,omitempty"`
-	// Latest is when the last of its dark gateways went.
-	Latest Date `json:"latest,omitzero"`
-}
-
-// Gateway is one member of a picture. Its date is when it entered its state.
-type Gateway struct {
-	ID skipplus.ID `json:"id"`
-	// Address is unknown for some that were dark before they were watched.
-	Address netip.AddrPort `json:"address,omitzero"`
-	Name    string         `json:"name,omitempty"`
-	// Twin is where another gateway uses the same id.
-	Twin  netip.AddrPort `json:"twin,omitzero"`
-	State State          `json:"state"`
-	History
 }
 
 // Picture draws a range that lies within the watch.
@@ -128,13 +48,15 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 		p.Gateways = []Gateway{}
 	}
 	for _, m := range members {
-		if p.add(m); m.living() && m.listed < w.opened {
+		if m.countIn(&p.Counts); m.living() && m.listed < w.opened {
 			p.Unconfirmed++
 		} else if m.phase == retired {
 			p.Retired++
 		}
 		if p.Gateways != nil && changed(m) {
-			p.Gateways = append(p.Gateways, Gateway{m.ID, m.Address, m.name(), m.twinAddress(), states[m.phase], l.clock.history(m)})
+			p.Gateways = append(p.Gateways, Gateway{
+				ID: m.ID, Address: m.Address, Name: m.name(), Twin: m.twinAddress(), State: states[m.phase], History: l.clock.history(m),
+			})
 		}
 	}
 	for id, feeder := range byPrefix(members, p.Layout.Feeder) {
@@ -179,7 +101,7 @@ func (l *Ledger) feederOf(id skipplus.ID, members []*member) Feeder {
 		if m.twin != nil {
 			feeder.Twins++
 		}
-		if feeder.add(m); m.phase != dark {
+		if m.countIn(&feeder.Counts); m.phase != dark {
 			continue
 		}
 		earliest := m.aliveAt

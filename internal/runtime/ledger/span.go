@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// NoticeWithin is how long a watch may go on vouching for the dead, after its own link has failed, or before it knows that it is cut off.
-	NoticeWithin = 30 * time.Second
 	// TickEvery is how often Tick is to be called while a watch is open. A pause of minPause is taken for sleep.
 	TickEvery, minPause = time.Second, 5 * time.Second
 	// maxSpans is far above what is open in practice. A range that gets none, or whose closed one is forgotten, only has wider dates, and is not vouched for.

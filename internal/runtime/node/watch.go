@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -26,7 +27,7 @@ const (
 
 // The ends of a Feed.
 var (
-	ErrSlowReader = errors.New("the watch was cut off, as its events were not read in time")
+	ErrSlowReader = directory.ErrSlowReader
 	errNoMemory   = fmt.Errorf("%w: what it watches leaves no memory for more", watch.ErrTooMany)
 	ErrStopping   = errors.New(string(search.ReasonStopping))
 )

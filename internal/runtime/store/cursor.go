@@ -1,15 +1,15 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 )
 
 // Why a history cannot go on from a cursor. The reader must start afresh, and knows that it has missed something.
 var (
-	ErrCursorGone     = errors.New("the history cannot go on from this cursor")
+	ErrCursorGone     = directory.ErrCursorGone
 	ErrCursorTooOld   = fmt.Errorf("%w, which is too old: events after it have been trimmed away. Start again with none", ErrCursorGone)
 	ErrCursorRestored = fmt.Errorf("%w, which is from before a restore or a loss, or from another agent. Start again with none", ErrCursorGone)
 )

@@ -3,6 +3,8 @@ package store
 import (
 	"sync"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/base/permit"
 )
 
 // Probe finds out whether a folder's disk takes writes, and writes nothing. However many ask, one thread waits for the disk.
@@ -15,7 +17,7 @@ type Probe struct {
 // Answers reports false if the disk hangs. Nothing can end a process that waits for such a disk, so a client must not try a permit there.
 func (p *Probe) Answers(dir string, within time.Duration) bool {
 	// Even the removal of a file that does not exist waits for a frozen file system.
-	return p.ends(func() { UsePermit(dir, "none", "") }, within)
+	return p.ends(func() { permit.Use(dir, "none", "") }, within)
 }
 
 func (p *Probe) ends(try func(), within time.Duration) bool {

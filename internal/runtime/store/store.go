@@ -16,6 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"fernmoor.example/fernmoor/internal/base/permit"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -100,7 +101,7 @@ func (f *Folder) removeUnfinishedSaves() {
 	for _, entry := range entries {
 		stem := strings.TrimRight(entry.Name(), "0123456789")
 		begins := func(prefix string) bool { return strings.HasPrefix(stem, prefix) }
-		if slices.ContainsFunc([]string{permitPrefix, "." + outageName + ".", "." + historyName, "." + RetirementsName + "-", "." + clearedName + "-"}, begins) ||
+		if slices.ContainsFunc([]string{permit.FilePrefix, "." + outageName + ".", "." + historyName, "." + RetirementsName + "-", "." + clearedName + "-"}, begins) ||
 			slices.Contains([]string{"." + peersName, "." + fleetName, "." + linkName, "." + outageName, "." + rosterName, "." + sightingsName}, stem) {
 			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
 		}

@@ -149,25 +149,6 @@ func TestAnyFlippedBitIsNoticed(t *testing.T) {
 	}
 }
 
-func TestAPermitServesOneRequestOnce(t *testing.T) {
-	dir := t.TempDir()
-	permit, _, err := MakePermit(dir, "this")
-	if err != nil {
-		t.Fatal(err)
-	}
-	entries, _ := os.ReadDir(dir)
-	listed := strings.TrimPrefix(entries[0].Name(), permitPrefix)
-	if UsePermit(dir, permit, "that") || UsePermit(dir, listed, "this") || UsePermit(t.TempDir(), permit, "this") {
-		t.Error("a wrong permit was taken")
-	}
-	if !UsePermit(dir, permit, "this") || UsePermit(dir, permit, "this") {
-		t.Error("the permit did not serve just once")
-	}
-	if _, _, err = MakePermit(filepath.Join(dir, "missing"), "this"); err == nil {
-		t.Error("a permit was made with no folder to write")
-	}
-}
-
 func FuzzParsePeers(f *testing.F) {
 	f.Add(string(formatPeers(somePeers)))
 	f.Fuzz(func(t *testing.T, content string) {

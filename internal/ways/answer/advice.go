@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/ids"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -31,7 +32,7 @@ func ForAbsent(typed ...string) Advice {
 			return Advice{}
 		}
 		var beginning skipplus.Range
-		beginning, prefix = skipplus.Beginning(idText)
+		beginning, prefix = ids.Beginning(idText)
 		short = short || prefix != "" && id != 0
 		meant, asked = append(meant, beginning), append(asked, id.String())
 		if hasLength {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/base/ids"
 )
 
 // Outcome begins every answer but the status.
@@ -20,7 +20,7 @@ type Outcome struct {
 // OutcomeOf names the end of a request: success if there is no error.
 func OutcomeOf(err error, success string) Outcome {
 	var retry *fernmoor.RetryError
-	var spelling *skipplus.SpellingError
+	var spelling *ids.SpellingError
 	switch {
 	case err == nil:
 		return Outcome{Status: success}

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/loopback"
-	"fernmoor.example/fernmoor/internal/runtime/store"
+	"fernmoor.example/fernmoor/internal/base/permit"
 	"fernmoor.example/fernmoor/internal/ways/access"
 )
 
@@ -52,7 +52,7 @@ func (h *handler) guardChange(next http.HandlerFunc) http.HandlerFunc {
 		case h.DataDir != "" && !h.disk.Answers(h.DataDir, diskAnswersWithin):
 			refuse(w, http.StatusServiceUnavailable, "nothing is changed: the data folder's disk does not answer")
 			return
-		case store.UsePermit(h.DataDir, r.Header.Get(store.PermitHeader), request):
+		case permit.Use(h.DataDir, r.Header.Get(permit.Header), request):
 			by = "data folder"
 		default:
 			h.refuseChange(w, r)
@@ -66,7 +66,7 @@ func (h *handler) guardChange(next http.HandlerFunc) http.HandlerFunc {
 func (h *handler) refuseChange(w http.ResponseWriter, r *http.Request) {
 	const byFolder = "run 'fernmoor outage' on the agent's machine, as a user who may write its data folder"
 	if h.DataDir != "" {
-		w.Header().Set(store.FolderHeader, url.PathEscape(h.DataDir))
+		w.Header().Set(permit.FolderHeader, url.PathEscape(h.DataDir))
 	}
 	if !h.hasTokens() {
 		h.deny(w, r, http.StatusForbidden, "a change needs a token, and this agent has none: "+byFolder)

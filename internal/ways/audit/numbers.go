@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 
+	"fernmoor.example/fernmoor/internal/base/ids"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -94,7 +95,7 @@ func (c *columnEvidence) checkLastDigit(cell string) error {
 // doubt warns of a short id. One that has only lost leading zeros is still
 // right, but 01010000000001e2 read as a number looks just the same.
 func (c *columnEvidence) doubt(cell string) string {
-	_, prefix := skipplus.Beginning(cell)
+	_, prefix := ids.Beginning(cell)
 	switch {
 	case prefix == "":
 		return ""

@@ -1,4 +1,4 @@
-package fernmoor
+package directory
 
 import (
 	"cmp"

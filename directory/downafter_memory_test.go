@@ -1,4 +1,4 @@
-package fernmoor_test
+package directory_test
 
 import (
 	"fmt"
@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 func liveBytes() int64 {
@@ -23,7 +23,7 @@ func TestDownsThatAreHeldBackFitTheMemoryOfWatches(t *testing.T) {
 }
 
 func TestDownsOfAWholeDistrictFitTheMemoryOfWatches(t *testing.T) {
-	for _, dark := range []fernmoor.ID{1000, 4000} {
+	for _, dark := range []directory.ID{1000, 4000} {
 		if err := holdDowns(t, 400, dark, time.Now()); err != nil {
 			t.Error(err)
 		}
@@ -37,7 +37,7 @@ func TestDownsWithNoTimeFitTheMemoryOfWatches(t *testing.T) {
 }
 
 // holdDowns does what an agent does for each watch that has down_after.
-func holdDowns(t *testing.T, watches int, dark fernmoor.ID, steady time.Time) error {
+func holdDowns(t *testing.T, watches int, dark directory.ID, steady time.Time) error {
 	const allowed = 12 << 20
 	before, held := liveBytes(), int64(0)
 	// Each watch stays open while it opens the next.
@@ -47,13 +47,13 @@ func holdDowns(t *testing.T, watches int, dark fernmoor.ID, steady time.Time) er
 			held = liveBytes() - before
 			return
 		}
-		for _, err := range fernmoor.DownAfter(time.Hour, func(yield func(fernmoor.Event, error) bool) {
-			down := fernmoor.Event{Kind: fernmoor.EventDown, Steady: steady}
+		for _, err := range directory.DownAfter(time.Hour, func(yield func(directory.Event, error) bool) {
+			down := directory.Event{Kind: directory.EventDown, Steady: steady}
 			for down.Gateway.ID = range dark {
 				yield(down, nil)
 			}
 			open(more - 1)
-			yield(fernmoor.Event{Kind: fernmoor.EventHeartbeat}, nil)
+			yield(directory.Event{Kind: directory.EventHeartbeat}, nil)
 		}) {
 			if err != nil {
 				t.Fatal(err)

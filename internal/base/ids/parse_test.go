@@ -1,4 +1,4 @@
-package skipplus
+package ids
 
 import (
 	"strings"
@@ -59,12 +59,5 @@ func TestPrefixCoversBothEnds(t *testing.T) {
 		if got, err := ParsePrefix(text); got != want || err != nil {
 			t.Errorf("ParsePrefix(%q) = %v, %v; want %v", text, got, err, want)
 		}
-	}
-}
-
-func TestBitsArePinned(t *testing.T) {
-	// printf 'fernmoor\0\0\0\0\0\0\0\0\1' | sha256sum
-	if got, want := BitsOf(DefaultNetwork, 1).String(), "0657fe9fad0d3480"; got != want {
-		t.Errorf("bits = %s, want %s", got, want)
 	}
 }

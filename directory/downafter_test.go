@@ -1,4 +1,4 @@
-package fernmoor_test
+package directory_test
 
 import (
 	"fmt"
@@ -11,28 +11,28 @@ import (
 	"testing/synctest"
 	"time"
 
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // heldBack plays one event a second about one gateway, and returns those that pass with the second in which they do.
 func heldBack(t *testing.T, script string) string {
 	start := time.Now()
-	events := func(yield func(fernmoor.Event, error) bool) {
+	events := func(yield func(directory.Event, error) bool) {
 		for word := range strings.FieldsSeq(strings.ReplaceAll(script, ".", "heartbeat")) {
-			if !yield(fernmoor.Event{Kind: fernmoor.EventKind(word), Time: time.Now()}, nil) {
+			if !yield(directory.Event{Kind: directory.EventKind(word), Time: time.Now()}, nil) {
 				return
 			}
 			time.Sleep(time.Second)
 		}
 	}
 	var passed []string
-	for event, err := range fernmoor.DownAfter(3*time.Second, events) {
+	for event, err := range directory.DownAfter(3*time.Second, events) {
 		switch {
 		case err != nil:
 			t.Fatal(err)
-		case event.Kind == fernmoor.EventDown:
+		case event.Kind == directory.EventDown:
 			passed = append(passed, fmt.Sprintf("down@%s(of %s)", time.Since(start), event.Time.Sub(start)))
-		case event.Kind != fernmoor.EventHeartbeat:
+		case event.Kind != directory.EventHeartbeat:
 			passed = append(passed, fmt.Sprintf("%s@%s", event.Kind, time.Since(start)))
 		}
 	}
@@ -59,24 +59,24 @@ func TestDownIsHeldBackUntilItHasLasted(t *testing.T) {
 
 func TestTheDelayGoesByTheEventsOwnTimes(t *testing.T) {
 	at := func(second int64) time.Time { return time.Unix(second, 0) }
-	event := func(kind fernmoor.EventKind, ofDay, steady time.Time) fernmoor.Event {
-		return fernmoor.Event{Kind: kind, Time: ofDay, Steady: steady}
+	event := func(kind directory.EventKind, ofDay, steady time.Time) directory.Event {
+		return directory.Event{Kind: kind, Time: ofDay, Steady: steady}
 	}
 	var none time.Time
 	for name, test := range map[string]struct {
-		events []fernmoor.Event
+		events []directory.Event
 		downs  int
 	}{
-		"back in time":        {[]fernmoor.Event{event("down", at(1), none), event("heartbeat", at(2), none), event("up", at(3), none)}, 0},
-		"back too late":       {[]fernmoor.Event{event("down", at(1), none), event("heartbeat", at(16), none), event("up", at(17), none)}, 1},
-		"the clock set ahead": {[]fernmoor.Event{event("down", at(1), at(1)), event("heartbeat", at(9999), at(2))}, 0},
-		"the clock set back":  {[]fernmoor.Event{event("down", at(9999), at(1)), event("heartbeat", at(1), at(16))}, 1},
+		"back in time":        {[]directory.Event{event("down", at(1), none), event("heartbeat", at(2), none), event("up", at(3), none)}, 0},
+		"back too late":       {[]directory.Event{event("down", at(1), none), event("heartbeat", at(16), none), event("up", at(17), none)}, 1},
+		"the clock set ahead": {[]directory.Event{event("down", at(1), at(1)), event("heartbeat", at(9999), at(2))}, 0},
+		"the clock set back":  {[]directory.Event{event("down", at(9999), at(1)), event("heartbeat", at(1), at(16))}, 1},
 	} {
 		for _, pace := range []time.Duration{0, 20 * time.Second} {
 			synctest.Test(t, func(t *testing.T) {
 				downs := 0
-				for event, err := range fernmoor.DownAfter(15*time.Second, replay(test.events...)) {
-					if time.Sleep(pace); err == nil && event.Kind == fernmoor.EventDown {
+				for event, err := range directory.DownAfter(15*time.Second, replay(test.events...)) {
+					if time.Sleep(pace); err == nil && event.Kind == directory.EventDown {
 						downs++
 					}
 				}
@@ -88,8 +88,8 @@ func TestTheDelayGoesByTheEventsOwnTimes(t *testing.T) {
 	}
 }
 
-func replay(events ...fernmoor.Event) iter.Seq2[fernmoor.Event, error] {
-	return func(yield func(fernmoor.Event, error) bool) {
+func replay(events ...directory.Event) iter.Seq2[directory.Event, error] {
+	return func(yield func(directory.Event, error) bool) {
 		for _, event := range events {
 			if !yield(event, nil) {
 				return
@@ -101,11 +101,11 @@ func replay(events ...fernmoor.Event) iter.Seq2[fernmoor.Event, error] {
 func TestAHeldDownTakesTheMarkOfALaterList(t *testing.T) {
 	for _, cutOff := range []bool{false, true} {
 		var marks []bool
-		for event, err := range fernmoor.DownAfter(time.Second, replay(
-			fernmoor.Event{Kind: fernmoor.EventDown, Time: time.Unix(1, 0), Partitioned: !cutOff},
-			fernmoor.Event{Kind: fernmoor.EventSynced, Time: time.Unix(3, 0), Partitioned: cutOff},
+		for event, err := range directory.DownAfter(time.Second, replay(
+			directory.Event{Kind: directory.EventDown, Time: time.Unix(1, 0), Partitioned: !cutOff},
+			directory.Event{Kind: directory.EventSynced, Time: time.Unix(3, 0), Partitioned: cutOff},
 		)) {
-			if err == nil && event.Kind == fernmoor.EventDown {
+			if err == nil && event.Kind == directory.EventDown {
 				marks = append(marks, event.Partitioned)
 			}
 		}
@@ -116,26 +116,26 @@ func TestAHeldDownTakesTheMarkOfALaterList(t *testing.T) {
 }
 
 func TestAHeldDownComesOutWholeAmongManyThatAreVoid(t *testing.T) {
-	peer := fernmoor.Peer{ID: 1, Address: netip.MustParseAddrPort("[fe80::1%eth0]:7470")}
-	profile := fernmoor.Profile{Name: `<Süd "1">`, Ports: map[string]uint16{"dnp3": 20000}, Tags: []string{"b", "a"}}
-	down := fernmoor.Event{
-		Kind: fernmoor.EventDown, Time: time.Unix(3, 0), Steady: time.Unix(2, 0), After: time.Unix(1, 0), Reason: "power", Partitioned: true,
-		Gateway: fernmoor.Member{Record: fernmoor.Record{Peer: peer, Profile: profile}, Boot: 7}, Conflict: []fernmoor.Peer{peer, {ID: 1}},
+	peer := directory.Peer{ID: 1, Address: netip.MustParseAddrPort("[fe80::1%eth0]:7470")}
+	profile := directory.Profile{Name: `<Süd "1">`, Ports: map[string]uint16{"dnp3": 20000}, Tags: []string{"b", "a"}}
+	down := directory.Event{
+		Kind: directory.EventDown, Time: time.Unix(3, 0), Steady: time.Unix(2, 0), After: time.Unix(1, 0), Reason: "power", Partitioned: true,
+		Gateway: directory.Member{Record: directory.Record{Peer: peer, Profile: profile}, Boot: 7}, Conflict: []directory.Peer{peer, {ID: 1}},
 	}
 	for fields, i := reflect.ValueOf(down), 0; i < fields.NumField(); i++ {
 		if fields.Type().Field(i).IsExported() && fields.Field(i).IsZero() {
 			t.Errorf("this test leaves out %s", fields.Type().Field(i).Name)
 		}
 	}
-	fade := []fernmoor.Event{{Kind: fernmoor.EventDown, Steady: down.Steady}, {Kind: fernmoor.EventUp, Steady: down.Steady}}
-	events := slices.Concat(fade, []fernmoor.Event{down}, slices.Repeat(fade, 9), []fernmoor.Event{{Kind: fernmoor.EventHeartbeat, Steady: time.Unix(9, 0)}})
-	var downs []fernmoor.Event
-	for event, err := range fernmoor.DownAfter(time.Second, replay(events...)) {
-		if err == nil && event.Kind == fernmoor.EventDown {
+	fade := []directory.Event{{Kind: directory.EventDown, Steady: down.Steady}, {Kind: directory.EventUp, Steady: down.Steady}}
+	events := slices.Concat(fade, []directory.Event{down}, slices.Repeat(fade, 9), []directory.Event{{Kind: directory.EventHeartbeat, Steady: time.Unix(9, 0)}})
+	var downs []directory.Event
+	for event, err := range directory.DownAfter(time.Second, replay(events...)) {
+		if err == nil && event.Kind == directory.EventDown {
 			downs = append(downs, event)
 		}
 	}
-	if !reflect.DeepEqual(downs, []fernmoor.Event{down}) {
+	if !reflect.DeepEqual(downs, []directory.Event{down}) {
 		t.Errorf("got %+v", downs)
 	}
 }

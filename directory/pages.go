@@ -1,4 +1,4 @@
-package fernmoor
+package directory
 
 import (
 	"cmp"
@@ -7,10 +7,7 @@ import (
 	"iter"
 )
 
-// All yields every gateway of a range in id order. See [Members].
-func (g *Gateway) All(ctx context.Context, r Range) iter.Seq2[Peer, error] { return Members(ctx, g, r) }
-
-// Pager lists a range one page at a time, as a [*Gateway] and a client of an agent do.
+// Pager lists a range one page at a time, as an embedded gateway and a client of an agent do.
 type Pager interface {
 	Range(ctx context.Context, r Range, limit int) (Page, error)
 }
@@ -61,7 +58,7 @@ func Pages(ctx context.Context, pager Pager, r Range) iter.Seq2[Page, error] {
 	})
 }
 
-// Follow is [Pages] for any way of asking for the first page of a range, such as [Gateway.Records].
+// Follow is [Pages] for any way of asking for the first page of a range, such as the method Records.
 func Follow[Member Peer | Record](r Range, first func(Range) (PageOf[Member], error)) iter.Seq2[PageOf[Member], error] {
 	return func(yield func(PageOf[Member], error) bool) {
 		for rest := r; ; {

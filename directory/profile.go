@@ -1,14 +1,12 @@
-package fernmoor
+package directory
 
 import (
 	"slices"
-
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // MaxProfileBytes bounds a [Profile]. It takes one byte, plus the text of the
 // name, of each tag and of each port as "service=number", plus two bytes for each.
-const MaxProfileBytes = wire.MaxProfileBytes
+const MaxProfileBytes = 256
 
 // Profile is what a gateway publishes about itself. It comes back with each found answer.
 type Profile struct {

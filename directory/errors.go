@@ -1,4 +1,4 @@
-package fernmoor
+package directory
 
 import (
 	"errors"
@@ -14,10 +14,16 @@ var (
 
 	// ErrConflict is the [*RetryError] for an id that two running gateways use. Either may be a copy or stolen,
 	// so neither is to be called. The result that comes with it is whole, and has both addresses in [Caveats].
-	ErrConflict error = &RetryError{Reason: "two gateways use one id", After: retryAfter}
+	ErrConflict error = &RetryError{Reason: "two gateways use one id", After: RetryAfter}
 
 	// ErrInvalid matches every error that is about bad input or a bad setting.
 	ErrInvalid = invalid.Err
+)
+
+// The reasons of a gateway that can answer nothing at all, so that another is better asked.
+const (
+	ReasonNotJoined = "this gateway has not joined yet"
+	ReasonIsolated  = "this gateway has no neighbors"
 )
 
 // RetryError says that the directory cannot give a sure answer yet.

@@ -1,4 +1,4 @@
-package skipplus
+package ids
 
 import (
 	"fmt"
