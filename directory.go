@@ -9,8 +9,9 @@ import (
 )
 
 // These come from package [directory], which describes them, so that a program with a gateway needs only one import.
+//
+//nolint:revive // Each is described where it is defined.
 type (
-	// ID names a gateway.
 	ID                      = directory.ID
 	Range                   = directory.Range
 	Peer                    = directory.Peer

@@ -3,8 +3,9 @@ package ledger
 import "fernmoor.example/fernmoor/directory"
 
 // What a ledger tells is in the types that clients read.
+//
+//nolint:revive // Each is described where it is defined.
 type (
-	// Counts count gateways by their state.
 	Counts   = directory.Counts
 	Date     = directory.Date
 	Feeder   = directory.Feeder
