@@ -245,14 +245,14 @@ Some came from the fixes above, and were in no release.
 | [`forward --from-now` lost outages, and later raised old alarms](n-from-now-forgets-its-line.md) | fixed |
 | [The history kept a running gateway dark once its picture was narrowed](n-history-keeps-the-unwatched-dark.md) | fixed |
 | [After the loss of the outage file, the history and the list disagreed for good](n-history-outlives-the-outage-file.md) | fixed |
-| [A restart during a cut leaves a gateway retired that has run since](n-restart-hides-a-return.md) | open |
+| [A restart during a cut leaves a gateway retired that has run since](n-restart-hides-a-return.md) | fixed |
 | [A gateway with only a shared LAN never joins, and does not say why](n-split-lan-keeps-a-gateway-out.md) | fixed |
-| [Certificates make slow links and small budgets refuse more](n-certificates-weigh-on-slow-links.md) | open |
+| [Certificates make slow links and small budgets refuse more](n-certificates-weigh-on-slow-links.md) | fixed |
 | [A survivor was denied while its only finder waited](n-forsaken-survivor-denied.md) | fixed |
 | [A gateway's certificate that is marked as a CA's can certify any id](n-gateway-certifies-others.md) | fixed |
 | [Gateways that joined just as a list became complete were listed as dark](n-joiner-listed-as-dark.md) | fixed |
 | [A member can retire a gateway for good](n-last-version-retires-for-good.md) | fixed |
-| [A stolen gateway can have its own revocation refused](n-member-feigns-a-key-file.md) | open |
+| [A stolen gateway can have its own revocation refused](n-member-feigns-a-key-file.md) | fixed |
 | [A token whose prefix is narrowed keeps its wider streams](n-narrowed-token-keeps-its-streams.md) | fixed |
 | [A member can undo a retirement with no fresh proof](n-retirements-need-no-proof.md) | open |
 | [A range through two agents gave up early if one had just been revoked](n-revoked-agent-ends-a-range-early.md) | fixed |
