@@ -56,7 +56,8 @@ func (g Gauge) wantsTrain() bool {
 // All who share a channel are in trouble at once, so their trains would fill it, and each would find it fast.
 func (g Gauge) trainWouldJam() bool {
 	c := g.capacity
-	return c.measured > 0 && !c.slow() && g.AmongJams() && (g.self.Now-c.easyAt).Abs() < troubleGap
+	crowded := g.AmongJams() || g.pacer.channelFull() || !g.self.Joined
+	return c.measured > 0 && !c.slow() && crowded && (g.self.Now-c.easyAt).Abs() < troubleGap
 }
 
 // ObserveTries counts a challenge whose echo names this try.

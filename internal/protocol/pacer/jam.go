@@ -34,6 +34,9 @@ type jam struct {
 	points float64
 	// fragilePeers is the share of the last Syncs whose senders were fragile.
 	fragilePeers float64
+	// queued counts the echoes in a row that have met a full queue, and quickest is a round trip without any.
+	queued   uint8
+	quickest base.Time
 	// ceiling is in bytes a second, or zero.
 	ceiling           float64
 	at, cutAt, roseAt base.Time
@@ -113,8 +116,10 @@ func (p *Pacer) ObserveEcho(c *base.Challenge, try uint8, roundTrip, quickest ba
 		p.queue.passed(now - roundTrip)
 		p.queue.timed(now, roundTrip, false)
 	}
-	took := cmp.Or(roundTrip, p.RoundTrip())
-	prompt := took < quickest+queueDepth/2
+	// Tries lie about evenly between the first and the last.
+	took := cmp.Or(roundTrip, now-c.FirstAt-(c.LastAt-c.FirstAt)*base.Time(try)/base.Time(max(c.Tries, 2)-1))
+	prompt := took < quickest+promptBy
+	p.followChannel(took, quickest)
 	since := func(at base.Time) bool { return c.FirstAt < at && at <= now }
 	if since(p.jam.cutAt) || try > 0 && (since(p.capacity.train.leftAt+queueDepth) || prompt && since(p.fadedAt)) {
 		return // its tries are accounted for

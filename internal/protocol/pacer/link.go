@@ -59,6 +59,14 @@ func (p *Pacer) rate() float64 {
 	return p.jam.limit(p.capacity.rate())
 }
 
+// lookupRate is what lookups may use.
+func (p *Pacer) lookupRate() float64 {
+	if p.Shared() {
+		return max(p.rate(), sharedLookupRate)
+	}
+	return p.rate()
+}
+
 // pressure is 1 where the link is full, and a jammed one is at any load.
 func (p *Pacer) pressure() float64 {
 	if p.jam.full(p.self.Now) {
@@ -68,8 +76,10 @@ func (p *Pacer) pressure() float64 {
 }
 
 // AirTime is how long the uplink takes over so many bytes.
-func (p *Pacer) AirTime(bytes int) base.Time {
-	return base.Time(float64(bytes) / p.rate() * float64(time.Second))
+func (p *Pacer) AirTime(bytes int) base.Time { return airTime(bytes, p.rate()) }
+
+func airTime(bytes int, rate float64) base.Time {
+	return base.Time(float64(bytes) / rate * float64(time.Second))
 }
 
 // LinkBytes is what the link carries in a round.
@@ -77,7 +87,7 @@ func (p *Pacer) LinkBytes() int { return max(1, int(p.rate()*p.self.Round.Second
 
 // Budget is how many small datagrams a round may hold: those configured, or fewer if the link is too slow for them.
 func (p *Pacer) Budget() int {
-	return min(max(p.LinkBytes()/SmallPacket, base.MinBudget/2), p.self.Budget)
+	return min(max(int(p.lookupRate()*p.self.Round.Seconds()+0.5)/SmallPacket, base.MinBudget/2), p.self.Budget)
 }
 
 // MeterInbound counts a datagram that has arrived, and reports whether the link is so full that it must be dropping others.

@@ -79,7 +79,9 @@ func (p *Pacer) Audit() {
 	p.gate.audit(p.self.Now)
 	p.capacity.audit(p.self.Now)
 	p.fadedAt = min(p.fadedAt, p.self.Now)
-	p.jam.age(p.self.Now)
+	if p.jam.age(p.self.Now); p.capacity.slow() && p.jam.ceiling > p.capacity.rate() {
+		p.jam.ceiling = 0 // the rate alone paces it
+	}
 	p.queue.audit(p.self.Now)
 	p.floodedUntil = min(p.floodedUntil, p.self.Now+base.Soon)
 }
@@ -100,5 +102,17 @@ func (p *Pacer) Send(to netip.AddrPort, share Share) {
 	p.gate.record(p.self.Now, share, bytes)
 	p.sent.Add(p.self.Now, float64(bytes+packetOverhead))
 	p.queue.charge(p.self.Now, bytes+packetOverhead)
-	p.gate.pace(p.self.Now, share, p.AirTime(bytes+packetOverhead), p.Slowed(), p.Narrow())
+	p.pace(share, bytes+packetOverhead)
+}
+
+// pace charges a packet to the link. On a shared channel, repair and lookups each have a rate of their own.
+func (p *Pacer) pace(share Share, bytes int) {
+	switch now := p.self.Now; {
+	case !p.Shared():
+		p.gate.pace(now, share, p.AirTime(bytes), p.Slowed(), p.Narrow())
+	case share == Lookups:
+		p.gate.pace(now, share, airTime(bytes, p.lookupRate()), true, false)
+	default:
+		p.gate.pace(now, share, p.AirTime(bytes)*8/base.Time(eighths[SpareRepair]), false, false)
+	}
 }

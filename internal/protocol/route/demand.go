@@ -91,6 +91,9 @@ func (r *Router) collectors(q *wire.Query, named int) uint8 {
 		weight = min(named, maxNear) / 2
 	}
 	r.demand.ranges.Add(now, float64(weight))
+	if r.squeezed() {
+		return 1 // the calls to a whole feeder cross one channel
+	}
 	// A single Open would pass for a crowd on a slow link.
 	rate := base.Rate{Level: r.demand.ranges.Level - maxNear/2, At: now}
 	most := crowdLoad

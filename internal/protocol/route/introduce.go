@@ -1,10 +1,14 @@
 package route
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -14,15 +18,38 @@ const introduceEvery = time.Second
 // introduceSlow speaks up for neighbors on very slow links, while others around them die. This gateway
 // may be the only one that still holds them, and they cannot find their new neighbors before those gain tenure.
 func (r *Router) introduceSlow() {
-	if (r.Self.Now-r.introducedAt).Abs() < introduceEvery || !r.Tenure.Bereaved() {
+	if (r.Self.Now-r.introducedAt).Abs() < introduceEvery || !r.Tenure.Bereaved() && !r.squeezed() {
 		return
 	}
 	r.introducedAt = r.Self.Now
+	if r.introduceSelf(); !r.Tenure.Bereaved() {
+		return
+	}
 	own := max(r.Pacer.RoundTrip(), base.Time(r.Detector.Slack())*wire.SlackUnit) // one that is as slow could bring no earlier word
 	for _, n := range r.Table.Neighbors {
-		if n.EchoTakes() > time.Second+2*own && !n.Lagging() && !r.Self.Lagging() && !n.Doubted() && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
+		if wordTakes(n) > time.Second+2*own && !n.Lagging() && !r.Self.Lagging() && !n.Doubted() && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
 			r.step(&wire.Query{Purpose: wire.Introduce, Subject: n.ID, Origin: n.Address, Careful: true}, 0)
 		}
+	}
+}
+
+// wordTakes is how long a neighbor needs to make itself known. One on a shared channel is slow only in its repair, and introduces itself.
+func wordTakes(n *overlay.Neighbor) base.Time {
+	if fragile, _ := n.Jam(); fragile && n.Cost() == base.UsualCost {
+		return n.RoundTrip()
+	}
+	return n.EchoTakes()
+}
+
+// introduceSelf takes one query, where its holders would send dozens. It does not wait until it has noticed a death.
+// One that hears nobody keeps quiet, or it would hold up its own verdict.
+func (r *Router) introduceSelf() {
+	if !r.squeezed() || !r.Self.Joined || len(r.Table.Neighbors) == 0 {
+		return
+	}
+	last := slices.MaxFunc(r.Table.Neighbors, func(a, b *overlay.Neighbor) int { return cmp.Compare(a.HeardAt(), b.HeardAt()) })
+	if r.Self.Now-last.HeardAt() < safety.Verdict {
+		r.Forward(&wire.Query{Purpose: wire.Introduce, Subject: r.Self.ID, Careful: true}, last.Pointer)
 	}
 }
 
@@ -42,7 +69,11 @@ func (r *Router) introduce(q *wire.Query, failures uint8) {
 		return
 	}
 	q.Way, r.passedOn, r.passedOnAt = wire.Last, q.Subject, r.Self.Now
+	n := r.Table.Neighbors.Find(q.Subject)
 	for _, other := range r.known.LikelyNeighbors(r.known.Subject(q.Subject)) {
-		r.Forward(q, other)
+		// One that keeps up its echoes is still held by those in its view.
+		if n == nil || !n.InOrder() || wordTakes(n) > time.Second || !r.Table.Hints.Holds(n.Slot, other.ID) {
+			r.Forward(q, other)
+		}
 	}
 }

@@ -7,6 +7,7 @@ package route
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
@@ -66,6 +67,11 @@ func New(parts Parts) Router { return Router{Parts: parts, known: known.In(parts
 
 // Center reports whether this gateway may ask far more than its neighbors can carry, as a control center does.
 func (r *Router) Center() bool { return r.Self.Budget > 2*base.DefaultBudget }
+
+// squeezed reports whether this gateway has so small a part of a shared channel that its repair takes seconds.
+func (r *Router) squeezed() bool {
+	return r.Pacer.Shared() && base.Time(r.Detector.Slack())*wire.SlackUnit > time.Second
+}
 
 // queryKey tells a query from all others but its repeat.
 type queryKey struct {
@@ -343,7 +349,7 @@ func (r *Router) Advance() {
 // DueAt returns when Advance is next needed.
 func (r *Router) DueAt() base.Time {
 	at := r.receiptDueAt()
-	if r.Tenure.Bereaved() {
+	if r.Tenure.Bereaved() || r.squeezed() {
 		at = min(at, r.introducedAt+introduceEvery)
 	}
 	return at
