@@ -15,6 +15,10 @@ const (
 	sharedLookupRate = 2 * narrowestLink
 	// Each try that failed to arrive adds missedPoints to a jam, which so mounts once two in five do. Weather takes one in four.
 	missedPoints = 1.5
+	// sharedRate stands for a fast link that has proved shared. That is forgotten at one audit in sharedReviews, so after about a month.
+	sharedRate, sharedReviews = MaxRate - 1, 1 << 18
+	// An echo on an idle link counts for one part in scatterWeight. One that is steadyWithin the quickest halves the scatter.
+	scatterWeight, steadyWithin = 16, 15 * time.Millisecond
 	// cutShows is how long the neighbors' tries take to show a cut.
 	cutShows = 500 * time.Millisecond
 )
@@ -24,24 +28,35 @@ const (
 func (p *Pacer) Shared() bool { return p.Narrow() && p.mayBeShared() }
 
 // mayBeShared leaves out a small fleet, whose links may be slow without having been measured.
-func (p *Pacer) mayBeShared() bool { return !p.capacity.slow() && p.self.Listed > 2*feederSize }
+// A train that is sent into a jam finds a shared link slow, so that counts for little among jams.
+func (p *Pacer) mayBeShared() bool {
+	c := &p.capacity
+	return p.self.Listed > 2*feederSize && (!c.slow() || p.jam.amongFragile() && !c.lastFilled(p.self.Now))
+}
 
-// channelFull reports whether the last echoes have all waited, on a link that this gateway could not fill.
-func (p *Pacer) channelFull() bool { return p.jam.queued >= queuedEchoes && p.mayBeShared() }
+// ChannelFull reports whether the last echoes have all waited, on a link that this gateway could not fill.
+func (p *Pacer) ChannelFull() bool { return p.jam.queued >= queuedEchoes && p.mayBeShared() }
 
 // followChannel takes in a round trip. All on a channel see its one queue, so each finds its part with no word from the others.
 func (p *Pacer) followChannel(took, quickest base.Time) {
-	j, prompt := &p.jam, took < quickest+promptBy
-	if j.quickest = quickest; prompt {
+	j := &p.jam
+	if j.quickest = quickest; took > quickest && took < quickest+steadyWithin {
+		j.scatter /= 2
+	} else if p.Gauge().idle() {
+		j.scatter += (min(max(took-quickest, 0), 2*queueDepth) - j.scatter) / scatterWeight
+	}
+	waited := took - quickest - 2*j.scatter
+	prompt := waited < promptBy
+	if prompt {
 		j.queued = 0
-	} else if took > quickest+queuedBy {
+	} else if waited > queuedBy {
 		j.queued = min(j.queued, queuedEchoes) + 1
 	}
 	switch {
 	case !p.Shared():
 	case prompt && j.ceiling < largestPart:
 		j.ceiling *= partRise
-	case !prompt && j.amongFragile(): // or it is weather
+	case !prompt && j.queued > 1 && j.amongFragile() && !p.Gauge().idle(): // or it is weather
 		j.ceiling = max(min(j.ceiling, largestPart)*partFall, leastCeiling)
 	}
 }
@@ -56,7 +71,29 @@ func (p *Pacer) hearTry(e *Edge, nonce uint32) {
 	if missed >= 0 {
 		e.lastTry = nonce
 	}
-	if p.channelFull() && (!p.Narrow() || missed > 0 && now-p.jam.cutAt > cutShows) {
-		p.jam.echoed(now, missedPoints*float64(min(missed, jamTries)), true, load(&p.sent, now), load(&p.received, now))
+	narrow := p.Narrow()
+	if !p.ChannelFull() || narrow && (missed <= 0 || now-p.jam.cutAt < cutShows) {
+		return
+	}
+	p.jam.echoed(now, missedPoints*float64(min(missed, jamTries)), true, load(&p.sent, now), load(&p.received, now))
+	if !narrow && p.Narrow() && p.self.Joined && p.capacity.measured > 0 && !p.capacity.slow() {
+		p.capacity.keep(sharedRate)
+		p.self.Notice(base.Event{Kind: base.EventRateChanged})
+	}
+}
+
+// reviewCeiling lets a ceiling fade, but not that of a link which is known to be shared. Without one, the probes of
+// the next alarm would offer the channel five times its rate within a second, and have the living given up.
+func (p *Pacer) reviewCeiling() {
+	now, j, c := p.self.Now, &p.jam, &p.capacity
+	switch j.age(now); {
+	case c.slow() && j.ceiling > c.rate():
+		j.ceiling = 0 // the rate alone paces it
+	case c.slow() || c.measured != sharedRate:
+	case p.self.Random.IntN(sharedReviews) == 0:
+		c.keep(MaxRate)
+		p.self.Notice(base.Event{Kind: base.EventRateChanged})
+	case j.ceiling == 0 || j.ceiling > narrowestLink:
+		j.ceiling, j.cutAt, j.roseAt = narrowestLink, now-jamLasts, now
 	}
 }

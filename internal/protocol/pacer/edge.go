@@ -72,7 +72,7 @@ func (p *Pacer) Stamp(e *Edge, m *wire.Sync) {
 
 // ReadSync learns from a neighbor's newest Sync.
 func (p *Pacer) ReadSync(e *Edge, m *wire.Sync) {
-	if p.jam.hear(m.Fragile); m.Nonce != 0 {
+	if p.jam.hear(p.self.Now, m); m.Nonce != 0 {
 		p.hearTry(e, m.Nonce)
 	}
 	p.capacity.train.echoed(p.self.Now, base.Time(m.Held)*wire.HeldUnit, m.Echo)

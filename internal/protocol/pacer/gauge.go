@@ -26,6 +26,7 @@ func (g Gauge) SetRate(stated, remembered int) {
 	g.capacity.start(g.self.Now, float64(remembered))
 	if remembered > 0 {
 		g.capacity.gap = longestGap
+		g.pacer.reviewCeiling()
 	}
 }
 
@@ -56,7 +57,7 @@ func (g Gauge) wantsTrain() bool {
 // All who share a channel are in trouble at once, so their trains would fill it, and each would find it fast.
 func (g Gauge) trainWouldJam() bool {
 	c := g.capacity
-	crowded := g.AmongJams() || g.pacer.channelFull() || !g.self.Joined
+	crowded := g.pacer.jam.amongFragile() || g.pacer.ChannelFull() || !g.self.Joined
 	return c.measured > 0 && !c.slow() && crowded && (g.self.Now-c.easyAt).Abs() < troubleGap
 }
 
@@ -70,8 +71,10 @@ func (g Gauge) troubled() bool {
 	return g.pacer.Lossy() || g.self.Lag > 0 && g.pacer.retried >= weatherLoss || g.pacer.RoundTrip() > g.capacity.roundTrip+queueDepth/2
 }
 
-// AmongJams reports whether many neighbors have been jammed, so that each datagram to them may cost another its place.
-func (g Gauge) AmongJams() bool { return g.pacer.jam.amongFragile() }
+// AmongJams reports whether many neighbors have been jammed, and some of late, so that each datagram to them may cost another its place.
+func (g Gauge) AmongJams() bool {
+	return g.pacer.jam.amongFragile() && (g.self.Now-g.pacer.jam.squeezedAt).Abs() < troubleGap
+}
 
 // narrowAndBusy reports whether as much arrives as a narrow link of one's own can bring. A part of a jammed channel brings less.
 func (g Gauge) narrowAndBusy() bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
@@ -34,16 +35,22 @@ type jam struct {
 	points float64
 	// fragilePeers is the share of the last Syncs whose senders were fragile.
 	fragilePeers float64
+	// squeezedAt is when one of those last said that it needs over a second to answer all its neighbors.
+	squeezedAt base.Time
 	// queued counts the echoes in a row that have met a full queue, and quickest is a round trip without any.
 	queued   uint8
 	quickest base.Time
+	// scatter is how much longer they take on average while the link idles, by jitter, weather or their senders' links.
+	scatter base.Time
 	// ceiling is in bytes a second, or zero.
 	ceiling           float64
 	at, cutAt, roseAt base.Time
 }
 
 // newJam is most of the way to a cut, since those who share a channel tend to start together.
-func newJam(now base.Time) jam { return jam{points: jamPoints * 3 / 4, at: now, cutAt: base.LongAgo} }
+func newJam(now base.Time) jam {
+	return jam{points: jamPoints * 3 / 4, at: now, cutAt: base.LongAgo, squeezedAt: base.LongAgo, scatter: promptBy}
+}
 
 // age lets time pass, and drops junk.
 func (j *jam) age(now base.Time) {
@@ -55,6 +62,7 @@ func (j *jam) age(now base.Time) {
 	if !(j.points > 0) {
 		j.points = 0
 	}
+	j.scatter, j.quickest = min(max(j.scatter, 0), 2*queueDepth), min(max(j.quickest, 0), MaxRoundTrip)
 	j.ceiling *= 1 + elapsed*math.Ln2/jamMemory.Seconds()
 	if !(j.ceiling >= leastCeiling && j.ceiling < freeCeiling) {
 		j.ceiling = 0
@@ -86,13 +94,16 @@ func (j *jam) drain(now base.Time, in float64) {
 }
 
 // hear notes whether a neighbor says that it is fragile.
-func (j *jam) hear(fragile bool) {
+func (j *jam) hear(now base.Time, m *wire.Sync) {
 	if !(j.fragilePeers >= 0 && j.fragilePeers <= 1) {
 		j.fragilePeers = 0
 	}
 	j.fragilePeers -= j.fragilePeers / 16
-	if fragile {
+	if m.Fragile {
 		j.fragilePeers += 1.0 / 16
+	}
+	if m.Fragile && base.Time(m.Slack)*wire.SlackUnit > time.Second {
+		j.squeezedAt = now
 	}
 }
 

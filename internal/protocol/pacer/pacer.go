@@ -79,9 +79,7 @@ func (p *Pacer) Audit() {
 	p.gate.audit(p.self.Now)
 	p.capacity.audit(p.self.Now)
 	p.fadedAt = min(p.fadedAt, p.self.Now)
-	if p.jam.age(p.self.Now); p.capacity.slow() && p.jam.ceiling > p.capacity.rate() {
-		p.jam.ceiling = 0 // the rate alone paces it
-	}
+	p.reviewCeiling()
 	p.queue.audit(p.self.Now)
 	p.floodedUntil = min(p.floodedUntil, p.self.Now+base.Soon)
 }
@@ -113,6 +111,9 @@ func (p *Pacer) pace(share Share, bytes int) {
 	case share == Lookups:
 		p.gate.pace(now, share, airTime(bytes, p.lookupRate()), true, false)
 	default:
+		if share == Echoes && p.gate.idleAt < now+maxAirTime/2 {
+			share = SpareRepair // it has not waited, so other repair does
+		}
 		p.gate.pace(now, share, p.AirTime(bytes)*8/base.Time(eighths[SpareRepair]), false, false)
 	}
 }

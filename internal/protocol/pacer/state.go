@@ -62,7 +62,7 @@ func (p *Pacer) Afford(datagrams int) bool {
 	if p.Lossy() && p.capacity.measured == 0 && p.capacity.stated == 0 && p.traffic() > quietLoad {
 		return false // with too few neighbors for a train, the loss may be its own queue's, and copies would keep that full
 	}
-	if p.jam.amongFragile() && p.self.Listed > 2*feederSize {
+	if p.Gauge().AmongJams() && p.self.Listed > 2*feederSize {
 		return false // the loss is their full channel's. In a small fleet, one jammed neighbor passes for many
 	}
 	if p.Lossy() && !p.Slowed() {
@@ -74,7 +74,7 @@ func (p *Pacer) Afford(datagrams int) bool {
 // Cost is how long this gateway would take to ask each member of a feeder for its word. That one figure
 // covers a long path, a narrow link, a small budget and a busy processor, and decides who does a range's work.
 func (p *Pacer) Cost() base.Time {
-	if p.Shared() {
+	if p.Shared() && !p.capacity.slow() {
 		return p.jam.quickest + p.self.Lag // its neighbors wait in the same queue, so nothing is gained by going through them
 	}
 	sending := p.Takes(feederSize) + p.Backlog()

@@ -27,14 +27,14 @@ func (r *Router) introduceSlow() {
 	}
 	own := max(r.Pacer.RoundTrip(), base.Time(r.Detector.Slack())*wire.SlackUnit) // one that is as slow could bring no earlier word
 	for _, n := range r.Table.Neighbors {
-		if wordTakes(n) > time.Second+2*own && !n.Lagging() && !r.Self.Lagging() && !n.Doubted() && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
+		if AnswerTakes(n) > time.Second+2*own && !n.Lagging() && !r.Self.Lagging() && !n.Doubted() && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
 			r.step(&wire.Query{Purpose: wire.Introduce, Subject: n.ID, Origin: n.Address, Careful: true}, 0)
 		}
 	}
 }
 
-// wordTakes is how long a neighbor needs to make itself known. One on a shared channel is slow only in its repair, and introduces itself.
-func wordTakes(n *overlay.Neighbor) base.Time {
+// AnswerTakes is how long a neighbor may need for a query. One on a shared channel is slow only in its repair.
+func AnswerTakes(n *overlay.Neighbor) base.Time {
 	if fragile, _ := n.Jam(); fragile && n.Cost() == base.UsualCost {
 		return n.RoundTrip()
 	}
@@ -72,7 +72,7 @@ func (r *Router) introduce(q *wire.Query, failures uint8) {
 	n := r.Table.Neighbors.Find(q.Subject)
 	for _, other := range r.known.LikelyNeighbors(r.known.Subject(q.Subject)) {
 		// One that keeps up its echoes is still held by those in its view.
-		if n == nil || !n.InOrder() || wordTakes(n) > time.Second || !r.Table.Hints.Holds(n.Slot, other.ID) {
+		if n == nil || !n.InOrder() || AnswerTakes(n) > time.Second || !r.Table.Hints.Holds(n.Slot, other.ID) {
 			r.Forward(q, other)
 		}
 	}

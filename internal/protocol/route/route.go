@@ -162,6 +162,10 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 // they all be. The nearest acknowledged neighbor on either side of the id may then have it from before they came.
 func (r *Router) mayDeny(id skipplus.ID) []wire.Pointer {
 	others := r.known.LikelyNeighbors(r.known.Subject(id))
+	if r.Self.Joined && r.Pacer.Gauge().AmongJams() && len(others) > 1 {
+		i := r.Self.Random.IntN(len(others))
+		return others[i : i+1] // each retry draws another
+	}
 	if r.Self.Joined {
 		return others
 	}
@@ -265,6 +269,9 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 // BetterPlaced returns a neighbor that seems to need far less time than this gateway to call a feeder, or nil.
 func (r *Router) BetterPlaced() *overlay.Neighbor {
 	n, cost := r.Table.Quickest(), r.Pacer.Cost()
+	if n != nil && r.squeezed() && n.Slack() == 0 && !n.Suspect(r.Self.Now) && !n.Joining {
+		return n // its calls need not cross this channel
+	}
 	// A range takes about three rounds of calls, and a neighbor adds a round trip.
 	if n == nil || n.Suspect(r.Self.Now) || cost < 2*base.UsualCost || 3*n.Cost()+n.EchoTakes() > 5*cost/2 {
 		return nil

@@ -78,9 +78,13 @@ func (w waits) beforeRecall(id skipplus.ID) base.Time {
 // betweenRounds is the least time from one round of calls to the next. The calls take a third of the link,
 // or up to two thirds if a waiter would otherwise run out of time, as it then would at each attempt.
 func (w waits) betweenRounds(s *search) base.Time {
-	unsettled := func(e entry) bool { return e.tries >= base.BriefTries && s.want.Contains(e.ID) }
-	if s.dark && w.Pacer.Gauge().AmongJams() && slices.ContainsFunc(s.entries, unsettled) {
-		return 2 * jammedRest // no round can end before the verdicts, which its calls would hold up
+	if s.dark && w.Pacer.Gauge().AmongJams() {
+		if slices.ContainsFunc(s.within(s.want), func(e entry) bool { return e.tries >= base.BriefTries && w.Self.Now-e.askedAt > jammedRest }) {
+			return 2 * jammedRest // no round can end before the verdicts, which its calls would hold up
+		}
+		if slices.ContainsFunc(s.entries, func(e entry) bool { return e.absentAt > e.aliveAt }) {
+			return longestRest
+		}
 	}
 	calls := w.Pacer.Takes(len(s.entries))
 	rest := 3 * calls
