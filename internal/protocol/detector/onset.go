@@ -18,7 +18,7 @@ func (o *Own) checkLoss(samples int) {
 	if !o.mostlyBlocked() {
 		o.speech.lostBefore, o.speech.lostAt = o.speech.lostAt, o.self.Now
 	}
-	if !o.self.Joined || o.toldLoss || o.pacer.Loss() >= peer.HeavyLoss {
+	if !o.self.Joined || o.toldLoss || o.lossIsUsual() || o.pacer.Loss() >= peer.HeavyLoss {
 		return
 	}
 	if o.pacer.State() != pacer.Clear || o.pacer.Slowed() || o.statedDelay() > 0 || o.self.Lag > 0 || slices.ContainsFunc(o.table.Neighbors, (*overlay.Neighbor).Lagging) {

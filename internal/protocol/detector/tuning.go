@@ -1,8 +1,6 @@
 package detector
 
-import (
-	"time"
-)
+import "time"
 
 // These constants tune one gateway, and its caps apply on insertion. Gateways that differ in them still work together.
 const (
@@ -40,6 +38,8 @@ const (
 	slowerBy = 50 * time.Millisecond
 	// jamsLast is how long the word of jammed neighbors makes all verdicts more careful.
 	jamsLast = 10 * time.Second
+	// lossMemory is about how many exchanges the usual loss is the mean of.
+	lossMemory = 96
 	// lossyLink is the share of unanswered tries that is warned of.
 	lossyLink = 0.35
 )

@@ -111,5 +111,16 @@ func (t *Table) PaceOf(id skipplus.ID) (worst Pace) {
 	return worst
 }
 
+// KnownAsNarrow reports whether nearly all views say that this gateway is. Those whose other neighbors are as slow do not.
+func (t *Table) KnownAsNarrow() bool {
+	unaware := 0
+	for _, n := range t.Neighbors {
+		if !n.Doubted() && !slices.Contains(n.paces, paced{t.self.ID, Narrow}) {
+			unaware++
+		}
+	}
+	return 4*unaware < len(t.Neighbors)
+}
+
 // Shielded reports whether lookups of a gateway are to end at its neighbors, since it is spared or narrow.
 func (t *Table) Shielded(id skipplus.ID) bool { return t.Spares(id) || t.PaceOf(id) == Narrow }

@@ -155,11 +155,19 @@ func (g Gauge) SendCar(e *Edge, to netip.AddrPort, knock wire.Sync) bool {
 	return true
 }
 
+// weather is the loss that may take the tail of a train from a link that has proved fast. It is generous, since such a link sends one train after another.
+func (g Gauge) weather() float64 {
+	if g.capacity.measured == 0 || g.capacity.slow() {
+		return 0
+	}
+	return min(2*g.pacer.loss, 2*overflowLoss)
+}
+
 func (g Gauge) readTrain() {
 	c := g.capacity
 	c.audit(g.self.Now)
 	c.train.lag = max(c.train.lag, g.self.Lag)
-	reading, ok := c.train.read(c.rate(), c.lastFilled(g.self.Now) && g.pacer.queue.usual() < fillingDelay) // a long path may have passed for a queue
+	reading, ok := c.train.read(c.rate(), g.weather(), c.lastFilled(g.self.Now) && g.pacer.queue.usual() < fillingDelay) // a long path may have passed for a queue
 	lost := !ok && g.troubled() && g.pacer.queue.passedAt > c.train.leftAt
 	if !ok && g.troubled() && !g.pacer.Slowed() {
 		c.gap = min(c.gap, gapGrowth*firstGap) // it has confirmed nothing, and nothing else paces the link

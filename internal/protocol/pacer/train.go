@@ -84,7 +84,7 @@ func (t *train) passed() float64 {
 
 // read returns the rate that the train shows, in bytes a second. That is infinite if it met no limit.
 // A lost tail that may be chance lowers no belief, and raises none beyond what did pass. Nor does scatter raise one that is wary.
-func (t *train) read(believed float64, wary bool) (rate float64, ok bool) {
+func (t *train) read(believed, knownLoss float64, wary bool) (rate float64, ok bool) {
 	var back []car
 	last := 0
 	for i, c := range t.cars {
@@ -101,7 +101,7 @@ func (t *train) read(believed float64, wary bool) (rate float64, ok bool) {
 	if wary {
 		rate = min(rate, max(believed, 1/max(slope+margin, 0)))
 	}
-	loss := (float64(last+1-len(back)) + 0.5) / float64(last+2)
+	loss := max((float64(last+1-len(back))+0.5)/float64(last+2), knownLoss)
 	if tail := len(t.cars) - 1 - last; tail > 0 {
 		passed := (t.cars[last].ahead + t.cars[last+1].ahead) / 2 / queueDepth.Seconds()
 		if math.Pow(loss, float64(tail)) >= tailChance {

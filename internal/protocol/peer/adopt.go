@@ -17,7 +17,9 @@ func (t Trial) Adopt(waited wire.Span) {
 	if w.indirect() {
 		needs = max(needs, t.takes())
 	}
-	needs = max(needs, t.stall()+w.unresolved()+w.Fade())
+	if silence := t.stall() + w.unresolved() + w.Fade(); !w.Accused() || t.c.Now-w.SilentSince() < silence+t.wait() {
+		needs = max(needs, silence) // the tries from here have not covered that
+	}
 	switch lasted := min(waited.Duration(), t.c.Now-max(w.heardAt, w.excusedUntil)); {
 	case lasted >= needs:
 		w.condemned, w.waited = true, waited

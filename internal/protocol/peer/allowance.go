@@ -66,8 +66,10 @@ func (w *Watch) Jam() (fragile, jammed bool) { return w.said.fragile, w.said.fra
 // Lossy reports whether it has said that it is losing tries.
 func (w *Watch) Lossy() bool { return w.said.loss > 0 }
 
-// Choked reports whether it has said that it is fragile, and that it is losing tries.
-func (w *Watch) Choked() bool { return w.said.fragile && w.said.loss > 0 }
+// Choked reports whether it has said that it is fragile, and that it loses more tries than weather would explain.
+func (w *Watch) Choked() bool {
+	return w.said.fragile && (w.said.loss >= 100*HeavyLoss || w.said.loss > 0 && w.said.flooded)
+}
 
 // unresolved is how much longer than a fade the loss that it states may silence it. Loss hits ARP too,
 // and while either end of its link asks in vain, all tries fail together. So only one a second counts.

@@ -13,8 +13,8 @@ import (
 type Conditions struct {
 	Now  base.Time
 	Link *OwnLink
-	// Loss is the share of its tries that living peers leave unanswered.
-	Loss float64
+	// Loss is the share of its last few tries that living peers left unanswered, and UsualLoss that of some hundreds.
+	Loss, UsualLoss float64
 	// Typical is the mean round trip of late, and Usual how long it waits for an echo from a peer that it knows nothing of.
 	Typical, Usual base.Time
 	// Lag is how long its work waits for the processor.
@@ -80,17 +80,20 @@ func VerdictTries(loss float64) uint8 { return max(triesFor(verdictOdds, loss), 
 
 // DoubtTries is how many unanswered tries make a suspect.
 func (t Trial) DoubtTries() uint8 {
-	tries := triesFor(doubtOdds, t.seenLoss())
+	tries := triesFor(doubtOdds, max(t.seenLoss(), worseEdge*t.c.UsualLoss))
 	if t.c.Narrow || t.c.Jams > 0 {
-		tries = triesFor(doubtOdds, t.loss()) // a false alarm could start a jam, or keep one up
+		tries = max(tries, triesFor(doubtOdds, t.loss())) // a false alarm could start a jam, or keep one up
 	}
 	switch {
 	case t.w.condemned:
 		return base.BriefTries
 	case tries == base.BriefTries && (t.shunned() || t.c.Storm):
-		return tries - 1 // that sign counts for one
+		tries-- // that sign counts for one
 	}
-	return tries
+	if t.w.reported {
+		return tries
+	}
+	return tries + min(t.w.outlasted, base.BriefTries)
 }
 
 func (t Trial) shunned() bool { return t.w.challenge.FirstAt < t.w.shunnedUntil }

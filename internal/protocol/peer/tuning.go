@@ -34,6 +34,8 @@ const (
 	doubtOdds, verdictOdds, stormOdds, loneOdds = -8.0, -16.0, -12.0, -28.0
 	// leastLoss is assumed however little has been seen.
 	leastLoss = 0.04
+	// worseEdge is how much more than the mean is lost where both ends are in bad weather.
+	worseEdge = 1.25
 )
 
 // A link that may be jammed is taken to lose fragileLoss of the tries, and to keep the rest for jammedTakes. They lie

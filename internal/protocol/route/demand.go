@@ -54,7 +54,7 @@ func (r *Router) count(q *wire.Query) {
 	if !q.Doubt && r.Table.Neighbors.Find(d.subject) != nil && !r.narrow(d.subject) {
 		return // a keeper is meant to get many, and its subject says when it is too popular
 	}
-	if r.narrow(r.Self.ID) || r.Pacer.Takes(len(r.Table.Neighbors)) > spareEvery*2/3 {
+	if r.Table.KnownAsNarrow() || r.Pacer.Takes(len(r.Table.Neighbors)) > spareEvery*2/3 {
 		return // the telling would hold up its answers for seconds, and its neighbors know that it is slow
 	}
 	d.sparedAt = now
@@ -64,7 +64,8 @@ func (r *Router) count(q *wire.Query) {
 
 // OnSpare takes in word of a popular id, and passes it to all who know of that id through this gateway.
 func (r *Router) OnSpare(m *wire.Spare) {
-	if r.Table.Spare(m.Subject, m.Rest.Duration()) && m.Onward && !r.narrow(r.Self.ID) {
+	news := r.Table.Spare(m.Subject, m.Rest.Duration())
+	if (news || r.Pacer.Lossy()) && m.Onward && !r.narrow(r.Self.ID) {
 		r.tellNeighbors(&wire.Spare{Subject: m.Subject, Rest: m.Rest})
 	}
 }
