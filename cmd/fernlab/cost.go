@@ -39,6 +39,7 @@ func newCostCommand() *cobra.Command {
 	command.Flags().StringVar(&floorsPath, "floors", "", "set the figures beside the floors in this `file`, as 'make floors' does")
 	command.Flags().BoolVar(&plan.Fleet, "fleet", true, "measure the mean agent under field load")
 	command.Flags().BoolVar(&plan.Center, "center", false, "measure one agent that is kept busy with lookups through HTTP, batches and DNS")
+	registerCertificates(command, &plan.Certificates)
 	return command
 }
 

@@ -37,9 +37,9 @@ type agents struct {
 	embedder  instance.Embedder
 	// These may be set before the start. The budget is otherwise the scenario's.
 	// With onlyProcess, all the others run inside the lab.
-	servesDNS   bool
-	budget      scenario.Budget
-	onlyProcess *skipplus.ID
+	servesDNS, certificates bool
+	budget                  scenario.Budget
+	onlyProcess             *skipplus.ID
 
 	joinedInside sync.Map
 	dir          string
@@ -158,8 +158,16 @@ func (a *agents) prepare(program string, s *scenario.Scenario) error {
 	}
 	a.resources = append(a.resources, a.spawner.Log)
 	a.places, err = layout.New(s, site)
-	a.embedder.Key = fernmoor.NewKey()
+	if a.embedder.Key = fernmoor.NewKey(); a.certificates {
+		return errors.Join(err, a.enroll(s))
+	}
 	return errors.Join(err, os.WriteFile(a.spawner.KeyFile, []byte(fernmoor.FormatKey(a.embedder.Key)), 0o600))
+}
+
+func (a *agents) enroll(s *scenario.Scenario) error {
+	a.spawner.Credentials = filepath.Join(a.dir, "credentials")
+	a.embedder.Credentials = a.spawner.Credentials
+	return fleet.Enroll(s, filepath.Join(a.dir, "authority"), a.spawner.Credentials)
 }
 
 // stop keeps the agents' folder if one has crashed, since the error names their log.

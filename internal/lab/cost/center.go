@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
@@ -25,12 +26,15 @@ const (
 	centerBudget = 4096
 	// centerClients each have one lookup under way, on a connection of their own.
 	centerClients = 128
+	// Or else so many connections each have that many.
+	pipelines, pipelined = 16, 32
 	// centerBatches are under way at once, each of the whole fleet, since a batch asks for an id only once.
 	centerBatches = 16
 )
 
-// Center is one agent's own cost while clients ask it for uniform ids as fast as it answers.
-type Center struct{ HTTP, Batch, DNS Window }
+// Center is one agent's own cost while clients ask it as fast as it answers. It has one core.
+// All ids are as likely, except for Uneven, which is HTTP with a few ids far busier than the rest.
+type Center struct{ HTTP, Uneven, Pipelined, Batch, DNS Window }
 
 // center is an agent that is kept busy.
 type center struct {
@@ -47,11 +51,16 @@ func (p Plan) measureCenter(ctx context.Context, s *scenario.Scenario, f *Figure
 	// A send on loopback also pays for waking its receiver. Gateways that share the lab's loops are mostly awake.
 	ids := s.Members(scenario.GroupAll)
 	id := ids[len(ids)/2]
-	a := &agents{servesDNS: true, budget: scenario.Budget{Round: gateway.DefaultRound, Datagrams: centerBudget}, onlyProcess: &id}
+	a := &agents{servesDNS: true, budget: scenario.Budget{Round: gateway.DefaultRound, Datagrams: centerBudget}, onlyProcess: &id, certificates: p.Certificates}
 	defer func() { err = a.stop(err) }()
 	if _, err := a.start(ctx, f.Program, s); err != nil {
 		return err
 	}
+	restore, err := setApart(a.running[id].PID())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, restore()) }()
 	if err := fleet.Sleep(ctx, min(settle, p.Window)/3); err != nil {
 		return err
 	}
@@ -62,7 +71,9 @@ func (p Plan) measureCenter(ctx context.Context, s *scenario.Scenario, f *Figure
 		clients int
 		ask     func(context.Context) error
 	}{
-		{"center, HTTP", &f.Center.HTTP, centerClients, c.askByHTTP},
+		{"center, HTTP", &f.Center.HTTP, centerClients, c.askByHTTP(1, c.anyID)},
+		{"center, HTTP, uneven ids", &f.Center.Uneven, centerClients, c.askByHTTP(1, c.unevenID)},
+		{"center, HTTP, pipelined", &f.Center.Pipelined, pipelines, c.askByHTTP(pipelined, c.anyID)},
 		{"center, batch", &f.Center.Batch, centerBatches, c.askInBatches},
 		{"center, DNS", &f.Center.DNS, centerClients, c.askByDNS},
 	} {
@@ -95,6 +106,11 @@ func (c *center) goesOn(ctx context.Context) bool {
 
 func (c *center) anyID() skipplus.ID { return c.ids[rand.IntN(len(c.ids))] }
 
+// unevenID follows Zipf's law: each tenfold of rank is as likely as the next.
+func (c *center) unevenID() skipplus.ID {
+	return c.ids[int(math.Pow(float64(len(c.ids)), rand.Float64()))-1]
+}
+
 // note counts a lookup, and checks its answer unless it was refused.
 func (c *center) note(id skipplus.ID, found netip.Addr, refused bool) error {
 	switch {
@@ -111,20 +127,6 @@ func (c *center) note(id skipplus.ID, found netip.Addr, refused bool) error {
 // noteResult is note for what the Go client returns.
 func (c *center) noteResult(id skipplus.ID, found fernmoor.Record, err error) error {
 	return c.note(id, found.Address.Addr(), err != nil && !errors.Is(err, fernmoor.ErrNotFound))
-}
-
-func (c *center) askByHTTP(ctx context.Context) error {
-	agent, err := c.client(c.id)
-	if err != nil {
-		return err
-	}
-	defer agent.Close()
-	for err == nil && c.goesOn(ctx) {
-		id := c.anyID()
-		found, failure := agent.Lookup(ctx, id)
-		err = c.noteResult(id, found.Gateway, failure)
-	}
-	return err
 }
 
 func (c *center) askInBatches(ctx context.Context) error {

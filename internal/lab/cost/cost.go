@@ -33,6 +33,8 @@ type Plan struct {
 	Window   time.Duration
 	// Fleet asks for the mean agent under field load, and Center for one that is kept busy.
 	Fleet, Center bool
+	// Certificates gives each gateway one, in place of a fleet key.
+	Certificates bool
 	// Progress is told of each measurement as it ends.
 	Progress func(program, measurement string, w Window)
 }
@@ -92,7 +94,7 @@ func (f *Figures) blame(err error) error {
 }
 
 func (p Plan) measureFleet(ctx context.Context, s *scenario.Scenario, field []scenario.Request, f *Figures) (err error) {
-	a := &agents{}
+	a := &agents{certificates: p.Certificates}
 	defer func() { err = a.stop(err) }()
 	if f.Start, err = a.start(ctx, f.Program, s); err != nil {
 		return err

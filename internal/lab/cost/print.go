@@ -33,9 +33,16 @@ func Print(out io.Writer, all []Figures) error {
 		row("http_lookups_per_cpu_s", "%.0f", func(f Figures) any { return float64(f.Lookups.Answered) / f.Lookups.CPU.Seconds() })
 	}
 	if all[0].Center.HTTP.AgentSeconds > 0 {
-		row("center_http_cpu_us", "%.1f", func(f Figures) any { return f.Center.HTTP.MicrosPerAnswer() })
-		row("center_batch_cpu_us", "%.1f", func(f Figures) any { return f.Center.Batch.MicrosPerAnswer() })
-		row("center_dns_cpu_us", "%.1f", func(f Figures) any { return f.Center.DNS.MicrosPerAnswer() })
+		center := func(way string, of func(Center) Window) {
+			row("center_"+way+"_per_s", "%.0f", func(f Figures) any { return of(f.Center).PerSecond(float64(of(f.Center).Answered)) })
+			row("center_"+way+"_cpu_us", "%.1f", func(f Figures) any { return of(f.Center).MicrosPerAnswer() })
+			row("center_"+way+"_refused", "%d", func(f Figures) any { return of(f.Center).Refused })
+		}
+		center("http", func(c Center) Window { return c.HTTP })
+		center("uneven", func(c Center) Window { return c.Uneven })
+		center("pipelined", func(c Center) Window { return c.Pipelined })
+		center("batch", func(c Center) Window { return c.Batch })
+		center("dns", func(c Center) Window { return c.DNS })
 	}
 	return table.Flush()
 }

@@ -111,7 +111,7 @@ func (m *Machine) setUp() (err error) {
 		return err
 	}
 	if settings.Certificates {
-		if err := m.enroll(); err != nil {
+		if err := Enroll(m.scenario, m.Authority(), m.settings.credentials()); err != nil {
 			return err
 		}
 	}
@@ -196,17 +196,18 @@ func (s Settings) credentials() string {
 	return filepath.Join(s.DataDir, "credentials")
 }
 
-func (m *Machine) enroll() error {
-	if err := authority.Init(m.Authority(), skipplus.DefaultNetwork, ""); err != nil {
+// Enroll makes an authority, and a folder of credentials for each gateway of a scenario.
+func Enroll(s *scenario.Scenario, authorityDir, credentialsDir string) error {
+	if err := authority.Init(authorityDir, skipplus.DefaultNetwork, ""); err != nil {
 		return err
 	}
-	issuer, err := authority.Open(m.Authority())
+	issuer, err := authority.Open(authorityDir)
 	if err != nil {
 		return err
 	}
 	var orders []authority.Order
-	for _, g := range m.scenario.Fleet {
-		orders = append(orders, authority.Order{ID: g.ID, Dir: filepath.Join(m.settings.credentials(), g.ID.String())})
+	for _, g := range s.Fleet {
+		orders = append(orders, authority.Order{ID: g.ID, Dir: filepath.Join(credentialsDir, g.ID.String())})
 	}
 	return issuer.Enroll(orders...)
 }
