@@ -12,6 +12,7 @@ git archive "$commit:internal/protocol" | tar -x -C $out/protocol --exclude='*_t
 find $out/protocol -name '*.go' -exec sed -i -e "\\#/protocol/skipplus\"#!s#$module/internal/protocol/#$module/$out/protocol/#" {} +
 # The scrambler knows the core's types by their path.
 sed -i 's#"/internal/protocol/"#"/protocol/"#' $out/protocol/coretest/scramble/walk.go
+sed -i -E 's#"skipplus\.(ID|Range)"#"ids.\1"#' $out/protocol/coretest/scramble/rules.go
 
 cat >$out/overlay.json <<EOF
 {"Replace": {"internal/lab/sim/released.go": "scripts/_mixed/released.go", "internal/lab/sim/convert.go": "scripts/_mixed/convert.go"}}
