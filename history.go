@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -104,7 +105,7 @@ func storedEvent(e *store.Event) StoredEvent {
 	if e.Kind == ledger.KindGap {
 		event.Ranges = spansOf(e.IDs)
 	} else {
-		event.Gateway = memberOf(watch.Event{Gateway: e.Gateway(), Run: e.Run, Profile: e.Profile})
+		event.Gateway = memberOf(watch.Event{Gateway: e.Gateway(), Run: e.Run, Profile: alike.Of(e.Profile)})
 	}
 	return event
 }

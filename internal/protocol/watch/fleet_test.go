@@ -85,7 +85,7 @@ func (f *fleet) flaw(v *view) string {
 	extra := maps.Clone(v.members)
 	for _, n := range f.Up() {
 		if slices.ContainsFunc(v.ranges, func(r skipplus.Range) bool { return r.Contains(n.ID()) }) {
-			if m := v.members[n.ID()]; m.Gateway != n.Pointer() || m.Kind != watch.Up || string(m.Profile) != string(n.Config.Profile) {
+			if m := v.members[n.ID()]; m.Gateway != n.Pointer() || m.Kind != watch.Up || string(m.Profile.Bytes()) != string(n.Config.Profile) {
 				return fmt.Sprintf("%v is listed as %+v", n.Pointer(), m)
 			}
 			delete(extra, n.ID())

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -31,7 +32,7 @@ func (s *seldom) or(usual netip.AddrPort) netip.AddrPort {
 // listing is what the clients have been told of a gateway. Its run is zero until it has answered.
 type listing struct {
 	wire.Pointer
-	profile []byte
+	profile alike.Text
 	rival   *seldom
 	run     uint32
 	suspect bool
@@ -143,6 +144,19 @@ func (l memberList) count(ids idSet) (count int) {
 func (l memberList) around(ids skipplus.Range, more int) memberList {
 	from, to := l.bounds(ids)
 	return l[max(from-more, 0):min(to+more, len(l))]
+}
+
+// profileNear returns that of the nearest member that has given one. They answer roughly in order.
+func (l memberList) profileNear(id skipplus.ID) alike.Text {
+	place, _ := l.search(id)
+	for away := range pageSize {
+		for _, i := range [...]int{place - away, place + away} {
+			if i >= 0 && i < len(l) && l[i].run != 0 {
+				return l[i].profile
+			}
+		}
+	}
+	return alike.Text{}
 }
 
 // between returns the ids between the members that lie just outside some places.

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"net/netip"
 
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -75,10 +76,10 @@ const (
 // Event is a change in what a watch knows.
 type Event struct {
 	Kind Kind
-	// Gateway, Run and Profile come with Up, Suspect and Down. Run differs after each restart. The profile is read only.
+	// Gateway, Run and Profile come with Up, Suspect and Down. Run differs after each restart.
 	Gateway wire.Pointer
 	Run     uint32
-	Profile []byte
+	Profile alike.Text
 	// Twin, if valid, is where another gateway uses the same id.
 	Twin   netip.AddrPort
 	Reason string

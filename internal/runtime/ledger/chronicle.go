@@ -60,7 +60,7 @@ func (l *Ledger) enter(kind Kind, m *member, now instant) {
 func (l *Ledger) entryOf(kind Kind, m *member, now instant) Entry {
 	h := l.clock.history(m)
 	return Entry{
-		Kind: kind, Noted: l.clock.time(now), IDs: skipplus.Only(m.ID), Address: m.Address, Run: m.run, Profile: m.profile,
+		Kind: kind, Noted: l.clock.time(now), IDs: skipplus.Only(m.ID), Address: m.Address, Run: m.run, Profile: m.profile.Bytes(),
 		Reason: h.Reason, Date: h.Date, Partitioned: l.cutAt != 0,
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -115,7 +116,7 @@ func (e *encoder) member(m *member) {
 	e.word(reasons[m.cause])
 	e.address(m.Address)
 	e.number(int64(m.run))
-	e.bytes(m.profile)
+	e.bytes(m.profile.Bytes())
 	tag, retiredAt := e.network, instant(0)
 	switch {
 	case m.phase == retired:
@@ -189,7 +190,7 @@ func (d *decoder) address() netip.AddrPort {
 func (d *decoder) sound() bool { return !d.bad && len(d.fields) == 0 }
 
 // member takes what follows the kind: the fields of the line, and then any of the seal.
-func (d *decoder) member() (m member) {
+func (d *decoder) member(last alike.Text) (m member) {
 	m.ID = parsed(d, skipplus.ParseID)
 	state := slices.Index(states[:], State(d.word()))
 	m.at, m.aliveAt = d.instant(), d.instant()
@@ -197,7 +198,7 @@ func (d *decoder) member() (m member) {
 	reason := slices.Index(reasons[:], d.word())
 	m.Address = d.address()
 	m.run = uint32(d.number())
-	m.profile = parsed(d, hex.DecodeString)
+	m.profile = last.Like(parsed(d, hex.DecodeString))
 	m.phase, m.cause = phase(state), cause(reason)
 	d.bad = d.bad || state <= int(unknown) || reason < 0
 	if len(d.fields) > 0 {

@@ -7,7 +7,6 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
 	"math/rand/v2"
 	"slices"
@@ -137,7 +136,7 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	// Any other up may only be told again, to a new watch.
 	returned := m.phase != up || m.run != event.Run
 	undoes := register.IsRetired(m.version) && (returned || !m.sighted)
-	changed := returned || undoes || m.Pointer != event.Gateway || m.twinAddress() != event.Twin || !bytes.Equal(m.profile, event.Profile)
+	changed := returned || undoes || m.Pointer != event.Gateway || m.twinAddress() != event.Twin || !m.profile.Equal(event.Profile)
 	// The watch's copy of the profile replaces one from the file, so that memory holds it once.
 	m.listed, m.profile, m.sighted = max(m.listed, w.opened), event.Profile, true
 	if !changed {

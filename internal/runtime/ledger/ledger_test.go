@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -50,7 +51,7 @@ func (b *bench) note(kind watch.Kind, ids ...skipplus.ID) {
 	for _, id := range ids {
 		published, _ := profile.Profile{Name: fmt.Sprintf("Feeder %x unit %d", uint64(id>>32), uint32(id))}.Encode()
 		gateway := wire.Pointer{ID: id, Address: netip.MustParseAddrPort("[fe80::1%eth0]:7470")}
-		b.watch.Note(watch.Event{Kind: kind, Gateway: gateway, Run: 1 + b.runs[id], Profile: published, Reason: "silent"}, b.now)
+		b.watch.Note(watch.Event{Kind: kind, Gateway: gateway, Run: 1 + b.runs[id], Profile: alike.Of(published), Reason: "silent"}, b.now)
 	}
 }
 

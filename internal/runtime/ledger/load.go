@@ -11,12 +11,16 @@ import (
 	"strings"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // loader reads a file of either version. It takes each record on its own, so damage costs only those that it touches.
 type loader struct {
+	// lastProfile is what the next is likely to resemble.
+	lastProfile alike.Text
+
 	ledger *Ledger
 	now    instant
 	// sealed: the file is not of version 1. Its first line promises so many records.
@@ -243,7 +247,8 @@ func (r *loader) apply(d *decoder) bool {
 	l := r.ledger
 	switch d.word() {
 	case "gateway":
-		if m := d.member(); d.sound() {
+		if m := d.member(r.lastProfile); d.sound() {
+			r.lastProfile = m.profile
 			if *l.member(m.ID, r.now) = m; d.presumed && m.run != 0 {
 				r.cleared = append(r.cleared, m.ID)
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -39,7 +40,7 @@ func causeOf(reason string) cause {
 
 type member struct {
 	wire.Pointer
-	profile []byte
+	profile alike.Text
 	twin    *netip.AddrPort
 	// at is when it was seen to be in its state, and aliveAt a time at which it surely ran.
 	at, aliveAt instant

@@ -91,7 +91,7 @@ func (w *Watch) status() Status {
 	return Filling
 }
 
-func (m *member) name() string { return profile.Decode(m.profile).Name }
+func (m *member) name() string { return profile.Decode(m.profile.Bytes()).Name }
 
 func (l *Ledger) feederOf(id skipplus.ID, members []*member) Feeder {
 	feeder := Feeder{ID: id}

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"bytes"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
@@ -48,7 +46,7 @@ func (b *backlog) newsOf(event watch.Event) *news {
 
 func sameEvent(a, b *watch.Event) bool {
 	return a.Kind == b.Kind && a.Gateway == b.Gateway && a.Run == b.Run && a.Twin == b.Twin &&
-		a.Reason == b.Reason && a.Partitioned == b.Partitioned && bytes.Equal(a.Profile, b.Profile)
+		a.Reason == b.Reason && a.Partitioned == b.Partitioned && a.Profile.Equal(b.Profile)
 }
 
 // hold counts an event until it is released.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -66,7 +67,7 @@ func (c *chronicler) tell(kind watch.Kind, ids ...skipplus.ID) *chronicler {
 	c.now = c.now.Add(time.Second)
 	for _, id := range ids {
 		gateway := wire.Pointer{ID: id, Address: netip.MustParseAddrPort("10.0.0.1:7470")}
-		c.watch.Note(watch.Event{Kind: kind, Gateway: gateway, Run: 7, Profile: []byte("a \n name"), Reason: watch.ReasonPower}, c.now)
+		c.watch.Note(watch.Event{Kind: kind, Gateway: gateway, Run: 7, Profile: alike.Of([]byte("a \n name")), Reason: watch.ReasonPower}, c.now)
 	}
 	return c
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -97,7 +98,7 @@ func (f *Fake) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error
 		kinds := map[fernmoor.EventKind]watch.Kind{fernmoor.EventUp: watch.Up, fernmoor.EventStale: watch.Stale, fernmoor.EventSynced: watch.Synced}
 		published, _ := profile.Profile(event.Gateway.Profile).Encode()
 		notes.Note(watch.Event{
-			Kind: kinds[event.Kind], Gateway: wire.Pointer(event.Gateway.Peer), Run: 1, Profile: published, Reason: event.Reason, Partitioned: event.Partitioned,
+			Kind: kinds[event.Kind], Gateway: wire.Pointer(event.Gateway.Peer), Run: 1, Profile: alike.Of(published), Reason: event.Reason, Partitioned: event.Partitioned,
 		}, now)
 	}
 	notes.Search(func(fernmoor.Range) iter.Seq[fernmoor.ID] {
