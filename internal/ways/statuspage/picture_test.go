@@ -13,6 +13,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -38,7 +39,7 @@ func (a *agent) script(fleet *directorytest.Fake) scripted {
 func (s scripted) tell(kind watch.Kind, peers ...fernmoor.Peer) {
 	for _, peer := range peers {
 		published, _ := profile.Profile(s.Profiles[peer.ID]).Encode()
-		s.notes.Note(watch.Event{Kind: kind, Gateway: wire.Pointer(peer), Run: 1, Profile: published, Reason: watch.ReasonPower}, time.Now())
+		s.notes.Note(watch.Event{Kind: kind, Gateway: wire.Pointer(peer), Run: 1, Profile: alike.Of(published), Reason: watch.ReasonPower}, time.Now())
 	}
 }
 
