@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -62,6 +63,11 @@ func (g *Gateway) Revoke(now base.Time, entries ...register.Entry) {
 	g.identity.keyring.Write(entries...)
 }
 
+// KeyFileAt returns a gateway that admits others with only a key file, if one is known that these would not revoke. This one must have credentials.
+func (g *Gateway) KeyFileAt(revoking []register.Entry) (skipplus.ID, bool) {
+	return g.identity.keyring.KeyFileAt(revoking)
+}
+
 // Keys returns those that are accepted. The first one seals.
 func (g *Gateway) Keys() []wire.Key {
 	if g.identity == nil {
@@ -105,24 +111,24 @@ func (id *identity) takes(from *session.Sender, datagram []byte, err error) bool
 	return false
 }
 
-// takeProofs comes before the messages of a datagram are read.
-func (id *identity) takeProofs(from *session.Sender) {
-	if id != nil {
-		id.guard.Take(from, id.guard.Port.Unread())
+// takeProofs comes before the messages of a datagram are read, and reports whether they may be.
+func (id *identity) takeProofs(from *session.Sender) bool {
+	if id == nil {
+		return true
 	}
+	id.guard.Take(from, id.guard.Port.Unread())
+	_, barred := id.guard.Barred(from.Pointer, from.Boot)
+	return !barred
 }
 
 // admit judges the message that has just been read from the start of unread.
-func (id *identity) admit(from *session.Sender, message wire.Message, unread []byte) proof.Verdict {
+func (id *identity) admit(from *session.Sender, message wire.Message, unread []byte) bool {
 	if id == nil {
-		return proof.Pass
-	}
-	if _, barred := id.guard.Barred(from.Pointer, from.Boot); barred {
-		return proof.Stop
+		return true
 	}
 	switch message.(type) {
 	case *wire.Certificate, *wire.Proof:
-		return proof.Skip
+		return false
 	case *wire.Keying, *wire.Digest, *wire.Fetch, *wire.Excerpt:
 		id.keyring.Hear(from, message)
 	}
