@@ -96,7 +96,7 @@ func (s *Script) play(player *sim.Player, watched lists) error {
 	player.World().Mischief = sim.Mischief{}
 	quiet := beginQuiet(player.World(), s.stretch)
 	quiet.catchUp = s.catchUp()
-	if err := player.Play(context.Background()); err != nil {
+	if err := player.Play(context.Background()); err != nil || s.answersOnly {
 		return err
 	}
 	if err := quiet.demandRepair(); err != nil {

@@ -47,6 +47,8 @@ type Script struct {
 	// stretch multiplies the promises' bounds, which are for round trips of up to 1 s.
 	stretch scenario.Stretch
 	names   map[skipplus.ID]string
+	// answersOnly: the run ends with its last request.
+	answersOnly bool
 }
 
 // ask is one request or, with a gap, a series that its origins make in turn.
@@ -174,6 +176,13 @@ func (s *Script) WithCertificates() *Script {
 	certified := *s
 	certified.settings.Certificates = true
 	return &certified
+}
+
+// AnswersOnly returns the script without its wait for repair. The answers are the same, and a search for denials is quicker.
+func (s *Script) AnswersOnly() *Script {
+	short := *s
+	short.answersOnly = true
+	return &short
 }
 
 // String returns the text that [Parse] reads.

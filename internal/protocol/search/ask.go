@@ -18,6 +18,7 @@ type asker struct {
 	parts
 	delegator delegator
 	book      book
+	lastCalls lastCalls
 	// expired is oldest first.
 	expired []expiry
 	// behindAt is when a search last had no room for a query, and pushedAt when a client's last took its part all the same.

@@ -25,6 +25,9 @@ type opinion struct {
 	takenAt base.Time
 	// againAt is when the search begins anew, since its answer left out gateways of a fleet that has just been met. It is never otherwise.
 	againAt base.Time
+	// So many of the silent have had a last call, whose answers are awaited until a time.
+	called      int
+	calledUntil base.Time
 }
 
 // believes reports whether to take a report's word that gateways are absent. That is only as good as its sender's view.
@@ -39,6 +42,8 @@ func (h hearer) believes(s *search, m *wire.Report) bool {
 		return false
 	case !m.CutOff:
 		return true
+	case h.Tenure.Vetoes.Lodging() && !h.View.CutOff():
+		return false // its sender may be behind the block that this gateway sees across
 	case s.role != origin:
 		o.takenAt = now
 		return true

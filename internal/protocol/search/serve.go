@@ -29,7 +29,7 @@ func (ss *Searches) serve(s *search) {
 		if !whole && w.since < s.roundAt {
 			living, part, whole = s.result(s.want, s.limit, s.roundAt) // a later round may have ruled out one that was named before
 		}
-		if !whole || s.role != keeper && (s.purpose == wire.List || len(living) == 0) && !ss.server.mayDeny() {
+		if !whole || s.role != keeper && (s.purpose == wire.List || len(living) == 0) && !ss.server.mayDeny(s) {
 			break
 		}
 		if len(living) == 0 && now < s.flanksBy && len(s.flanks()) == 0 || ss.server.awaitsMerge(s, part, living) {
@@ -53,8 +53,11 @@ func (ss *Searches) serve(s *search) {
 	}
 }
 
-// mayDeny reports whether this gateway is a member of some part of the network. Only those may say who is absent from it.
-func (sv server) mayDeny() bool { return sv.Self.Joined && len(sv.Table.Neighbors) > 0 }
+// mayDeny reports whether this gateway is a member of some part of the network. Only those may say who is absent from it,
+// and only once their own last calls have gone unanswered.
+func (sv server) mayDeny(s *search) bool {
+	return sv.Self.Joined && len(sv.Table.Neighbors) > 0 && sv.Self.Now >= s.opinion.calledUntil
+}
 
 // tell sends another gateway what it has waited for, in as few reports as that takes.
 func (sv server) tell(s *search, w waiter, living []wire.Pointer, part skipplus.Range) {
@@ -78,7 +81,7 @@ func (sv server) tell(s *search, w waiter, living []wire.Pointer, part skipplus.
 		if words, m.Range = m.Fill(words, route.ListBytes*7/8), part; len(words) > 0 {
 			m.Range.To = words[0].ID - 1
 		}
-		m.Silent = wire.Fitting(s.word.Silent, route.ListBytes/8)
+		m.Silent = s.silentFor(w)
 		m.CutOff, m.SilentMs = s.cutOff, s.word.SilentMs
 		if sv.Replier.Reply(sv.View.Qualify(&m), to); len(words) == 0 {
 			return

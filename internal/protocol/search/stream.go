@@ -110,7 +110,7 @@ func (st streamer) addUnheard(s *search, w *waiter, news *Answer) {
 			open[e.ID] = true
 		}
 	}
-	mayDeny := st.mayDeny() && s.opinion.againAt == base.Never
+	mayDeny := st.mayDeny(s) && s.opinion.againAt == base.Never
 	for i, entries := 0, s.within(page); i < len(entries); i++ {
 		e := &entries[i]
 		if e.aliveAt >= w.since || w.told[e.ID] >= toldDown || e.unexpected {

@@ -78,6 +78,9 @@ func (v *Vetoes) reviewSides() {
 // Bridging reports whether this gateway hears two sides that do not hear each other. Each may have given the other up.
 func (v *Vetoes) Bridging() bool { return v.Self.Now < v.bridgingUntil }
 
+// Lodging reports whether this gateway has lately heard any neighbor that others went on missing.
+func (v *Vetoes) Lodging() bool { return (v.Self.Now - v.lodgedAt).Abs() < safety.VetoLasts }
+
 // Contradicts reports whether a report leaves out a gateway that is known here to run behind a block.
 // So does one that a neighbor's view still lists, if the sender may reach neither: that neighbor is in dispute, or this gateway is itself apart from some.
 func (v *Vetoes) Contradicts(m *wire.Report) bool {

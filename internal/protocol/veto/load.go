@@ -33,6 +33,9 @@ func (v *Vetoes) weak() bool { return v.swamped() || v.Detector.Slack() > 0 }
 // swamped reports whether this gateway cannot try all its neighbors in time, so that their silence here shows little.
 func (v *Vetoes) swamped() bool { return v.Self.Now < max(v.swampedUntil, v.drownedUntil) }
 
+// Unreliable reports whether a try of this gateway's shows little, since its link is full.
+func (v *Vetoes) Unreliable() bool { return v.Pacer.Flooded() || v.unpaced() }
+
 // unpaced reports whether this gateway sends more than its link carries, as it does until it has learned the rate.
 // Its own queue then has room only for the smallest datagrams, and no verdict waits for it.
 func (v *Vetoes) unpaced() bool { return v.Self.Now < v.drownedUntil }
