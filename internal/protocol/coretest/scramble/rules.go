@@ -101,8 +101,8 @@ func init() {
 	typeRules = map[string]rule{
 		"time.Duration":  drawn(Scrambler.time),
 		"wire.Pointer":   drawn(Scrambler.pointer),
-		"skipplus.Range": drawn(Scrambler.stretch),
-		"skipplus.ID":    drawn(func(s Scrambler) skipplus.ID { return s.pointer().ID }),
+		"ids.Range":      drawn(Scrambler.stretch),
+		"ids.ID":         drawn(func(s Scrambler) skipplus.ID { return s.pointer().ID }),
 		"netip.AddrPort": func(s Scrambler, v reflect.Value) { v.Set(reflect.ValueOf(s.pointer().Address)) },
 		"search.book": func(s Scrambler, v reflect.Value) {
 			v.Set(reflect.MakeMap(v.Type()))

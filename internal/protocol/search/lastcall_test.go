@@ -1,0 +1,57 @@
+package search_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+func silentReport(finding wire.Finding, id skipplus.ID) wire.Report {
+	return wire.Report{Finding: finding, Range: skipplus.Only(id), Silent: []wire.Pointer{coretest.Peer(id)}}
+}
+
+func TestAnOriginThatReachesAGatewayTakesNoDenialOfIt(t *testing.T) {
+	id := stranger()
+	for answers, want := range map[bool]search.Outcome{true: search.Found, false: search.NotFound} {
+		a := lookingUp(t, id)
+		a.hear(600, silentReport(wire.Result, id))
+		a.searches.Advance()
+		if called := repairtest.Receivers(repairtest.Only[*wire.Query](a.Take())); !slices.Contains(called, id) || len(a.answers) > 0 {
+			t.Fatalf("it called %d, and answered %+v", called, a.answers)
+		}
+		if answers {
+			a.hear(id, wordOf(id, skipplus.Only(id)))
+		}
+		if a.f.run(time.Second); len(a.answers) != 1 || a.answers[0].Outcome != want {
+			t.Errorf("got %+v, want %v", a.answers, want)
+		}
+	}
+}
+
+func TestALastCallDuringTheTrialAddsNoWait(t *testing.T) {
+	id := stranger()
+	a := lookingUp(t, id)
+	a.hear(600, silentReport(wire.Pending, id))
+	a.f.run(time.Second)
+	a.hear(600, silentReport(wire.Result, id))
+	if a.searches.Advance(); len(a.answers) != 1 || a.answers[0].Outcome != search.NotFound {
+		t.Errorf("the verdict gave %+v", a.answers)
+	}
+}
+
+func TestAFullLinkCallsAgainBeforeItDenies(t *testing.T) {
+	id := stranger()
+	a := lookingUp(t, id)
+	a.Pacer.NoteFlood()
+	a.hear(600, silentReport(wire.Result, id))
+	a.f.mustWait(askerID, time.Second/2)
+	if a.f.run(2 * time.Second); len(a.answers) != 1 || a.answers[0].Outcome != search.NotFound {
+		t.Errorf("with room on its link it got %+v", a.answers)
+	}
+}
