@@ -1,7 +1,6 @@
 package search
 
 import (
-	"math"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -146,7 +145,7 @@ func (p parts) nextRound(s *search, rest base.Time) base.Time {
 	case p.Self.Now < s.roundAt+rest:
 		return s.roundAt + rest
 	default:
-		s.roundAt, s.weight = p.Self.Now, s.weight+min(s.arrivals, math.MaxUint8-s.weight)
+		s.roundAt, s.weight = p.Self.Now, s.arrivals
 		s.arrivals = 0
 	}
 	return base.Never
