@@ -18,6 +18,8 @@ type Machines struct {
 	Gateways int
 	// Speed is 1 for a core of a large server.
 	Speed float64
+	// OneProcess: each machine's gateways share a process.
+	OneProcess bool
 }
 
 // OnMachinesOf returns the gateways that share a machine with a member of a group, and the members.
@@ -37,12 +39,13 @@ func (s *Scenario) OnMachinesOf(group string) (ids []skipplus.ID) {
 }
 
 type machinesJSON struct {
-	Gateways *float64 `json:"gateways"`
-	Speed    *float64 `json:"speed"`
+	Gateways   *float64 `json:"gateways"`
+	Speed      *float64 `json:"speed"`
+	OneProcess bool     `json:"one_process,omitempty"`
 }
 
 func (f *fields) machines(in machinesJSON) Machines {
-	m := Machines{Gateways: f.whole("machines.gateways", f.required("machines.gateways", in.Gateways), maxMachineGateways), Speed: 1}
+	m := Machines{Gateways: f.whole("machines.gateways", f.required("machines.gateways", in.Gateways), maxMachineGateways), Speed: 1, OneProcess: in.OneProcess}
 	if m.Gateways == 0 {
 		f.failf("machines.gateways", "must be at least 1")
 	}

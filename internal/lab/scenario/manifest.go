@@ -141,7 +141,7 @@ func (s *Scenario) writeManifest(path string) error {
 		manifest.Budget = new(float64(s.RoundDatagrams))
 	}
 	if m := s.Machines; m.Gateways != 0 {
-		manifest.Machines = &machinesJSON{new(float64(m.Gateways)), &m.Speed}
+		manifest.Machines = &machinesJSON{new(float64(m.Gateways)), &m.Speed, m.OneProcess}
 	}
 	for name, link := range s.Links {
 		manifest.Links[name] = link.toJSON()

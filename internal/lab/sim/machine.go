@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -11,6 +12,8 @@ import (
 // What an agent's work costs at speed 1, as measured on real processes on one core of a large AMD EPYC machine.
 const (
 	wakeUpCost = 100 * time.Microsecond
+	// visitCost takes its place in a process that is awake for others.
+	visitCost = 5 * time.Microsecond
 	// datagramCost is paid once to send a datagram, and once to receive it.
 	datagramCost = 20 * time.Microsecond
 	requestCost  = 230 * time.Microsecond
@@ -27,12 +30,16 @@ const (
 // The zero value has no members, and computes in no time.
 type Machine struct {
 	team
-	speed  float64
-	thefts []*float64
+	// OneProcess: its gateways share a process, which need not wake for each, and in whose turns they read all that has come.
+	OneProcess bool
+	speed      float64
+	thefts     []*float64
 	// waiting have work, and the first of them runs at freeAt.
 	waiting []*Node
 	freeAt  time.Duration
 	load    Load
+	// ran is the CPU time that all its processes have had.
+	ran time.Duration
 }
 
 // Load says how short of CPU a machine was.
@@ -51,6 +58,8 @@ type process struct {
 	// waitingSince is never, unless it is among the machine's waiting. preempted says that it has not slept since its last turn.
 	waitingSince time.Duration
 	preempted    bool
+	// ran is the CPU time that it has had.
+	ran time.Duration
 	// timerAt is when its timer fired, or never.
 	timerAt time.Duration
 	unread  []event
@@ -113,6 +122,7 @@ func (n *Node) takeTurn() {
 	var taken float64
 	if n.core != nil && !n.paused {
 		taken = float64(n.work(time.Duration(float64(timeSlice)*m.speed))) / m.speed
+		p.ran, m.ran = p.ran+time.Duration(taken), m.ran+time.Duration(taken)
 	}
 	for _, share := range m.thefts {
 		taken /= 1 - *share
@@ -134,7 +144,9 @@ func (n *Node) takeTurn() {
 func (n *Node) work(slice time.Duration) time.Duration {
 	p, sentBefore := &n.process, n.measured.Datagrams
 	cost := requestCost * time.Duration(len(p.actions))
-	if !p.preempted {
+	if p.machine.OneProcess {
+		cost, slice, p.ran = cost+visitCost, unreadDatagrams*datagramCost, p.machine.ran
+	} else if !p.preempted {
 		cost += wakeUpCost
 	}
 	oldest := min(p.timerAt, n.now)
@@ -142,6 +154,9 @@ func (n *Node) work(slice time.Duration) time.Duration {
 		oldest = min(oldest, p.unread[0].At)
 	}
 	n.reportLag(n.now - oldest)
+	if core, ok := n.core.(*gateway.Gateway); ok {
+		core.Ran(n.clock(), p.ran)
+	}
 	batch := min(len(p.unread), max(1, int(slice/datagramCost)))
 	for _, e := range p.unread[:batch] {
 		n.receive(e.What)

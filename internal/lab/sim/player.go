@@ -113,7 +113,7 @@ func (p *Player) add(g scenario.Gateway, sharing channels) *Node {
 		return sharing.add(p.world, g, link)
 	}
 	if len(p.nodes)%perMachine == 0 {
-		p.machines = append(p.machines, new(Machine))
+		p.machines = append(p.machines, &Machine{OneProcess: p.scenario.Machines.OneProcess})
 	}
 	return p.world.AddTo(p.machines[len(p.machines)-1], g.ID, link.Profile())
 }

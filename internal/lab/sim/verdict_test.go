@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
@@ -36,7 +35,7 @@ func TestAGatewayThatStallsOftenEvictsTheDeadSoonAndNobodyElse(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
 	f.must(f.lateVerdictInStalls(nodes))
 	f, nodes = forgetfulFleet(t, fieldFleet)
-	knownbug.Always(t, "n-stalls-put-off-verdicts", f.lateVerdictInStalls(nodes))
+	f.must(f.lateVerdictInStalls(nodes))
 }
 
 func (f fleet) lateVerdictInStalls(nodes []*Node) error {

@@ -29,7 +29,8 @@ type Self struct {
 	Lag, lateAt       Time
 	lateAgain, behind bool
 	// lagCheck is derived from Lag. One that told of junk, and then died, would be given the longest of trials.
-	lagCheck Time
+	lagCheck  Time
+	Processor Processor
 	// RepairAt is when repair next has work, and AuditAt when derived state is next derived again.
 	RepairAt, AuditAt Time
 

@@ -30,7 +30,7 @@ func CaveatsOf(m *wire.Sync) (said overlay.Caveats) {
 	if m.Slowed {
 		said |= narrowWord
 	}
-	if m.Lag >= inUnits(peer.NotableLag) {
+	if peer.ShortageOf(m.Lag, m.Stall).Grave() {
 		said |= lagWord
 	}
 	return said

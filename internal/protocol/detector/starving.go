@@ -1,37 +1,73 @@
 package detector
 
 import (
-	"slices"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// starving is what shows that several neighbors share a machine that is short of CPU.
+// starving is what shows that several gateways share a machine that keeps them from running.
 type starving struct {
-	// laggedAt is when a neighbor last began to lag, and starvingUntil is in the future if another did just before.
-	laggedAt, starvingUntil base.Time
+	// One last began to starve at starvedAt, and expected lastStall. If another had just before, both expected sharedStall, and starvingUntil lies ahead.
+	starvedAt, starvingUntil, lastStall, sharedStall base.Time
 }
 
-// followLag notes that a neighbor has begun or ceased to lag. Once none does, the tries that were put off for that are due.
-func followLag(d *Detector, n *overlay.Neighbor) {
-	if n.Lagging() {
-		if d.self.Now-d.laggedAt < safety.Starving {
-			d.starvingUntil = d.self.Now + safety.Starving
-		}
-		d.laggedAt = d.self.Now
-		return
+// noteStarving takes in that a neighbor has begun to starve.
+func (s *starving) noteStarving(now, stall base.Time) {
+	if now > s.starvingUntil+safety.SharedStall {
+		s.sharedStall = safety.FirstStall
 	}
-	if slices.ContainsFunc(d.table.Neighbors, (*overlay.Neighbor).Lagging) {
-		return
+	if s.starvingUntil = now + safety.Starving; now-s.starvedAt < safety.Starving {
+		s.sharedStall = max(s.sharedStall, min(stall, s.lastStall))
 	}
-	for _, suspect := range d.table.Neighbors {
-		if suspect.Doubted() && suspect.Challenge().FirstAt < d.starvingUntil {
-			suspect.ProbeBy(d.self.Now)
-			d.self.RepairSoon()
-		}
+	s.starvedAt, s.lastStall = now, stall
+}
+
+// shortage counts a single pause for half, and for no more than covers one more like it. It may be the first of many.
+// One that has outlasted a fade counts in full.
+func (p parts) shortage() peer.Shortage {
+	lag := p.self.Lag
+	if lag <= safety.LongestFade {
+		lag = max(p.self.SteadyLag(), min(lag/2, base.LongPause))
 	}
+	return peer.Shortage{Lag: lag, Stall: safety.NextStall(lag, p.self.Processor.Share())}
+}
+
+// busy reports whether this gateway is missed because its process has much to do.
+func (p parts) busy() bool {
+	s := p.shortage()
+	return p.self.Lagging() && s.Lag < safety.LongestFade && !s.Kept()
+}
+
+// describeLag goes on saying that this gateway starves until its lag has gone altogether, or one that hovered would be told again and again.
+func (o *Own) describeLag(m *wire.Sync) {
+	s := o.shortage()
+	if o.toldLag.Starves() {
+		s = s.Starving()
+	}
+	if m.Lag, m.Stall = inUnits(s.Lag), 0; m.Lag > 0 {
+		m.Stall = uint8(s.Stall/wire.StallUnit) + 1
+	}
+}
+
+// TellLag tells all neighbors of a grave shortage, while it still can, again if that gets far worse, and when it is over.
+// News of a lesser one would only be more work for all. It reports whether there is news that cannot wait its turn.
+func (o *Own) TellLag() (urgent bool) {
+	s := o.shortage()
+	told := o.toldLag.Lag
+	worse := s.Lag >= 3*told || s.Lag >= 2*base.LongPause && told < 3*base.LongPause/2 || s.Starves() && !o.toldLag.Starves()
+	switch {
+	case worse && s.Grave():
+		o.toldLag = s
+		o.tell(o.self.Now, func(n *overlay.Neighbor) bool { return !n.Lagging() }) // those allow for lag already
+		return o.self.Starved() && !o.busy()
+	case s.Lag == 0 && told != 0 && o.self.Calm():
+		o.toldLag = peer.Shortage{}
+		o.tellLagIsOver()
+	}
+	return false
 }
 
 // tellLagIsOver takes its time with neighbors that have lagged too. They may share this core, and all their news at once would fill it again.

@@ -8,8 +8,8 @@ import (
 
 // allowance is what a neighbor's newest Sync asked others to allow for, in the units of the wire. It times that neighbor's trial.
 type allowance struct {
-	slack, lag, slowest, loss, cost uint8
-	deaf, fragile, flooded          bool
+	slack, lag, stall, slowest, loss, cost uint8
+	deaf, fragile, flooded                 bool
 	// steady: ARP adds nothing to its fades. steadyWays: nor to those of its neighbors, of which any may be the only way to it.
 	steady, steadyWays bool
 }
@@ -17,7 +17,7 @@ type allowance struct {
 // allowanceOf reads a Sync. Only one to a neighbor tells of the ways.
 func allowanceOf(m *wire.Sync, deaf bool) allowance {
 	return allowance{
-		slack: m.Slack, lag: m.Lag, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded,
+		slack: m.Slack, lag: m.Lag, stall: m.Stall, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded,
 		steady: m.Steady, steadyWays: m.SteadyWays,
 	}
 }
@@ -29,7 +29,7 @@ func (a allowance) check() (sum uint16) {
 			sum |= 1 << i
 		}
 	}
-	for _, part := range [...]uint8{a.slack, a.lag, a.slowest, a.loss, a.cost} {
+	for _, part := range [...]uint8{a.slack, a.lag, a.stall, a.slowest, a.loss, a.cost} {
 		sum = sum*40503 + uint16(part)
 	}
 	return sum

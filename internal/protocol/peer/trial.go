@@ -18,11 +18,12 @@ type Conditions struct {
 	// Typical is the mean round trip of late, and Usual how long it waits for an echo from a peer that it knows nothing of.
 	Typical, Usual base.Time
 	// Lag is how long its work waits for the processor.
-	Lag base.Time
-	// Several neighbors began to lag shortly before StarvingUntil.
-	StarvingUntil base.Time
-	// Suspects is how many it has, and Laggards how many of its neighbors say that they are short of CPU.
-	Suspects, Laggards int
+	Lag  base.Time
+	Lags Lags
+	// Several neighbors began to starve shortly before StarvingUntil, and expect a SharedStall.
+	StarvingUntil, SharedStall base.Time
+	// Suspects is how many it has.
+	Suspects int
 	// Flooded: its link is full. Storm: many have failed together. Hemmed: only one or two still answer, so it may be behind a block itself.
 	Flooded, Storm, Hemmed bool
 	// Narrow: its own link has been jammed. Jams counts those that are so now, of its own and its neighbors'.
@@ -109,9 +110,6 @@ func (t Trial) loss() float64 {
 // seenLoss is the worse end's, since a mean over all neighbors hides a few that are in bad weather.
 func (t Trial) seenLoss() float64 { return max(t.c.Loss, min(float64(t.w.said.loss)/100, jammedLoss)) }
 
-// lag is how long a try and its echo may wait for the two processors.
-func (t Trial) lag() base.Time { return t.c.Lag + min(period(t.w.said.lag), base.MaxLag) }
-
 // wait is how long an echo is waited for. If all round trips have grown, the neighbor's own last one is out of date.
 func (t Trial) wait() base.Time {
 	takes := max(t.w.EchoTakes(), t.c.Link.Delay(), t.c.Typical*3/4)
@@ -140,21 +138,6 @@ func (t Trial) seen() evidence {
 // silentSince is when its silence begins to count.
 func (t Trial) silentSince() base.Time {
 	return max(t.w.challenge.FirstAt+t.stall(), t.w.excusedUntil)
-}
-
-// stall is how long it may fail to answer for want of a processor at either end. That grows faster than the lag:
-// a process that gets less time than its work needs falls further behind with each turn, until it cannot even say so.
-func (t Trial) stall() base.Time {
-	lag, longest := max(t.c.Lag, period(t.w.said.lag)), safety.LongestStall
-	others := t.c.Laggards > 1
-	if t.w.challenge.FirstAt < t.c.StarvingUntil {
-		// It may share a machine with those that could still say so. Once they have all recovered, it is as if it lagged alone.
-		lag, others = max(lag, base.MaxLag/2), t.c.Laggards > 0
-	}
-	if !others && t.c.Lag < NotableLag {
-		longest = safety.LoneStall
-	}
-	return min(base.Time(8*lag.Seconds()*float64(lag)), longest)
 }
 
 // ClosesAt is the earliest time for the closing tries. The last comes a whole fade after the first call, since
@@ -232,7 +215,7 @@ func (t Trial) suspectGap() base.Time {
 		if !t.w.PresumedDead() && t.w.said.loss == 0 && (t.c.Storm || !t.w.reported || !t.w.Accused()) {
 			gap = min(gap, 3*TryGap/2) // repair is waiting, nobody else may be trying it, or this link may be in a fade
 		}
-		gap = max(gap, TryGap, t.w.Slack()/8, left-t.w.Fade()-t.w.unresolved())
+		gap = max(gap, TryGap, t.w.Slack()/8, t.stalledGap(left-t.w.Fade()-t.w.unresolved()))
 		if outlasts := t.silentSince() + t.w.unresolved() + t.w.Fade() - t.c.Now; outlasts > 0 && outlasts < left {
 			left = outlasts // the verdict of whoever reported it waits for this try
 		}

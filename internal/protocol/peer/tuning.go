@@ -17,8 +17,6 @@ const (
 	longestTrial = 40 * time.Second
 	// CallGap is the least time between two calls to other gateways.
 	CallGap = 3 * TryGap
-	// NotableLag is one that all neighbors are told of.
-	NotableLag = 250 * time.Millisecond
 	// HeavyLoss of its tries is one that a gateway tells all its neighbors of. The figure is rough and soon old, so they allow for the worst.
 	HeavyLoss = 0.25
 	// A round trip over longestRoundTrip is junk.

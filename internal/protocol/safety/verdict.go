@@ -26,13 +26,6 @@ const (
 	Patience = 5 * LongestRoundTrip
 	// FloodedPatience is the same for one that keeps saying that its link is full or its processor short.
 	FloodedPatience = 4 * Patience
-	// LoneStall is the most that a verdict is put off for a gateway that alone has said that it is short of CPU.
-	// The promises need it to run once in every fade. That covers one such turn whose word was lost.
-	LoneStall = 2 * LongestFade
-	// LongestStall is the same where others lag too. A machine that many share has been seen to keep one waiting that long.
-	LongestStall = 20 * time.Second
-	// Starving is how close together two neighbors must begin to lag, and for how long all others are then taken to share their machine.
-	Starving = 2 * time.Second
 	// HolderEchoes is how long a claimant waits for the gateway at which others hold its id: the longest round trip, and a lost try.
 	HolderEchoes = LongestRoundTrip + time.Second
 	// Deaf is how long a gateway must go unanswered before it says that it hears nobody: a fade, and the first try after it.

@@ -54,7 +54,7 @@ func (v *Vetoes) OnAccused(id skipplus.ID, by wire.Pointer) {
 		d.accusedAt, d.accuser = v.Self.Now, by.ID
 	}
 	d.seconded, d.witnessed = d.seconded || by.ID != d.accuser, d.witnessed || v.inTouch()
-	d.repeated = d.repeated || d.answeredAt < v.Self.Now-leastGrace/2
+	d.repeated = d.repeated || d.answeredAt < v.Self.Now-leastGrace/2-2*v.lag(v.Table.Neighbors.Find(id), v.Table.Neighbors.At(by))
 	if d.by == by || !v.persists(d) {
 		v.complain(d, by, v.Self.Now)
 	}
@@ -114,8 +114,8 @@ func (v *Vetoes) follow(d *dispute) bool {
 	}
 	by, recent := v.Table.Neighbors.At(d.by), now < d.at+complaintLasts+v.Pacer.RoundTrip()
 	lacked := by != nil && v.lacks(by, n) && (recent || now < d.at+safety.Patience/2)
-	if !lacked && !recent {
-		if other := v.lacking(n); other != nil {
+	if !lacked && !recent && (d.accused() || !v.late(n)) {
+		if other := v.lacking(n); other != nil && (d.accused() || !v.late(other)) {
 			by, lacked = other, true
 		}
 	}
@@ -158,7 +158,7 @@ func (v *Vetoes) grace(n, by *overlay.Neighbor) base.Time {
 	if by != nil {
 		takes = max(takes, by.EchoTakes())
 	}
-	return leastGrace + min(takes, safety.UsualRoundTrip)
+	return leastGrace + min(takes, safety.UsualRoundTrip) + 2*v.lag(n, by)
 }
 
 // hears reports whether this gateway has fresh word of a neighbor in dispute. That must answer too, unless the tries may be dropped here.

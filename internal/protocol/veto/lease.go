@@ -54,7 +54,7 @@ func (v *Vetoes) Lift(id skipplus.ID) {
 // PresumedDead notes when a neighbor fell silent. Word from before then says nothing, even once the neighbor has gone.
 func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
 	l := v.renew(n.ID, base.LongAgo)
-	l.missedAt, l.unexplained = v.Self.Now-safety.Verdict, !n.Slowed && !n.Lagging() && !v.Pacer.Slowed()
+	l.missedAt, l.unexplained = v.Self.Now-safety.Verdict, !n.Slowed && !v.late(n) && !v.Pacer.Slowed()
 	if n.Probing() {
 		l.missedAt = n.Challenge().FirstAt
 	}

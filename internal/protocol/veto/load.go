@@ -58,7 +58,9 @@ func (v *Vetoes) drowning() bool {
 	if !accused || v.Pacer.Slowed() || v.Pacer.FadedWithin(safety.LongestFade) {
 		return false
 	}
-	unanswered := v.count(func(n *overlay.Neighbor) bool { return !n.Slowed && n.Missing(now) && now-v.heardAt(n) < leastGrace })
+	unanswered := v.count(func(n *overlay.Neighbor) bool {
+		return !n.Slowed && !v.late(n) && n.Missing(now) && now-v.heardAt(n) < leastGrace
+	})
 	return unanswered >= splitPairs && 3*unanswered >= len(v.Table.Neighbors) && !v.unqueued()
 }
 

@@ -1,6 +1,7 @@
 package veto
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 
@@ -12,6 +13,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
+
+// forkingHops is how often a veto's way to the kin of its id forks.
+const forkingHops = 2
 
 // OnVeto takes in a veto, and passes on what is news. lost reports whether a neighbor has lately gone silent within a stretch.
 func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.Range) bool) {
@@ -34,7 +38,7 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.R
 
 // OnVouched lodges a veto for a suspect that a helper has just heard. A joiner needs none, and lag gets anybody missed.
 func (v *Vetoes) OnVouched(id skipplus.ID) {
-	if n := v.Table.Neighbors.Find(id); n == nil || !n.Joining && !n.Lagging() {
+	if n := v.Table.Neighbors.Find(id); n == nil || !n.Joining && !v.late(n) {
 		v.spread(only(id), v.Self.ID)
 	}
 }
@@ -81,7 +85,7 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 		if m.Beyond || !v.passes(m, until, &l.passedUntil) {
 			continue
 		}
-		for _, next := range v.nextFor(id, bits, wanted, from) {
+		for _, next := range v.nextFor(id, bits, v.ways(m, wanted), from) {
 			told[next] = append(told[next], named)
 		}
 	}
@@ -103,26 +107,37 @@ func (v *Vetoes) spanOf(m *wire.Veto, named wire.Named) (heardAt, until base.Tim
 // passes reports whether to pass on a veto that ends at a time, given the end of the last that was, which it then replaces.
 // Time in a queue is not counted, so word that went round through a weak gateway would come back as news.
 func (v *Vetoes) passes(m *wire.Veto, until base.Time, last *base.Time) bool {
-	if m.Hops >= maxHops || m.Hops > 0 && (v.Pacer.Slowed() || v.Detector.Own.Strained()) || until < *last+safety.VetoEvery*2/3 {
+	if m.Hops >= maxHops || m.Hops > 0 && (v.Pacer.Slowed() || v.Detector.Own.Strained()) || until < *last+safety.VetoEvery*2/3+min(v.Self.Lag, safety.VetoEvery) {
 		return false
 	}
 	*last = until
 	return true
 }
 
-// nextFor returns the neighbors that are told of a veto. Those who could deny an id are those who would be its neighbors.
-// One of them tells all the others that it knows, and any other gateway tells closer kin of the id.
-func (v *Vetoes) nextFor(id skipplus.ID, bits skipplus.Bits, wanted bool, from skipplus.ID) (next []*overlay.Neighbor) {
+// ways is how many are told of a veto. Those who could deny an id are those who would be its neighbors, and one of them tells all the others that it knows.
+// Any other gateway tells closer kin of the id. If that way forked at every hop, its cost would grow with the fleet.
+func (v *Vetoes) ways(m *wire.Veto, wanted bool) int {
+	switch {
+	case wanted && !v.Detector.Own.Strained():
+		return math.MaxInt
+	case wanted || m.Hops < forkingHops || v.Pacer.Lossy():
+		return closerKin
+	}
+	return 1
+}
+
+// nextFor returns up to so many neighbors that would be an id's too, its closest kin if not all.
+func (v *Vetoes) nextFor(id skipplus.ID, bits skipplus.Bits, ways int, from skipplus.ID) (next []*overlay.Neighbor) {
 	for n := range v.Table.Rule().Referrals(id, bits) {
 		if n.ID != from {
 			next = append(next, n)
 		}
 	}
-	if wanted && !v.Detector.Own.Strained() {
+	if len(next) <= ways && ways > closerKin {
 		return next
 	}
 	slices.SortStableFunc(next, func(a, b *overlay.Neighbor) int { return skipplus.Level(b.Bits, bits) - skipplus.Level(a.Bits, bits) })
-	return next[:min(len(next), closerKin)]
+	return next[:min(len(next), ways)]
 }
 
 func (v *Vetoes) post(to netip.AddrPort, m *wire.Veto) {

@@ -51,6 +51,8 @@ type Sync struct {
 	Slack uint8
 	// Lag is how long its work has lately waited for the processor, in the same units.
 	Lag uint8
+	// Stall is how long it may go without a turn after such a lag, in units of StallUnit. It travels last.
+	Stall uint8
 	// Loss is the percentage of its tries that go unanswered, if that is more than field links lose.
 	Loss uint8
 	// Cost is how long it would take to call a feeder, in units of SlackUnit, if that is long.
@@ -84,8 +86,8 @@ const (
 	MaxHeld  = 63
 )
 
-// SlackUnit is the unit of Sync.Slack.
-const SlackUnit = 50 * time.Millisecond
+// The units of Sync.Slack and Sync.Stall.
+const SlackUnit, StallUnit = 50 * time.Millisecond, 100 * time.Millisecond
 
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial, &m.Fragile)
@@ -111,6 +113,7 @@ func (m *Sync) fields(c *codec) {
 		}
 		m.Held, m.Slowed, m.Busy, m.Suspected, m.SteadyWays, m.Slowest = 0, false, false, false, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
+		integer(c, &m.Stall, 1)
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
@@ -119,6 +122,7 @@ func (m *Sync) fields(c *codec) {
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)
+	integer(c, &m.Stall, 1)
 }
 
 // loadFields moves Held, Slowed and Busy as one byte.

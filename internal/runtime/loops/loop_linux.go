@@ -17,8 +17,8 @@ const (
 	// that have little to do spend more on waking one another than on their work.
 	// But in a storm among 60,000, a few hundred gateways fill a core.
 	seatsPerLoop = 64
-	// visitsBetweenRings keeps the urgent alarms within a few milliseconds of their time.
-	visitsBetweenRings = 16
+	// ringEvery keeps the urgent alarms near their time, though one visit may take a thousand times as long as another.
+	ringEvery = time.Millisecond
 	// staleAfter is how long a poll is trusted to say which sockets are empty.
 	staleAfter = 5 * time.Millisecond
 	// yieldEvery lets the process's other goroutines run while every thread is in a busy loop.
@@ -140,9 +140,9 @@ func (l *loop) run() {
 		began := node.Clock()
 		line = l.lineUp(line[:0], tokens, began)
 		now := l.ringUrgent()
-		for i, v := range line {
+		for _, v := range line {
 			v.occupant.Visit(v.readable || now-began > staleAfter)
-			if (i+1)%visitsBetweenRings == 0 {
+			if node.Clock()-now >= ringEvery {
 				now = l.ringUrgent()
 			}
 		}

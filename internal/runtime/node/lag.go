@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -48,4 +49,17 @@ func (n *Node) noticeLag(waited time.Duration) {
 	}
 	n.stir()
 	n.core.Lagged(n.now, waited)
+}
+
+// runTimeLasts is how long all nodes use one reading of runTime, which is a system call.
+const runTimeLasts = 20 * time.Millisecond
+
+var lastRunTime, runTimeReadAt atomic.Int64
+
+func recentRunTime(now base.Time) time.Duration {
+	if now-base.Time(runTimeReadAt.Load()) >= runTimeLasts {
+		lastRunTime.Store(int64(runTime()))
+		runTimeReadAt.Store(int64(now))
+	}
+	return time.Duration(lastRunTime.Load())
 }

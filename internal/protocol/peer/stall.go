@@ -1,0 +1,88 @@
+package peer
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// NotableLag is one that queries go round.
+	NotableLag = 250 * time.Millisecond
+	// Word of a shortage that is not grave holds for lagLasts. That of a busy process holds for busyLasts, since to doubt it would add to its work.
+	lagLasts, busyLasts = 4 * time.Second, 16 * time.Second
+)
+
+// Shortage is what a gateway says of its processor: how long its work waits, and how long it may go without a turn.
+type Shortage struct{ Lag, Stall base.Time }
+
+// ShortageOf reads that from a Sync's fields. Release 0.5.0 states only its lag.
+func ShortageOf(lag, stall uint8) Shortage {
+	if stall == 0 && lag > 0 {
+		return Shortage{period(lag), safety.NextStall(period(lag), 0)}
+	}
+	return Shortage{period(lag), base.Time(stall) * wire.StallUnit}
+}
+
+// Kept tells a gateway that is kept from running from one that is merely busy, whose next wait is at most twice its last.
+func (s Shortage) Kept() bool { return s.Stall >= 2*s.Lag+time.Second }
+
+// Grave reports whether its next wait may outlast a fade. It then tells all its neighbors, and takes that back when it is over.
+func (s Shortage) Grave() bool { return s.Starves() || 2*s.Lag >= safety.LongestFade }
+
+// Starves reports whether it is kept from running for more than a hiccup.
+func (s Shortage) Starves() bool { return s.Lag >= NotableLag && s.Kept() }
+
+// Starving returns the least shortage that starves, and is no less than this one.
+func (s Shortage) Starving() Shortage {
+	lag := max(s.Lag, NotableLag)
+	return Shortage{lag, max(s.Stall, 2*lag+time.Second)}
+}
+
+// Shortage returns what it last said of its processor.
+func (w *Watch) Shortage() Shortage { return ShortageOf(w.said.lag, w.said.stall) }
+
+// Lags are the two longest among a gateway and its neighbors, the longer first.
+type Lags [2]base.Time
+
+// Hear takes in a neighbor's. Its word lapses, or the dead would grant each other time.
+func (l *Lags) Hear(now base.Time, w *Watch) {
+	if s := w.Shortage(); s.Lag > l[1] && now-w.heardAt < min(lagLasts+s.Stall, safety.LongestStall) {
+		*l = Lags{max(l[0], s.Lag), min(l[0], s.Lag)}
+	}
+}
+
+// forgetLag lets word of a lag lapse, since a far neighbor's next word may be minutes away.
+func (w *Watch) forgetLag(now base.Time) {
+	s, age := w.Shortage(), now-w.heardAt
+	if s.Lag > 0 && !s.Grave() && !w.Probing() && (age > busyLasts || age > lagLasts && s.Kept()) {
+		w.said.lag, w.said.stall = 0, 0
+		w.saidCheck = w.said.check()
+	}
+}
+
+// lag is how long a try and its echo may wait for the two processors.
+func (t Trial) lag() base.Time { return t.c.Lag + min(period(t.w.said.lag), base.MaxLag) }
+
+// stall is how long it may fail to answer for want of a processor: what it has stated, or what others show of a machine that it may share with them.
+func (t Trial) stall() base.Time {
+	longest := safety.LoneStall
+	if t.c.Lags[1] >= NotableLag {
+		longest = safety.LongestStall
+	}
+	shared := 2*t.c.Lags[1] - safety.LongestFade
+	if t.w.challenge.FirstAt < t.c.StarvingUntil {
+		shared = max(shared, t.c.SharedStall)
+	}
+	if t.c.Lags[0] < NotableLag {
+		shared = min(shared, safety.LoneStall) // they have all recovered
+	}
+	return max(min(t.w.Shortage().Stall, longest), min(shared, safety.SharedStall))
+}
+
+// stalledGap is the time between tries while silence does not count. The allowance may shrink meanwhile.
+func (t Trial) stalledGap(left base.Time) base.Time {
+	return max(left-t.stall(), min(left, safety.LoneStall/2))
+}
