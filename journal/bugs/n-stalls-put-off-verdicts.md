@@ -1,6 +1,6 @@
 # A gateway that is short of CPU takes seconds longer over a verdict
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -22,7 +22,7 @@ A gateway adopts another's verdict only if that trial covered the allowance know
 
 ## Fix
 
-[The patch](n-stalls-put-off-verdicts.patch) leaves its own lag out. The tests of `peer` and `detector` pass with it, and the simulator's of stalls and starvation. It has not been through the scoreboard or the searches for denials, so it is not applied.
+A trial now allows for [the stall that the suspect states](../busy-or-starved.md), and the judge's own lag is no part of that. This replaced a patch, measured above, which left it out only when a verdict was adopted.
 
 ## Test
 

@@ -42,3 +42,16 @@ func TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp(t *testing.T) 
 	}
 	knownbug.Always(t, "k06-agents-on-full-cores-denied", shown)
 }
+
+// Repair fills each core for some seconds. Without care, the traffic that lag causes keeps it full.
+func TestBusyProcessesWorkTheirWayOutOfAStorm(t *testing.T) {
+	t.Parallel()
+	s, err := generate.New("storm", 200, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Machines = scenario.Machines{Gateways: 50, Speed: 0.05, OneProcess: true}
+	if r := mustKeepThePromises(t, s); r.Lookups.GaveUp+r.Ranges.GaveUp > 0 || r.Evictions.OfTheLiving > 0 {
+		t.Error(r.Summary())
+	}
+}

@@ -34,8 +34,8 @@ type observer struct {
 	t         *testing.T
 	roundTrip base.Time
 	silent    map[skipplus.ID]bool
-	// lag, slack and slowest are what each says of itself in every Sync.
-	lag, slack, slowest map[skipplus.ID]uint8
+	// lag, stall, slack and slowest are what each says of itself in every Sync.
+	lag, stall, slack, slowest map[skipplus.ID]uint8
 	// steady is what all say of themselves and their ways.
 	steady  bool
 	sent    []sent
@@ -45,7 +45,7 @@ type observer struct {
 
 // newObserver returns a gateway whose neighbors have all been heard, each with six strangers in its view.
 func newObserver(t *testing.T) *observer {
-	o := &observer{t: t, roundTrip: 90 * ms, silent: map[skipplus.ID]bool{}, lag: map[skipplus.ID]uint8{}, slack: map[skipplus.ID]uint8{}}
+	o := &observer{t: t, roundTrip: 90 * ms, silent: map[skipplus.ID]bool{}, lag: map[skipplus.ID]uint8{}, stall: map[skipplus.ID]uint8{}, slack: map[skipplus.ID]uint8{}}
 	o.slowest = map[skipplus.ID]uint8{}
 	o.Stack = repairtest.New(coretest.Peer(ownID), 1, o.record)
 	for distance := skipplus.ID(1); distance < ownID/2; distance++ {
@@ -115,7 +115,7 @@ func (o *observer) step() {
 	o.Detector.Own.TellLag()
 	for _, n := range slices.Clone(o.Table.Neighbors) {
 		if c := n.Challenge(); c.Open() && !o.silent[n.ID] && o.Self.Now >= c.FirstAt+o.roundTrip {
-			o.sync(n, wire.Sync{Echo: c.Nonce, Lag: o.lag[n.ID], Slack: o.slack[n.ID], Slowest: o.slowest[n.ID]})
+			o.sync(n, wire.Sync{Echo: c.Nonce, Lag: o.lag[n.ID], Stall: o.stall[n.ID], Slack: o.slack[n.ID], Slowest: o.slowest[n.ID]})
 		}
 	}
 	o.Detector.Judge()

@@ -48,8 +48,12 @@ func TestScenarios(t *testing.T) {
 }
 
 func (o *observer) play(t *testing.T, d *datadriven.TestData) {
-	var lag base.Time
+	var lag, stall base.Time
+	d.MaybeScanArgs(t, "stall", &stall)
 	d.MaybeScanArgs(t, "lag", &lag)
+	if d.HasArg("busy") { // its process has never ceased to run
+		o.Self.Processor.Note(o.Self.Now, o.Self.Now)
+	}
 	if d.Cmd == "late" {
 		o.Self.NoteLag(lag)
 	}
@@ -64,8 +68,8 @@ func (o *observer) play(t *testing.T, d *datadriven.TestData) {
 		case "answers":
 			delete(o.silent, id)
 		case "says":
-			o.lag[id] = uint8(lag / wire.SlackUnit)
-			o.sync(n, wire.Sync{Lag: o.lag[id]})
+			o.lag[id], o.stall[id] = uint8(lag/wire.SlackUnit), uint8(stall/wire.StallUnit)
+			o.sync(n, wire.Sync{Lag: o.lag[id], Stall: o.stall[id]})
 		case "condemned": // by another of its neighbors
 			o.Detector.OnVerdict(&wire.Verdict{ID: id, Boot: n.Boot})
 		default:

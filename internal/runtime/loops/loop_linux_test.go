@@ -67,7 +67,7 @@ func TestAnAlarmListKnowsItsEarliest(t *testing.T) {
 	}
 }
 
-// counter counts its visits. The first one sets off a deadline.
+// counter counts its visits. The first one is long, and sets off a deadline.
 type counter struct {
 	visits   *int
 	onVisit  func()
@@ -77,6 +77,7 @@ type counter struct {
 func (o *counter) Visit(bool) {
 	if *o.visits++; *o.visits == 1 {
 		o.onVisit()
+		time.Sleep(ringEvery)
 	}
 }
 
@@ -84,7 +85,7 @@ func (o *counter) Ring(node.Alarm) { o.rungWith <- *o.visits }
 
 func TestADeadlineGoesAheadOfALongLine(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that all share one loop
-	const crowd = 10 * visitsBetweenRings
+	const crowd = 160
 	visits, rungWith, seats := 0, make(chan int, 1), make([]seat, crowd)
 	for i := range seats {
 		var err error
@@ -101,7 +102,7 @@ func TestADeadlineGoesAheadOfALongLine(t *testing.T) {
 	}
 	l.sleepUntil(0)
 	l.mu.Unlock()
-	if got := <-rungWith; got > visitsBetweenRings {
+	if got := <-rungWith; got > 1 {
 		t.Errorf("the deadline waited for %d visits of %d", got, crowd)
 	}
 }

@@ -1,0 +1,1 @@
+# Busy or starved
