@@ -15,7 +15,7 @@ import (
 )
 
 // forkingHops is how often a veto's way to the kin of its id forks.
-const forkingHops = 2
+const forkingHops = 3
 
 // OnVeto takes in a veto, and passes on what is news. lost reports whether a neighbor has lately gone silent within a stretch.
 func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.Range) bool) {
@@ -120,7 +120,7 @@ func (v *Vetoes) ways(m *wire.Veto, wanted bool) int {
 	switch {
 	case wanted && !v.Detector.Own.Strained():
 		return math.MaxInt
-	case wanted || m.Hops < forkingHops || v.Pacer.Lossy():
+	case wanted || m.Hops == 0 || m.Hops < forkingHops && !v.Self.Lagging() || v.Pacer.Lossy():
 		return closerKin
 	}
 	return 1
