@@ -87,7 +87,10 @@ const (
 )
 
 // The units of Sync.Slack and Sync.Stall.
-const SlackUnit, StallUnit = 50 * time.Millisecond, 100 * time.Millisecond
+const (
+	SlackUnit = 50 * time.Millisecond
+	StallUnit = 100 * time.Millisecond
+)
 
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial, &m.Fragile)
