@@ -240,7 +240,7 @@ Some came from the fixes above, and were in no release.
 | [After a clean stop, a restore undid later retirements](n-restore-after-a-clean-stop.md) | fixed |
 | [A client's watch misses the restart of an isolated agent's gateway](n-watch-misses-an-isolated-restart.md) | fixed |
 | [Gateways were found at a port forward's address, or on another site's LAN](n-false-address-from-a-peer.md) | fixed |
-| [A gateway that is short of CPU takes seconds longer over a verdict](n-stalls-put-off-verdicts.md) | open |
+| [A gateway that is short of CPU takes seconds longer over a verdict](n-stalls-put-off-verdicts.md) | fixed |
 | [A small fleet with many watches fails the search's limit on idle traffic](n-watched-fleet-is-not-idle.md) | open |
 | [`forward --from-now` lost outages, and later raised old alarms](n-from-now-forgets-its-line.md) | fixed |
 | [The history kept a running gateway dark once its picture was narrowed](n-history-keeps-the-unwatched-dark.md) | fixed |
