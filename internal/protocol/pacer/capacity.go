@@ -58,6 +58,8 @@ func (c *capacity) rate() float64 {
 	return c.most
 }
 
+func (c *capacity) known() bool { return c.measured > 0 || c.stated > 0 }
+
 func (c *capacity) slow() bool { return c.rate() < c.most }
 
 // adopt takes in a reading, and reports whether it is news. Other traffic and loss can only lower one, so one that is a little low is none.

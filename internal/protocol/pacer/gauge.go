@@ -25,7 +25,7 @@ func (g Gauge) SetRate(stated, remembered int) {
 	g.capacity.stated = float64(stated)
 	g.capacity.start(g.self.Now, float64(remembered))
 	if remembered > 0 {
-		g.capacity.gap = longestGap
+		g.capacity.gap, g.pacer.jam.points = longestGap, 0
 		g.pacer.reviewCeiling()
 	}
 }
@@ -57,7 +57,7 @@ func (g Gauge) wantsTrain() bool {
 // All who share a channel are in trouble at once, so their trains would fill it, and each would find it fast.
 func (g Gauge) trainWouldJam() bool {
 	c := g.capacity
-	crowded := g.pacer.jam.amongFragile() || g.pacer.ChannelFull() || !g.self.Joined
+	crowded := g.pacer.jam.amongFragile() || g.pacer.ChannelFull() || !g.self.Joined && g.pacer.mayBeShared()
 	return c.measured > 0 && !c.slow() && crowded && (g.self.Now-c.easyAt).Abs() < troubleGap
 }
 

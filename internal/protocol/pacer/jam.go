@@ -145,9 +145,9 @@ func (p *Pacer) ObserveEcho(c *base.Challenge, try uint8, roundTrip, quickest ba
 // lossPoints is what a lost try adds to a jam. The points mount once a try in lossPoints+1 is lost.
 func (p *Pacer) lossPoints() float64 {
 	switch {
-	case p.capacity.slow() && !p.jam.amongFragile(): // a link of its own, which its rate paces
 	case p.Narrow() && p.jam.amongFragile():
 		return 3 // so weather is unlikely, and it is paced already
+	case p.capacity.known() && !p.jam.amongFragile(): // a channel would have jammed its neighbors too
 	case !p.self.Joined && p.retried >= weatherLoss && p.self.Listed > feederSize:
 		return 5 // a whole channel may be starting, if the fleet is large enough for one
 	case !p.self.Joined:

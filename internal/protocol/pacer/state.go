@@ -59,7 +59,7 @@ func (p *Pacer) Overflowing() bool { return p.loss > overflowLoss }
 
 // Afford reports whether so many small datagrams that are not needed, such as second copies, would hold up nothing that is.
 func (p *Pacer) Afford(datagrams int) bool {
-	if p.Lossy() && p.capacity.measured == 0 && p.capacity.stated == 0 && p.traffic() > quietLoad {
+	if p.Lossy() && !p.capacity.known() && p.traffic() > quietLoad {
 		return false // with too few neighbors for a train, the loss may be its own queue's, and copies would keep that full
 	}
 	if p.Gauge().AmongJams() && p.self.Listed > 2*feederSize {
