@@ -54,11 +54,12 @@ func (g Gauge) wantsTrain() bool {
 }
 
 // trainWouldJam reports whether a further train must wait a while.
-// All who share a channel are in trouble at once, so their trains would fill it, and each would find it fast.
+// All who share a channel are in trouble at once, so their trains would fill it, and each would find it fast. A join needs all of a narrow link.
 func (g Gauge) trainWouldJam() bool {
 	c := g.capacity
-	crowded := g.pacer.jam.amongFragile() || g.pacer.ChannelFull() || !g.self.Joined && g.pacer.mayBeShared()
-	return c.measured > 0 && !c.slow() && crowded && (g.self.Now-c.easyAt).Abs() < troubleGap
+	crowded := !c.slow() && (g.pacer.jam.amongFragile() || g.pacer.ChannelFull())
+	joining := !g.self.Joined && g.self.Listed > 2*feederSize
+	return c.measured > 0 && (crowded || joining) && (g.self.Now-c.easyAt).Abs() < troubleGap
 }
 
 // ObserveTries counts a challenge whose echo names this try.
@@ -188,7 +189,10 @@ func (g Gauge) readTrain() {
 		c.keep(0) // a whole train has met no limit on a long path, so that had passed for a queue
 	}
 	ok = ok && c.train.lag < base.LongPause && c.borneOut(reading)
-	if ok && c.adopt(reading) {
+	if first := c.measured == 0; ok && c.adopt(reading) {
+		if first && c.slow() && !g.AmongJams() {
+			g.pacer.jam.ceiling, g.pacer.jam.points = 0, 0 // the rate explains the loss
+		}
 		g.self.Notice(base.Event{Kind: base.EventRateChanged})
 	}
 	if q := &g.pacer.queue; ok && q.unmeasured && q.stoodAt < c.train.leftAt {
