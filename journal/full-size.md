@@ -74,3 +74,9 @@ Both runs are of 17560659, and cost 76 core-hours together. We gave the machines
 **So our guess was wrong: twice the cores made the storm worse, and the cause is in the protocol.** The machines were 55 to 78% busy, and live p99 stayed under 1.7 s.
 The profiles show what the simulator, where computing takes no time, could not. Passing on vetoes took 15% of the gateways' CPU in `storm`, and 26% in `garbage`, though neither has a wall, and nobody dies in the second.
 The tunnel took about half of each machine's CPU.
+
+## After telling the busy from the starved
+
+[That change](busy-or-starved.md) ends the collapse of 1,500 gateways on one core. But a veto's cost grew with the fleet, so one machine cannot say:
+
+6. Does it end the flood among 60,000, and what is the next cause? The rig is the same, so that the runs compare.
