@@ -78,6 +78,7 @@ func (p *Pacer) hearTry(e *Edge, nonce uint32) {
 	p.jam.echoed(now, missedPoints*float64(min(missed, jamTries)), true, load(&p.sent, now), load(&p.received, now))
 	if !narrow && p.Narrow() && p.self.Joined && p.capacity.measured > 0 && !p.capacity.slow() {
 		p.capacity.keep(sharedRate)
+		p.capacity.gap = now - p.capacity.train.leftAt + p.self.Jitter(jamMemory/2) // a link that has narrowed looks the same
 		p.self.Notice(base.Event{Kind: base.EventRateChanged})
 	}
 }

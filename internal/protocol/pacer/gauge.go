@@ -50,14 +50,14 @@ func (g Gauge) wantsTrain() bool {
 	case strained:
 		return since >= min(c.gap, heldGap)
 	}
-	return since >= c.gap && (c.measured == 0 || g.pacer.queue.unmeasured || c.slow() && g.idle())
+	return since >= c.gap && (c.measured == 0 || g.pacer.queue.unmeasured || (c.slow() || c.measured == sharedRate) && g.idle())
 }
 
 // trainWouldJam reports whether a further train must wait a while.
 // All who share a channel are in trouble at once, so their trains would fill it, and each would find it fast. A join needs all of a narrow link.
 func (g Gauge) trainWouldJam() bool {
 	c := g.capacity
-	crowded := !c.slow() && (g.pacer.jam.amongFragile() || g.pacer.ChannelFull())
+	crowded := !c.slow() && g.pacer.jam.amongFragile()
 	joining := !g.self.Joined && g.self.Listed > 2*feederSize
 	return c.measured > 0 && (crowded || joining) && (g.self.Now-c.easyAt).Abs() < troubleGap
 }
@@ -100,7 +100,7 @@ func (g Gauge) BeginTrain() bool {
 	if now < c.leavesAt {
 		return false
 	}
-	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now, routine: c.measured > 0 && g.idle(), lag: g.self.Lag}
+	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now, routine: c.measured > 0 && c.measured != sharedRate && g.idle(), lag: g.self.Lag}
 	c.leavesAt, c.gap = base.Never, min(gapGrowth*c.gap, longestGap)
 	if c.measured > 0 && c.gap > troubleGap {
 		c.gap = longestGap
