@@ -71,8 +71,10 @@ func (a *asker) pursue(s *search) base.Time {
 	if s.delegate.handedOver() {
 		return next
 	}
-	if !s.behind {
-		next = min(next, a.nextRound(s, a.restOf(s)))
+	if last := s.roundAt; !s.behind {
+		if next = min(next, a.nextRound(s, a.restOf(s))); s.roundAt != last && s.dark && s.short() {
+			a.askRosters(s, s.want) // under a crowd some call is always awaited, and the holes would never have their turn
+		}
 	} else {
 		next = min(next, now+a.Self.Round)
 	}
