@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -17,15 +18,26 @@ func (t Trial) Adopt(waited wire.Span) {
 	if w.indirect() {
 		needs = max(needs, t.takes())
 	}
-	if silence := t.stall() + w.unresolved() + w.Fade(); !w.Accused() || t.c.Now-w.SilentSince() < silence+t.wait() {
-		needs = max(needs, silence) // the tries from here have not covered that
+	if !w.Accused() {
+		needs = max(needs, t.longestSilence()) // no tries from here can make up the rest
 	}
 	switch lasted := min(waited.Duration(), t.c.Now-max(w.heardAt, w.excusedUntil)); {
 	case lasted >= needs:
-		w.condemned, w.waited = true, waited
+		w.condemned, w.waited = true, min(waited, wire.SpanOf(lasted))
 	case w.Accused() && !w.indirect():
 		w.evidence.firstCallAt = min(w.evidence.firstCallAt, t.c.Now-lasted) // the witnesses have been trying since then
 	}
+}
+
+// longestSilence is how long the neighbor may answer nobody, although it runs.
+func (t Trial) longestSilence() base.Time { return t.stall() + t.w.unresolved() + t.w.Fade() }
+
+// adoptAt is when another's verdict holds here. If its trial was shorter than the longest silence, the tries from here must outlast that.
+func (t Trial) adoptAt() base.Time {
+	if t.w.waited.Duration() >= t.longestSilence() || !t.w.Accused() {
+		return t.c.Now
+	}
+	return t.w.SilentSince() + t.longestSilence() + t.wait()
 }
 
 // Waited is how long the trial has lasted that a verdict rests on, since the last word of the suspect.
