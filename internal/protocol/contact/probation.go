@@ -19,8 +19,9 @@ func (p parts) diedJoining(n *overlay.Neighbor) bool {
 }
 
 // onProbation reports whether the last run with this id died joining, at another address than has answered since.
+// One that most neighbors hold already cannot be denied, so to hold back would only keep it from giving its word.
 func (t *table) onProbation(id skipplus.ID) bool {
-	return slices.ContainsFunc(t.lost, func(k *candidate) bool { return k.ID == id && k.shortLived })
+	return 2*len(t.stable.Hints.WithID(id)) <= len(t.stable.Neighbors) && slices.ContainsFunc(t.lost, func(k *candidate) bool { return k.ID == id && k.shortLived })
 }
 
 func (t *table) setProbation(id skipplus.ID, on bool) {
