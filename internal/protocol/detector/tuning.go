@@ -40,6 +40,6 @@ const (
 	jamsLast = 10 * time.Second
 	// lossMemory is about how many exchanges the usual loss is the mean of.
 	lossMemory = 96
-	// lossyLink is the share of unanswered tries that is warned of.
-	lossyLink = 0.35
+	// Shares of unanswered tries: up to calmLoss, several neighbors seldom miss one together. From lossyLink, that is warned of.
+	calmLoss, lossyLink = 0.05, 0.35
 )
