@@ -82,7 +82,7 @@ func VerdictTries(loss float64) uint8 { return max(triesFor(verdictOdds, loss), 
 // DoubtTries is how many unanswered tries make a suspect.
 func (t Trial) DoubtTries() uint8 {
 	tries := triesFor(doubtOdds, max(t.seenLoss(), worseEdge*t.c.UsualLoss))
-	if t.c.Narrow || t.c.Jams > 0 {
+	if (t.c.Narrow || t.c.Jams > 0) && !t.w.reported {
 		tries = max(tries, triesFor(doubtOdds, t.loss())) // a false alarm could start a jam, or keep one up
 	}
 	switch {
@@ -156,7 +156,8 @@ func (t Trial) ClosesAt() base.Time {
 // triesLeft is how many more tries a verdict needs.
 func (t Trial) triesLeft() int {
 	loss := t.loss()
-	if t.mayBeJammed() && (t.c.Jams > 0 || t.c.Loss >= fragileLoss/2) {
+	alone := !t.w.sought || t.c.Narrow // or another's tries make up the odds, since one echo is passed on to all
+	if t.mayBeJammed() && (t.c.Jams > 0 && alone || t.c.Loss >= fragileLoss/2) {
 		loss = max(loss, jammedLoss)
 	}
 	return max(int(VerdictTries(loss))-int(t.w.challenge.Tries), int(min(t.seen().owed, heardTries)))
