@@ -101,6 +101,9 @@ func TestOnlyAGatewayWithItsOwnCertificateIsLetIn(t *testing.T) {
 	o.expect(0, "", "authority init --dir ca --network grid")
 	o.expect(2, "exists", "authority init --dir ca")
 	o.expect(0, "Enrolled 4", "enroll --authority ca --inventory all.csv --out all")
+	o.sh("echo 0101000000000005 >> all.csv")
+	o.expect(0, "Enrolled 1 in all, where 4 had", "enroll --authority ca --inventory all.csv --out all")
+	o.expect(2, "has made for this gateway", "agent --credentials all --data data")
 	for i := 1; i <= 4; i++ {
 		o.start(fmt.Sprint("all/010100000000000", i))
 	}
@@ -111,6 +114,7 @@ func TestOnlyAGatewayWithItsOwnCertificateIsLetIn(t *testing.T) {
 	o.expect(2, `are for the network "grid"`, "agent --credentials all/%s --network other --data data", id)
 
 	o.expect(0, "", "authority init --dir other --network grid")
+	o.expect(2, "exists", "enroll --authority other --inventory all.csv --out all")
 	o.expect(0, "", "enroll --authority other --id 9 --out foreign")
 	o.awaitShutOut(first, "9", o.start("foreign"), "untrusted_certificate")
 	o.sh("cat ca/ca.crt >> foreign/ca.crt")

@@ -208,7 +208,7 @@ func (m *Machine) enroll() error {
 	for _, g := range m.scenario.Fleet {
 		orders = append(orders, authority.Order{ID: g.ID, Dir: filepath.Join(m.settings.credentials(), g.ID.String())})
 	}
-	return issuer.Enroll(orders...)
+	return issuer.Enroll(context.Background(), orders...)
 }
 
 func (m *Machine) addWorkers() error {

@@ -25,10 +25,13 @@ func NewAuthority(network string, key ed25519.PrivateKey) (*x509.Certificate, er
 	return create(own, own, key.Public(), key)
 }
 
-// Issue returns a gateway's certificate. Its serial number is made from a random one.
-func Issue(authority *x509.Certificate, key ed25519.PrivateKey, name pkix.Name, random uint64, holder crypto.PublicKey) (*x509.Certificate, error) {
+// SerialFrom makes a serial number from a random one. It always takes eight bytes.
+func SerialFrom(random uint64) *big.Int { return new(big.Int).SetUint64(random>>2 | 1<<62) }
+
+// Issue returns a gateway's certificate.
+func Issue(authority *x509.Certificate, key ed25519.PrivateKey, name pkix.Name, serial *big.Int, holder crypto.PublicKey) (*x509.Certificate, error) {
 	return create(&x509.Certificate{
-		Subject: name, SerialNumber: new(big.Int).SetUint64(random>>2 | 1<<62), // always eight bytes
+		Subject: name, SerialNumber: serial,
 		NotBefore: firstDay, NotAfter: lastDay,
 	}, &x509.Certificate{RawSubject: authority.RawSubject}, holder, key)
 }

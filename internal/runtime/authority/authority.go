@@ -48,7 +48,7 @@ func Open(dir string) (*Authority, error) {
 	trustPath := filepath.Join(dir, TrustFile)
 	key, keyErr := read(filepath.Join(dir, authorityKeyFile), parseKey)
 	trusted, trustErr := read(trustPath, parseCertificates)
-	if err := cmp.Or(keyErr, trustErr); err != nil {
+	if err := cmp.Or(mustHold(dir, authorityKeyFile, "the folder that 'fernmoor authority init' has made"), keyErr, trustErr); err != nil {
 		return nil, err
 	}
 	public, _ := credential.PublicKeyOf(key.Public()) // It has been checked.

@@ -17,7 +17,7 @@ func enrolled(t testing.TB) (string, *Authority) {
 	err := Init(filepath.Join(dir, "ca"), "grid", "")
 	a, openErr := Open(filepath.Join(dir, "ca"))
 	if err = errors.Join(err, openErr); err == nil {
-		err = a.Enroll(Order{ID: 7, Dir: filepath.Join(dir, "own")}, Order{ID: 7, Dir: filepath.Join(dir, "other")})
+		err = a.Enroll(t.Context(), Order{ID: 7, Dir: filepath.Join(dir, "own")}, Order{ID: 7, Dir: filepath.Join(dir, "other")})
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -56,12 +56,13 @@ func TestBadCredentialsGetAnErrorThatNamesTheFile(t *testing.T) {
 
 func TestEveryCertificateIsListedThoughACrashCutALineShort(t *testing.T) {
 	dir, a := enrolled(t)
-	err := errors.Join(file{issuedFile, []byte("0000000000000007 4a")}.write(a.dir, os.O_APPEND, false), a.Enroll(Order{ID: 7, Dir: filepath.Join(dir, "third")}))
+	err := errors.Join(file{issuedFile, []byte("0000000000000007 4a")}.write(a.dir, os.O_APPEND, false), a.Enroll(t.Context(), Order{ID: 7, Dir: filepath.Join(dir, "third")}))
 	third, readErr := ReadCredentials(filepath.Join(dir, "third"))
-	if again := a.Enroll(Order{ID: 7, Dir: filepath.Join(dir, "fourth")}, Order{ID: 7, Dir: filepath.Join(dir, "own")}); again == nil {
+	if again := a.Enroll(t.Context(), Order{ID: 7, Dir: filepath.Join(dir, "fourth")}, Order{ID: 7, Dir: filepath.Join(dir, "own")}); again == nil {
 		t.Error("a key was replaced")
 	}
-	numbers, listErr := a.Issued(7)
+	issued, listErr := a.Issued()
+	numbers := issued[7]
 	if err = errors.Join(err, readErr, listErr); err != nil || len(numbers) != 3 || numbers[2] != third.Number || len(third.Chain) != credential.ShortBytes {
 		t.Fatal(err, numbers, third)
 	}

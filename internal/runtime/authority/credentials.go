@@ -22,7 +22,7 @@ func ReadCredentials(dir string) (*credential.Credentials, error) {
 	chain, chainErr := read(chainPath, parseCertificates)
 	key, keyErr := read(filepath.Join(dir, KeyFile), parseKey)
 	trusted, trustErr := read(trustPath, parseCertificates)
-	if err := cmp.Or(chainErr, keyErr, trustErr); err != nil {
+	if err := cmp.Or(mustHold(dir, KeyFile, "the folder that 'fernmoor enroll' has made for this gateway"), chainErr, keyErr, trustErr); err != nil {
 		return nil, err
 	}
 	network, _, err := credential.ParseName(chain[0].Subject)

@@ -1,6 +1,9 @@
 package authority
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -9,7 +12,10 @@ import (
 	"math/big"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -40,51 +46,71 @@ func (a *Authority) OrderFor(path, dir string) (Order, error) {
 	return Order{id, dir, request.PublicKey}, nil
 }
 
+// Fulfilled reports whether an order's folder has what this authority would write there.
+func (a *Authority) Fulfilled(order Order) bool {
+	chain, chainErr := read(filepath.Join(order.Dir, CertificateFile), parseCertificates)
+	_, keyErr := read(filepath.Join(order.Dir, KeyFile), parseKey)
+	_, trustErr := read(filepath.Join(order.Dir, TrustFile), parseCertificates)
+	if cmp.Or(chainErr, keyErr, trustErr) != nil {
+		return false
+	}
+	_, id, err := credential.ParseName(chain[0].Subject)
+	return err == nil && id == order.ID && bytes.Equal(chain[0].RawIssuer, a.own.RawSubject)
+}
+
 // Enroll writes credentials, unless any of their folders has some. It lists them first, so that none exist that could not be revoked.
-func (a *Authority) Enroll(orders ...Order) error {
+// If the context ends, it leaves no folder half written.
+func (a *Authority) Enroll(ctx context.Context, orders ...Order) error {
 	key, issues := a.key.(ed25519.PrivateKey)
 	if !issues || !a.own.IsCA {
 		return invalid.Errorf("the authority in %s only revokes: make a request with 'fernmoor enroll --request', and have your CA sign it", a.dir)
 	}
-	made, list, trust := make([][]file, len(orders)), make([]issue, len(orders)), trustFile(a.trusted)
+	list := make([]issue, len(orders))
 	for i, order := range orders {
 		names := []string{CertificateFile, TrustFile}
 		if order.holder == nil {
-			own := newKey()
-			order.holder, made[i], names = own.Public(), []file{keyFile(KeyFile, own)}, append(names, KeyFile)
+			names = append(names, KeyFile)
 		}
 		if err := vacant(order.Dir, names...); err != nil {
 			return err
 		}
 		var random [8]byte
 		_, _ = rand.Read(random[:]) // It is documented never to fail.
-		certificate, err := credential.Issue(a.own, key, credential.GatewayName(a.Trust.Network(), order.ID), binary.BigEndian.Uint64(random[:]), order.holder)
-		if err != nil {
-			return err
-		}
-		made[i], list[i] = append(made[i], pemFile(CertificateFile, certificateBlock, certificate.Raw), trust), issue{order.ID, certificate.SerialNumber}
+		list[i] = issue{order.ID, credential.SerialFrom(binary.BigEndian.Uint64(random[:]))}
 	}
 	if err := formatIssued(list).write(a.dir, os.O_APPEND, true); err != nil {
 		return err
 	}
-	for i, order := range orders {
-		if err := create(order.Dir, false, made[i]...); err != nil {
-			return err
-		}
+	group, working := errgroup.WithContext(ctx)
+	group.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for i := 0; i < len(orders) && working.Err() == nil; i++ {
+		group.Go(func() error { return a.fulfill(orders[i], list[i].serial, key) })
 	}
-	return nil
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-// Issued returns the numbers of all certificates that have been issued here for an id.
-func (a *Authority) Issued(id skipplus.ID) (numbers []credential.Number, err error) {
+func (a *Authority) fulfill(order Order, serial *big.Int, key ed25519.PrivateKey) error {
+	files := []file{trustFile(a.trusted)}
+	if order.holder == nil {
+		own := newKey()
+		order.holder, files = own.Public(), append(files, keyFile(KeyFile, own))
+	}
+	certificate, err := credential.Issue(a.own, key, credential.GatewayName(a.Trust.Network(), order.ID), serial, order.holder)
+	if err != nil {
+		return err
+	}
+	return create(order.Dir, false, append(files, pemFile(CertificateFile, certificateBlock, certificate.Raw))...)
+}
+
+// Issued returns the numbers of all certificates that have been issued here, by id.
+func (a *Authority) Issued() (map[skipplus.ID][]credential.Number, error) {
+	numbers := map[skipplus.ID][]credential.Number{}
 	if !a.own.IsCA {
-		return nil, nil
+		return numbers, nil
 	}
 	list, err := readIssued(a.dir)
 	for _, each := range list {
-		if each.id == id {
-			numbers = append(numbers, credential.NumberOf(id, each.serial))
-		}
+		numbers[each.id] = append(numbers[each.id], credential.NumberOf(each.id, each.serial))
 	}
 	return numbers, err
 }

@@ -109,6 +109,14 @@ func read[T any](path string, parse func(string) (T, error)) (value T, err error
 	return value, nil
 }
 
+// mustHold says what kind of folder is wanted, if one lacks the file that makes it so.
+func mustHold(dir, name, wanted string) error {
+	if _, err := os.Stat(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return invalid.Errorf("%w: give %s", err, wanted)
+	}
+	return nil
+}
+
 // file is one that is about to be written.
 type file struct {
 	name    string
@@ -138,6 +146,9 @@ func trustFile(certificates []*x509.Certificate) file {
 
 // vacant refuses a folder that has any of some files. No key is ever replaced.
 func vacant(dir string, names ...string) error {
+	if info, err := os.Stat(dir); dir == "" || err == nil && !info.IsDir() {
+		return invalid.Errorf("%q is no folder, and cannot become one", dir)
+	}
 	for _, name := range names {
 		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
 			return invalid.Errorf("%s exists, and is left as it is: give another folder, or move that one away", filepath.Join(dir, name))

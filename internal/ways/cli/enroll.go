@@ -66,10 +66,12 @@ func (f *enrollFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if f.inventory != "" {
-		return tell(cmd, issuer.Enroll(orders...), "Enrolled %d in %s, with a folder for each. Give each gateway only its own.", len(orders), f.out)
+	if f.inventory == "" {
+		return tell(cmd, issuer.Enroll(cmd.Context(), orders...), "Enrolled %v in %s.", orders[0].ID, f.out)
 	}
-	return tell(cmd, issuer.Enroll(orders...), "Enrolled %v in %s.", orders[0].ID, f.out)
+	listed := len(orders)
+	orders = slices.DeleteFunc(orders, issuer.Fulfilled)
+	return tell(cmd, issuer.Enroll(cmd.Context(), orders...), "Enrolled %d in %s, where %d had their folders already. Give each gateway only its own.", len(orders), f.out, listed-len(orders))
 }
 
 func (f *enrollFlags) orders(issuer *authority.Authority) (orders []authority.Order, err error) {

@@ -87,8 +87,14 @@ func (f *revokeFlags) sign(ctx context.Context, signer *authority.Authority, age
 		}
 		return []wire.Entry{signer.Revocation(credential.FleetKey, 1)}, err
 	}
+	var issued map[fernmoor.ID][]credential.Number
+	if len(f.serials) == 0 {
+		if issued, err = signer.Issued(); err != nil {
+			return nil, err
+		}
+	}
 	for _, id := range ids {
-		numbers, err := f.numbers(signer, id)
+		numbers, err := f.numbers(issued, id)
 		if err != nil {
 			return nil, err
 		}
@@ -99,7 +105,7 @@ func (f *revokeFlags) sign(ctx context.Context, signer *authority.Authority, age
 	return entries, nil
 }
 
-func (f *revokeFlags) numbers(signer *authority.Authority, text string) (numbers []credential.Number, err error) {
+func (f *revokeFlags) numbers(issued map[fernmoor.ID][]credential.Number, text string) (numbers []credential.Number, err error) {
 	id, err := fernmoor.ParseID(text)
 	if err != nil {
 		return nil, err
@@ -112,9 +118,9 @@ func (f *revokeFlags) numbers(signer *authority.Authority, text string) (numbers
 		numbers = append(numbers, credential.NumberOf(id, serial))
 	}
 	if len(numbers) == 0 {
-		numbers, err = signer.Issued(id)
+		numbers = issued[id]
 	}
-	if len(numbers) == 0 && err == nil {
+	if len(numbers) == 0 {
 		err = invalid.Errorf("nothing is revoked: this authority has issued nothing for %v. For a certificate of your own CA, give --serial", id)
 	}
 	return numbers, err

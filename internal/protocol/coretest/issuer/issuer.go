@@ -46,7 +46,7 @@ func New(name string) *Authority {
 func (a *Authority) Enroll(id skipplus.ID) *credential.Credentials {
 	a.issued++
 	key := keyFrom(a.name, a.issued)
-	certificate := sure(credential.Issue(a.certificate, a.key, credential.GatewayName(skipplus.DefaultNetwork, id), a.issued<<8, key.Public()))
+	certificate := sure(credential.Issue(a.certificate, a.key, credential.GatewayName(skipplus.DefaultNetwork, id), credential.SerialFrom(a.issued<<8), key.Public()))
 	return sure(credential.New(a.trust, []*x509.Certificate{certificate}, key))
 }
 
