@@ -17,8 +17,6 @@ const (
 	longestTrial = 40 * time.Second
 	// CallGap is the least time between two calls to other gateways.
 	CallGap = 3 * TryGap
-	// NotableLag is one that all neighbors are told of.
-	NotableLag = 250 * time.Millisecond
 	// HeavyLoss of its tries is one that a gateway tells all its neighbors of. The figure is rough and soon old, so they allow for the worst.
 	HeavyLoss = 0.25
 	// A round trip over longestRoundTrip is junk.
@@ -34,6 +32,8 @@ const (
 	doubtOdds, verdictOdds, stormOdds, loneOdds = -8.0, -16.0, -12.0, -28.0
 	// leastLoss is assumed however little has been seen.
 	leastLoss = 0.04
+	// worseEdge is how much more than the mean is lost where both ends are in bad weather.
+	worseEdge = 1.25
 )
 
 // A link that may be jammed is taken to lose fragileLoss of the tries, and to keep the rest for jammedTakes. They lie
