@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/asn1"
+	"math/big"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -38,30 +39,54 @@ func (t *Trust) pack(id skipplus.ID, chain []*x509.Certificate) (packed []byte) 
 	}
 	leaf, tag := chain[0], tagOf(chain[0].RawIssuer)
 	key, _ := leaf.PublicKey.(ed25519.PublicKey)
-	if short := slices.Concat(tag[:], leaf.SerialNumber.Bytes(), key, leaf.Signature); bytes.Equal(t.unpack(id, short), packed) {
+	short := slices.Concat(tag[:], leaf.SerialNumber.Bytes(), key, leaf.Signature)
+	if issuer := t.issuers[tag]; issuer != nil && len(chain) == 1 && len(short) == ShortBytes && bytes.Equal(issuer.signedPart(id, short), leaf.RawTBSCertificate) {
 		return short
 	}
 	return packed
 }
 
-// unpack returns a chain in DER.
-func (t *Trust) unpack(id skipplus.ID, packed []byte) []byte {
-	if len(packed) != ShortBytes {
-		return packed
-	}
-	subject, _ := asn1.Marshal(GatewayName(t.network, id).ToRDNSequence()) // Without it, the certificate does not parse.
+// issuer is the authorities of one name, and the signed part of what they issue, with blanks.
+type issuer struct {
+	authorities []*x509.Certificate
+	form        []byte
+	// These are where the blanks begin. That of the key comes last.
+	serialAt, idAt int
+}
+
+func newIssuer(network string, name []byte) *issuer {
+	subject, _ := asn1.Marshal(GatewayName(network, 0).ToRDNSequence()) // Without it, no signature fits.
 	algorithm := element(der.SEQUENCE, element(der.OBJECT_IDENTIFIER, []byte{43, 101, 112}))
-	bits := func(content []byte) []byte { return element(der.BIT_STRING, []byte{0}, content) }
 	const version3 = 2
-	signed := element(der.SEQUENCE,
+	serial := bytes.Repeat([]byte{0xff}, keyAt-serialAt)
+	form := element(der.SEQUENCE,
 		element(der.Tag(0).Constructed().ContextSpecific(), element(der.INTEGER, []byte{version3})),
-		element(der.INTEGER, packed[serialAt:keyAt]),
+		element(der.INTEGER, serial),
 		algorithm,
-		t.issuers[[serialAt]byte(packed)],
+		name,
 		element(der.SEQUENCE, element(der.UTCTime, []byte("700101000000Z")), element(der.GeneralizedTime, []byte("99991231235959Z"))),
 		subject,
-		element(der.SEQUENCE, algorithm, bits(packed[keyAt:signatureAt])))
-	return element(der.SEQUENCE, signed, algorithm, bits(packed[signatureAt:]))
+		element(der.SEQUENCE, algorithm, element(der.BIT_STRING, make([]byte, 1+ed25519.PublicKeySize))))
+	return &issuer{form: form, serialAt: bytes.Index(form, serial), idAt: bytes.LastIndex(form, []byte(gatewayPrefix)) + len(gatewayPrefix)}
+}
+
+func (i *issuer) signedPart(id skipplus.ID, short []byte) []byte {
+	signed := slices.Clone(i.form)
+	copy(signed[i.serialAt:], short[serialAt:keyAt])
+	copy(signed[i.idAt:], id.String())
+	copy(signed[len(signed)-ed25519.PublicKeySize:], short[keyAt:signatureAt])
+	return signed
+}
+
+// checkShort has nothing to parse: if the signature fits, the certificate is the form, which names this id and network, and has no extension.
+func (t *Trust) checkShort(id skipplus.ID, short []byte) (Holder, error) {
+	if issuer := t.issuers[[serialAt]byte(short)]; issuer != nil {
+		c := x509.Certificate{RawTBSCertificate: issuer.signedPart(id, short), SignatureAlgorithm: x509.PureEd25519, Signature: short[signatureAt:]}
+		if slices.ContainsFunc(issuer.authorities, func(authority *x509.Certificate) bool { return c.CheckSignatureFrom(authority) == nil }) {
+			return Holder{id, NumberOf(id, new(big.Int).SetBytes(short[serialAt:keyAt])), PublicKey(short[keyAt:signatureAt])}, nil
+		}
+	}
+	return Holder{}, ErrUntrusted
 }
 
 func element(tag der.Tag, content ...[]byte) []byte {

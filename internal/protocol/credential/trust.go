@@ -1,6 +1,7 @@
 package credential
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/x509"
 	"errors"
@@ -17,21 +18,22 @@ var ErrUntrusted = errors.New("no trusted authority has issued it")
 type Trust struct {
 	network string
 	roots   *x509.CertPool
-	// issuers has the subjects of the roots, by their tags.
-	issuers  map[[serialAt]byte][]byte
+	// issuers has the roots, by the tags of their subjects.
+	issuers  map[[serialAt]byte]*issuer
 	revokers []PublicKey
 }
 
 // NewTrust takes authorities, which may issue and revoke, and the certificates that they have issued to a [RevokerName].
 func NewTrust(network string, certificates []*x509.Certificate) (*Trust, error) {
-	t := &Trust{network: network, roots: x509.NewCertPool(), issuers: map[[serialAt]byte][]byte{}}
+	t := &Trust{network: network, roots: x509.NewCertPool(), issuers: map[[serialAt]byte]*issuer{}}
 	for _, c := range certificates {
 		if err := checkRole(c); err != nil {
 			return nil, err
 		}
 		if c.IsCA {
 			t.roots.AddCert(undated(c))
-			t.issuers[tagOf(c.RawSubject)] = c.RawSubject
+			named := cmp.Or(t.issuers[tagOf(c.RawSubject)], newIssuer(network, c.RawSubject))
+			t.issuers[tagOf(c.RawSubject)], named.authorities = named, append(named.authorities, c)
 		}
 	}
 	if len(t.issuers) == 0 {
@@ -103,10 +105,10 @@ func (t *Trust) Check(id skipplus.ID, packed []byte) (Holder, error) {
 	if len(packed) > MaxChainBytes {
 		return Holder{}, fmt.Errorf("its chain has %d bytes: the most is %d, so list the intermediate CAs among the trusted", len(packed), MaxChainBytes)
 	}
-	if len(packed) == ShortBytes && t.issuers[[serialAt]byte(packed)] == nil {
-		return Holder{}, ErrUntrusted
+	if len(packed) == ShortBytes {
+		return t.checkShort(id, packed)
 	}
-	chain, err := x509.ParseCertificates(t.unpack(id, packed))
+	chain, err := x509.ParseCertificates(packed)
 	if err != nil || len(chain) == 0 {
 		return Holder{}, errors.Join(errors.New("it is no certificate"), err)
 	}

@@ -128,13 +128,14 @@ func (r *Retirements) Synced(n *overlay.Neighbor) {
 	if !n.Confirmed() {
 		return
 	}
-	since := r.Self.Now - r.Self.Lag - safety.LongestRoundTrip
+	// A moment needs no allowance for a queue, as it is compared with a margin.
+	since, likely := r.Self.Now-r.Self.Lag-safety.LongestRoundTrip, r.Self.Now-r.Self.Lag-n.RoundTrip()
 	if n.EchoedAt() == r.Self.Now && n.RoundTrip() > 0 {
-		since = r.Self.Now - r.Self.Lag - n.RoundTrip()
+		since = likely
 	}
 	r.Sighted(since, n.Pointer)
 	s := r.sightingOf(n.ID)
-	if at, seen := r.tickAt(since), (Sighting{n.ID, r.timeline.momentOf(since)}); s == nil {
+	if at, seen := r.tickAt(since), (Sighting{n.ID, r.timeline.momentOf(likely)}); s == nil {
 		s = r.addSighting(sighting{Sighting: seen, at: at})
 	} else if at > s.at || s.check != s.hash() {
 		s.Sighting, s.at = seen, at

@@ -51,7 +51,7 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 		return err
 	}
 	a.logStart(settings)
-	go a.shareMemory()
+	go a.shareMemory(os.Getenv("GOGC") == "" && scaleOf(settings, 1) > 1)
 	go a.awaitPowerFailures(ctx, powerFailures)
 	a.supervise(ctx, hangups)
 	a.log.Info("stopping")

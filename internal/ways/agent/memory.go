@@ -15,6 +15,8 @@ const (
 	recheckEvery = 10 * time.Second
 	// Clients are charged before they use memory. So unless they are idle, the gateway's part is taken to shrink only slowly.
 	idleClients, shrinkPerSecond = 2 << 20, 256 << 10
+	// An agent with a raised budget leaves busyGarbage times its live memory uncollected, so that it collects seldom.
+	busyGarbage = 4
 )
 
 // ownMemory estimates what the gateway holds apart from its clients: a wide watch, its record and its roster.
@@ -32,8 +34,15 @@ func (o *ownMemory) update(now time.Time, used, charged int64) {
 	o.bytes, o.at = max(used-charged, least, 0), now
 }
 
+// garbagePercent is for such an agent. Only its clients may take it beyond an ordinary one's limit, and not a wide watch.
+func garbagePercent(used, own int64, gateways int) int {
+	own = min(own, used)
+	room := max((softLimitBytes-collectorsRoom/2)*int64(gateways)-own, own/4)
+	return int(100 * (busyGarbage*(used-own) + min(busyGarbage*own, room)) / max(used, 1))
+}
+
 // shareMemory gives the clients what the gateway leaves. Memory grows only between collections, so it looks after each.
-func (a *agent) shareMemory() {
+func (a *agent) shareMemory(busy bool) {
 	debug.FreeOSMemory() // The last collection may have come before the record was read.
 	var own ownMemory
 	collected := make(chan struct{}, 1)
@@ -42,7 +51,10 @@ func (a *agent) shareMemory() {
 		var recheck <-chan time.Time
 		if server := a.doors.anyAPI(); server != nil {
 			metrics.Read(samples)
-			own.update(time.Now(), int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()), server.Held())
+			used := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+			if own.update(time.Now(), used, server.Held()); busy {
+				debug.SetGCPercent(garbagePercent(used, own.bytes, len(a.members)))
+			}
 			if watches := server.Allow(debug.SetMemoryLimit(-1) - collectorsRoom - own.bytes); watches < math.MaxInt {
 				for _, m := range a.members {
 					m.node.KeepWatches(watches)
