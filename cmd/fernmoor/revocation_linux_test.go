@@ -146,7 +146,7 @@ func TestRevocationsAreTimedUnderLoad(t *testing.T) {
 	for i := range size {
 		id := fernmoor.ID((1+i/feederSize)<<32 + i%feederSize)
 		d.configs[i] = node.Config{
-			ID: id, Keys: []fernmoor.Key{}, Credentials: d.authority.Enroll(id), DataDir: filepath.Join(dir, id.String()), Seeds: nodetest.Seeds(d.nodes[i/2:min(i/2+1, i)]...),
+			ID: id, Keys: []fernmoor.Key{}, Credentials: d.authority.Enroll(id), DataDir: filepath.Join(dir, id.String()), Seeds: nodetest.Seeds(d.nodes[i/2 : min(i/2+1, i)]...),
 			TakeSeat: loops.TakeSeat, Faults: node.Faults{Link: scenario.FieldLink().Profile()},
 		}
 		d.start(i)
