@@ -80,3 +80,12 @@ The tunnel took about half of each machine's CPU.
 [That change](busy-or-starved.md) ends the collapse of 1,500 gateways on one core. But a veto's cost grew with the fleet, so one machine cannot say:
 
 6. Does it end the flood among 60,000, and what is the next cause? The rig is the same, so that the runs compare.
+
+It does. Both runs are of f0982d05, and cost 72 core-hours.
+
+| Run | Cold start, s | Gave up | Storm p99, s | Exact again, s | Join p99, s | Living evicted | GB | Broken |
+|---|---|---|---|---|---|---|---|---|
+| `storm` 53101 | 29.6 | 55 of 963,000 | 3.8 | 8.3; 13.2 | 16.5 | 4 | 8.2 | P1 (4 late), two targets |
+| `partition` 53103 | 30.0, and one machine later | 20 of 1,601,000 | 4.6 | 7.0; 3.2 | 1.4 | 0 | 6.8 | One target |
+
+The late answers were all at one returning machine. Two targets were missed because about ten gateways went on getting temporary pointers, and one because a join took 19 s.
