@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/warm"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -83,6 +84,14 @@ func (n *Node) observe(o observation) {
 func (n *Node) enqueue(e event) {
 	n.queue.Push(e)
 	n.shard.wake(n, e.At)
+}
+
+// warm readies the node for its part of a window. A small fleet stays in the cache by itself.
+func (n *Node) warm() {
+	warm.Value(n)
+	if g := n.current(); g != nil {
+		g.Warm()
+	}
 }
 
 // runTo handles all that is due before end, and returns when more is due.

@@ -73,6 +73,7 @@ func (s *shard) run(w *World, end time.Duration) {
 			if n := s.nodes[i]; n.team != nil {
 				earliest = min(earliest, n.team.runTo(end))
 			} else {
+				n.warm()
 				s.due[i] = n.runTo(end)
 			}
 		}
