@@ -40,3 +40,41 @@ func TestWhatLookoutsCoverAgreesWithTryingAllBits(t *testing.T) {
 		}
 	}
 }
+
+func TestTheChanceThatIsKeptUpAgreesWithOneTakenAfresh(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 50 {
+		sight, own := randomSight(random)
+		var all lookouts
+		want := 0.0
+		for i, g := range sight {
+			chance := all.covered()
+			if noticed, _ := all.pass(g.top); noticed && i > own {
+				want += allTops / float64(chance)
+			}
+			if g.looks {
+				all = all.with(g.top)
+			}
+		}
+		if got := countBeyond(sight, own); got != want {
+			t.Fatalf("it counts %v, want %v", got, want)
+		}
+	}
+}
+
+func BenchmarkCountBeyond(b *testing.B) {
+	sight, own := randomSight(rand.New(rand.NewPCG(1, 1)))
+	for b.Loop() {
+		countBeyond(sight, own)
+	}
+}
+
+// randomSight is as large as at 60,000, and as full of kin.
+func randomSight(random *rand.Rand) (sight []sighted, own int) {
+	for range 1200 {
+		sight = append(sight, sighted{top: uint16(random.Uint32()) >> random.IntN(16), looks: random.IntN(26) == 0})
+	}
+	own = random.IntN(len(sight))
+	sight[own].looks = true
+	return sight, own
+}
