@@ -14,14 +14,16 @@ import (
 // Workspace is the scratch memory that a gateway needs only during a call.
 // Gateways that are never called at the same time may share one, which keeps it in the processor's cache.
 type Workspace struct {
-	port  session.Workspace
-	table overlay.Workspace
+	port   session.Workspace
+	table  overlay.Workspace
+	roster roster.Workspace
 }
 
 // Use replaces Config.Workspace.
 func (g *Gateway) Use(workspace *Workspace) {
 	g.port.Use(&workspace.port)
 	g.table.Use(&workspace.table)
+	g.roster.Use(&workspace.roster)
 }
 
 // SetKeys replaces Config.Keys.

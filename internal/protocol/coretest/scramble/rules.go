@@ -56,6 +56,7 @@ var spared = map[string]string{
 	"pacer.gate.lookup":     sent,
 	"pacer.gate.peak":       reported,
 
+	"roster.Roster.work":        scratch,
 	"overlay.Table.lists":       scratch,
 	"overlay.Neighbor.Pointer":  link,
 	"contact.candidate.Pointer": link,
