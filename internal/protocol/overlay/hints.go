@@ -50,6 +50,8 @@ func (h *Hint) Shunned(now Tick) bool {
 type Hints struct {
 	Entries   []Hint
 	addresses addressBook
+	// edits counts the changes.
+	edits uint64
 }
 
 // Pointer returns a hint with its address.
@@ -126,7 +128,7 @@ func (x *Hints) insert(holder uint16, added []sighting) {
 		copy(all[i+placed+1:], x.Entries[i:])
 		all[i+placed], x.Entries = h, x.Entries[:i]
 	}
-	x.Entries = all
+	x.Entries, x.edits = all, x.edits+uint64(len(added))
 }
 
 // resize makes room for so many entries and a few more. Doubling would waste more than the rest of the gateway uses.
@@ -161,7 +163,7 @@ func (x *Hints) remove(holder uint16, id skipplus.ID) (wire.Pointer, bool) {
 	for i := x.Search(id); x.Has(i) && x.Entries[i].ID == id; i++ {
 		if x.Entries[i].Holder == holder {
 			pointer := x.Pointer(x.Entries[i])
-			x.Entries = slices.Delete(x.Entries, i, i+1)
+			x.Entries, x.edits = slices.Delete(x.Entries, i, i+1), x.edits+1
 			return pointer, true
 		}
 	}
@@ -180,7 +182,11 @@ func (x *Hints) viewOf(holder uint16) []wire.Pointer {
 
 func (x *Hints) removeView(holder uint16) {
 	x.Entries = slices.DeleteFunc(x.Entries, func(h Hint) bool { return h.Holder == holder })
+	x.edits++
 }
+
+// Edition changes whenever a neighbor or a hint comes or goes, and at each audit.
+func (t *Table) Edition() uint64 { return t.self.Counters.NeighborChanges + t.Hints.edits }
 
 // TopBits returns the part of a gateway's bits that its hints keep.
 func TopBits(bits skipplus.Bits) uint16 { return uint16(bits >> 48) }

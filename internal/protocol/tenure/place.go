@@ -16,6 +16,8 @@ type place struct {
 	// holders held this gateway when it was placed.
 	holders  []skipplus.ID
 	reviewAt base.Time
+	// clearIn is the edition of the table in which the rule last picked only neighbors.
+	clearIn uint64
 }
 
 type obstacle struct {
@@ -116,15 +118,25 @@ func (t *Tenure) held() bool {
 			note(n.ID)
 		}
 	}
+	t.place.eachUnheld(t.Table, note)
+	return !blocked && slices.ContainsFunc(t.Table.Neighbors, (*overlay.Neighbor).InOrder)
+}
+
+// eachUnheld shows note the gateways in range that are no neighbors. A joiner looks twenty times a second, mostly at the same table.
+func (p *place) eachUnheld(table *overlay.Table, note func(skipplus.ID)) {
+	if p.clearIn == table.Edition() && !slices.ContainsFunc(table.Neighbors, (*overlay.Neighbor).PresumedDead) {
+		return
+	}
+	p.clearIn = table.Edition()
 	for _, side := range base.BothSides {
-		t.Table.Rule().Picks(side, func(h *overlay.Hint) bool {
-			if t.Table.Neighbors.Find(h.ID) == nil {
+		table.Rule().Picks(side, func(h *overlay.Hint) bool {
+			if table.Neighbors.Find(h.ID) == nil {
+				p.clearIn = 0
 				note(h.ID)
 			}
 			return true
 		})
 	}
-	return !blocked && slices.ContainsFunc(t.Table.Neighbors, (*overlay.Neighbor).InOrder)
 }
 
 // PlacedAt is when this gateway found its place, or never while it looks for it.
