@@ -49,7 +49,7 @@ func (q *Queue[T]) Push(entry Entry[T]) {
 
 // Pop removes the first entry of a queue that is not empty.
 func (q *Queue[T]) Pop() Entry[T] {
-	const keptCapacity = 16
+	const keptCapacity = 64
 	first, size := q.entries[0], len(q.entries)-1
 	last, hole := &q.entries[size], 0
 	for child := 1; child < size; child = 2*hole + 1 {

@@ -25,7 +25,7 @@ func (c *Checked[T]) Held() bool { return c.check != 0 && c.check == CheckOf(c.v
 
 // Get returns that value, or else zero.
 func (c *Checked[T]) Get() (value T) {
-	if c.Held() {
+	if c.value != value && c.Held() { // zero needs no check
 		return c.value
 	}
 	return value

@@ -73,8 +73,14 @@ type evidence struct {
 
 // triesFor returns how many tries a living peer fails with these odds, as a natural logarithm, if each is lost with this chance.
 func triesFor(odds, loss float64) uint8 {
-	return uint8(min(math.Ceil(odds/math.Log(min(max(loss, leastLoss), 0.9))), base.TryMask))
+	each := leastLossOdds
+	if loss > leastLoss {
+		each = math.Log(min(loss, 0.9))
+	}
+	return uint8(min(math.Ceil(odds/each), base.TryMask))
 }
+
+var leastLossOdds = math.Log(leastLoss)
 
 // VerdictTries returns how many tries must go unanswered, if each is lost with this chance.
 func VerdictTries(loss float64) uint8 { return max(triesFor(verdictOdds, loss), fewestTries) }

@@ -17,6 +17,7 @@ func (a *asker) planMore(s *search) int {
 	}
 	s.dropRuledOut()
 	ids := s.nextExpected(a.Roster, min(s.limit+spareEntries/2, s.room()))
+	s.entries = slices.Grow(s.entries, len(ids))
 	for _, id := range ids {
 		s.enter(id)
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -39,6 +40,8 @@ func (c *codec) tail(word uint64, size int) uint64 {
 			bytes = append(bytes, byte(word>>shift))
 		}
 		c.bytes = bytes
+	case len(bytes) >= 8:
+		word, c.bytes = word>>(8*size)<<(8*size)|binary.BigEndian.Uint64(bytes)>>(64-8*size), bytes[size:]
 	default:
 		read := min(size, len(bytes))
 		word >>= 8 * size
