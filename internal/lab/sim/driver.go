@@ -16,6 +16,8 @@ const (
 	// socketDatagrams is about what Linux's default receive buffer holds for a paused process.
 	socketDatagrams = 128
 	serialBits      = 40
+	// A fleet under cachedFleet mostly stays in the cache.
+	cachedFleet = 200
 )
 
 // driver is a Node as its core sees it. Its methods run on the workers, so
@@ -86,8 +88,11 @@ func (n *Node) enqueue(e event) {
 	n.shard.wake(n, e.At)
 }
 
-// warm readies the node for its part of a window. A small fleet stays in the cache by itself.
-func (n *Node) warm() {
+// warm readies a node for its part of a window.
+func (w *World) warm(n *Node) {
+	if len(w.nodes) < cachedFleet {
+		return
+	}
 	warm.Value(n)
 	if g := n.current(); g != nil {
 		g.Warm()

@@ -73,7 +73,7 @@ func (s *shard) run(w *World, end time.Duration) {
 			if n := s.nodes[i]; n.team != nil {
 				earliest = min(earliest, n.team.runTo(end))
 			} else {
-				n.warm()
+				w.warm(n)
 				s.due[i] = n.runTo(end)
 			}
 		}
