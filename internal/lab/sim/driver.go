@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/warm"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -15,6 +16,8 @@ const (
 	// socketDatagrams is about what Linux's default receive buffer holds for a paused process.
 	socketDatagrams = 128
 	serialBits      = 40
+	// A fleet under cachedFleet mostly stays in the cache.
+	cachedFleet = 200
 )
 
 // driver is a Node as its core sees it. Its methods run on the workers, so
@@ -83,6 +86,17 @@ func (n *Node) observe(o observation) {
 func (n *Node) enqueue(e event) {
 	n.queue.Push(e)
 	n.shard.wake(n, e.At)
+}
+
+// warm readies a node for its part of a window.
+func (w *World) warm(n *Node) {
+	if len(w.nodes) < cachedFleet {
+		return
+	}
+	warm.Value(n)
+	if g := n.current(); g != nil {
+		g.Warm()
+	}
 }
 
 // runTo handles all that is due before end, and returns when more is due.
