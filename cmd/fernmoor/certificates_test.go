@@ -161,6 +161,7 @@ func TestAUtilitysOwnCAIssuesTheCertificates(t *testing.T) {
 	o.awaitFound(second, "3", third)
 	o.expect(2, "only revokes", "enroll --authority revoker --id 4 --out 4")
 	o.expect(2, "--serial", "revoke 3 --authority revoker --api %s", first.API)
+	o.expect(4, "still runs", "revoke 3 --serial 1234 --authority revoker --api %s", first.API)
 	o.expect(0, "", "revoke 3 --%s --authority revoker --api %s", o.sh("openssl x509 -in 3/gateway.crt -noout -serial"), first.API)
 	o.awaitShutOut(second, "3", third, "revoked")
 }

@@ -22,10 +22,12 @@ type datagram struct {
 	shown   credential.Number
 }
 
+var notarized = wire.KindsOf(&wire.Query{}, &wire.Report{}, &wire.Bundle{}, &wire.Sync{}, &wire.Subscribe{}, &wire.Update{}, &wire.Goodbye{}, &wire.Gone{})
+
 // Notarize returns a datagram's messages with the proofs that they need. Those that do not fit follow in another.
 func (g *Guard) Notarize(to netip.AddrPort, messages []byte, room int) []byte {
 	d := &datagram{to: to, payload: messages, room: room}
-	for message := range g.decoder.All(messages) {
+	for message := range g.decoder.Among(messages, notarized) {
 		switch m := message.(type) {
 		case *wire.Query:
 			if m.To.ID == m.Subject && !m.Origin.IsValid() && g.canPassOn(m.To) && d.room > session.MaxMessageBytes/8 {
@@ -164,14 +166,14 @@ func (g *Guard) addFarewell(d *datagram, gone run) {
 	}
 }
 
-// onDemand signs an address of its own afresh, in case what it has been sending is junk.
 func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
 	var proof *wire.Proof
 	switch own := g.isOwn(m.Pointer); {
 	case own && m.Nonce != 0:
 		proof = g.answer(m.Nonce, challenge{at: m.Address, token: m.Token})
-	case own:
+	case own && !g.signedAfresh: // What it has been sending may be junk.
 		g.located.Put(m.Pointer, signed{}, aPage)
+		g.signedAfresh = true
 		fallthrough
 	case m.Nonce == 0:
 		proof = g.locate(m.Pointer)

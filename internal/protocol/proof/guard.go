@@ -70,6 +70,8 @@ type Guard struct {
 	secrets   [2][4]uint64
 	renewedAt base.Time
 	agedAt    base.Time
+	// signedAfresh: a demand has had this gateway sign for its address since the last audit.
+	signedAfresh bool
 
 	waiting waiting
 	decoder *wire.Decoder
@@ -140,6 +142,7 @@ func (g *Guard) Renew() {
 // Audit ages what is kept. Junk needs no more: it proves nothing that is asked about, or fails and is asked for again.
 func (g *Guard) Audit() {
 	now := g.Self.Now
+	g.signedAfresh = false
 	if (now - g.renewedAt).Abs() > 2*holdFor {
 		g.Renew()
 		g.answered.Age()

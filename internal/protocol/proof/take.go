@@ -12,10 +12,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+var taken = wire.KindsOf(&wire.From{}, &wire.Certificate{}, &wire.Proof{})
+
 // Take takes in the proofs among a datagram's messages. It comes before any of those is read.
 func (g *Guard) Take(from *session.Sender, messages []byte) {
 	sender := from.Address
-	for message := range g.decoder.All(messages) {
+	for message := range g.decoder.Among(messages, taken) {
 		switch m := message.(type) {
 		case *wire.From:
 			sender = m.Address

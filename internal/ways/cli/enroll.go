@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -71,7 +72,10 @@ func (f *enrollFlags) run(cmd *cobra.Command) error {
 	}
 	listed := len(orders)
 	orders = slices.DeleteFunc(orders, issuer.Fulfilled)
-	return tell(cmd, issuer.Enroll(cmd.Context(), orders...), "Enrolled %d in %s, where %d had their folders already. Give each gateway only its own.", len(orders), f.out, listed-len(orders))
+	if err = issuer.Enroll(cmd.Context(), orders...); errors.Is(err, context.Canceled) {
+		return errors.New("interrupted: run it again to enroll the rest")
+	}
+	return tell(cmd, err, "Enrolled %d in %s, where %d had their folders already. Give each gateway only its own.", len(orders), f.out, listed-len(orders))
 }
 
 func (f *enrollFlags) orders(issuer *authority.Authority) (orders []authority.Order, err error) {

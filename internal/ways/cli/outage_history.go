@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"time"
 
@@ -46,12 +47,15 @@ func parseSince(text string) (func(now time.Time) time.Time, error) {
 	if ago, err := time.ParseDuration(text); err == nil && ago >= 0 {
 		return func(now time.Time) time.Time { return now.Add(-ago) }, nil
 	}
+	if days, err := strconv.ParseUint(strings.TrimSuffix(text, "d"), 10, 16); err == nil && strings.HasSuffix(text, "d") {
+		return func(now time.Time) time.Time { return now.AddDate(0, 0, -int(days)) }, nil
+	}
 	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02 15:04", time.DateOnly} {
 		if since, err := time.ParseInLocation(layout, text, time.Local); err == nil || text == "" {
 			return func(time.Time) time.Time { return since }, nil
 		}
 	}
-	return nil, usageError(fmt.Errorf(`--since %.40q must be a length of time such as 48h, or a date such as 2027-01-08 or "2027-01-08 14:30"`, text))
+	return nil, usageError(fmt.Errorf(`--since %.40q must be a length of time such as 48h or 7d, or a date such as 2027-01-08 or "2027-01-08 14:30"`, text))
 }
 
 func readHistory(ctx context.Context, agent *client.Client, ids []fernmoor.Range) (report *outages.Report, last fernmoor.StoredEvent, err error) {

@@ -16,6 +16,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/authority"
 )
@@ -66,7 +67,10 @@ func (f *revokeFlags) run(cmd *cobra.Command, agent *client.Client, ids []string
 	for i, e := range entries {
 		signed[i] = fernmoor.Revocation{Number: e.Key, Version: e.Version, Signature: []byte(e.Note)}
 	}
-	switch err = agent.Revoke(cmd.Context(), signed...); {
+	if err = agent.Revoke(cmd.Context(), signed...); err == nil && len(f.serials) > 0 {
+		err = confirmGone(cmd.Context(), agent, ids[0])
+	}
+	switch {
 	case err == nil && f.json:
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(fernmoor.Revocations{Revocations: signed})
 	case f.renew:
@@ -75,6 +79,17 @@ func (f *revokeFlags) run(cmd *cobra.Command, agent *client.Client, ids []string
 		return tell(cmd, err, "Only certificates count now. The key file is useless within a minute: take it out of each gateway's settings.")
 	}
 	return tell(cmd, err, "Certificates revoked: %d. The fleet knows within seconds, and the old group key is useless within a minute.", len(signed))
+}
+
+// confirmGone catches a wrong serial number, which revokes nothing.
+func confirmGone(ctx context.Context, agent *client.Client, text string) error {
+	ctx, cancel := context.WithTimeout(ctx, gateway.DefaultTimeout)
+	defer cancel()
+	id, _ := fernmoor.ParseID(text) // It has been checked.
+	if found, err := agent.Lookup(ctx, id); err == nil {
+		return fmt.Errorf("that serial number is revoked, but %v still runs at %v with another certificate. Unless that is its spare, check the number", id, found.Gateway.Address)
+	}
+	return nil
 }
 
 func (f *revokeFlags) sign(ctx context.Context, signer *authority.Authority, agent *client.Client, ids []string) (entries []wire.Entry, err error) {
