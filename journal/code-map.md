@@ -92,7 +92,7 @@ Besides the terms that [How it works](../docs/design.md) sets in italics, the co
 | Courier | The part of `contact` that hands candidates off |
 | Cover | A stretch of a range in which only known ids can run |
 | Delegate | The collector or neighbor to which an origin has handed its search. `search` calls the neighbor's role `helper` |
-| Dispute | A neighbor that this gateway holds and another misses. It is *upheld* if that outlasts word from the neighbor |
+| Crossing | Word, through a *bridge*, of a gateway that this one has tried in vain. The bridge's dated *testimony* makes it proof of a block |
 | Duty | What is owed to a candidate, from least to most: rumor, caller, passing, hearsay, held |
 | Edge | How far a neighbor has got in holding this gateway in turn |
 | Flank | The living gateway on one side of a hole |

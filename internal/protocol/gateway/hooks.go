@@ -50,7 +50,6 @@ func (h *hooks) Forgot(n *overlay.Neighbor, view []wire.Pointer) { h.tenure.Forg
 func (h *hooks) Unsighted(id skipplus.ID) {
 	h.contacts.Unsighted(id)
 	h.tenure.Unlisted(id)
-	h.tenure.Vetoes.OnDoubted(id)
 }
 
 func (h *hooks) Greet(id skipplus.ID, seed bool) { h.merge.Greet(id, seed) }

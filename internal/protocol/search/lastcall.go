@@ -2,9 +2,11 @@ package search
 
 import (
 	"maps"
+	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/route"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -12,21 +14,35 @@ import (
 const (
 	// A search calls the first mostLastCalls of its silent. Any that answers names those around it.
 	mostLastCalls = 8
-	// unreliableTries are made where the link may drop half of them.
-	unreliableTries = 8
 	// maxUnanswered caps the calls that are remembered.
 	maxUnanswered = 4096
 )
 
 // lastCalls are an origin's own tries of the gateways that others miss. It may be the only one that a block has left them, and know none of them.
-// Each is kept until it is answered or a client's next attempt has had the use of it.
+// Each is kept until a client's next attempt has had the use of it.
 type lastCalls map[skipplus.ID]lastCall
 
 type lastCall struct {
-	endsAt base.Time
-	tries  uint8
-	// vain: no more tries are needed.
-	vain bool
+	// The last try is awaited until endsAt. Tries go on until doubtedUntil where one shows little, and anywhere until heardUntil.
+	endsAt, doubtedUntil, heardUntil base.Time
+	// answeredFrom is valid once a call has been answered.
+	answeredFrom netip.AddrPort
+}
+
+// answered notes a gateway's own word. One that others missed meanwhile is likely behind a block, so it gets a trial's worth of calls.
+func (c lastCalls) answered(speaker wire.Pointer, now base.Time) {
+	if call, made := c[speaker.ID]; made && now < max(call.endsAt, call.doubtedUntil)+retryWithin {
+		c[speaker.ID] = lastCall{endsAt: now, heardUntil: now + safety.LongestFade, doubtedUntil: now + safety.VetoLasts, answeredFrom: speaker.Address}
+	}
+}
+
+// recall gives a search the addresses that have answered for gateways that it has just heard denied. Not every denial has one.
+func (c lastCalls) recall(s *search, denied skipplus.Range, now base.Time) {
+	for i, entries := 0, s.within(denied); i < len(entries) && len(c) > 0; i++ {
+		if call := c[entries[i].ID]; call.answeredFrom.IsValid() && now < call.doubtedUntil+retryWithin && !entries[i].likely() {
+			s.keepAddresses([]wire.Pointer{{ID: entries[i].ID, Address: call.answeredFrom}})
+		}
+	}
 }
 
 // callSilent calls a search's silent gateways at their last addresses, and returns until when none may be denied.
@@ -36,13 +52,13 @@ func (a *asker) callSilent(s *search) base.Time {
 	if s.role != origin || len(s.word.Silent) == 0 || len(s.waiters) == 0 {
 		return until
 	}
-	takes, silent := a.waits.callTakes(s)+a.Pacer.Backlog(), s.unheard(s.waiters[0].since)
+	silent := s.unheard(s.waiters[0].since)
 	for i, gateway := range silent[:min(len(silent), mostLastCalls)] {
 		if gateway.ID == a.Self.ID || !base.Usable(gateway.Address) || a.Roster.Lacks(gateway.ID) {
 			continue
 		}
-		endsAt, fresh := a.beginCall(gateway.ID, takes)
-		if fresh || now < endsAt && i >= s.opinion.called {
+		endsAt := a.awaitCall(s, gateway.ID)
+		if now < endsAt && (i >= s.opinion.called || endsAt > s.opinion.calledUntil) {
 			q := a.query(s, min(s.purpose, wire.Call), wire.ByKin)
 			q.Subject, q.Twice = gateway.ID, len(silent) <= fewMembers
 			a.Call(q, gateway, true)
@@ -53,25 +69,25 @@ func (a *asker) callSilent(s *search) base.Time {
 	return until
 }
 
-// beginCall returns when the wait for a gateway ends, and whether it has only now begun. A full link may have dropped the answer, so that call is made again.
-func (a *asker) beginCall(id skipplus.ID, takes base.Time) (endsAt base.Time, fresh bool) {
-	now := a.Self.Now
+// awaitCall returns when the wait for a gateway's last call ends. It begins one if that is due.
+func (a *asker) awaitCall(s *search, id skipplus.ID) base.Time {
+	now, takes := a.Self.Now, max(a.waits.callTakes(s), a.Tenure.Link().LastCall())+a.Pacer.Backlog()
 	call, made := a.lastCalls[id]
-	call.vain = call.vain || call.endsAt <= now && (call.tries >= unreliableTries || !a.Tenure.Vetoes.Unreliable())
-	if !made || (call.endsAt-now).Abs() > takes+retryWithin {
-		call = lastCall{endsAt: now}
-	}
-	if fresh = call.endsAt <= now && !call.vain; fresh {
-		call.endsAt, call.tries = now+takes, call.tries+1
-	}
 	if !made && len(a.lastCalls) >= maxUnanswered {
-		maps.DeleteFunc(a.lastCalls, func(_ skipplus.ID, old lastCall) bool { return old.endsAt < now || old.endsAt > call.endsAt })
+		maps.DeleteFunc(a.lastCalls, func(_ skipplus.ID, old lastCall) bool { return old.endsAt < now || old.endsAt > now+takes })
 	}
-	if a.lastCalls == nil || len(a.lastCalls) >= maxUnanswered && !made {
+	if a.lastCalls == nil || !made && len(a.lastCalls) >= maxUnanswered {
 		a.lastCalls = lastCalls{}
 	}
+	switch {
+	case !made || call.endsAt < now-retryWithin || max(call.endsAt, call.doubtedUntil, call.heardUntil) > now+takes+retryWithin:
+		call = lastCall{endsAt: now + takes, doubtedUntil: now + slowRetry, heardUntil: now}
+	case now < call.endsAt:
+	case call.endsAt < call.heardUntil, call.endsAt < call.doubtedUntil && (s.opinion.healing || a.Tenure.Vetoes.Unreliable()):
+		call.endsAt = now + takes
+	}
 	a.lastCalls[id] = call
-	return call.endsAt, fresh
+	return call.endsAt
 }
 
 // unheard returns the last addresses of the gateways that have not spoken since a time, in the order in which they came.

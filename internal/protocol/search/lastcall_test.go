@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -49,6 +50,7 @@ func TestAFullLinkCallsAgainBeforeItDenies(t *testing.T) {
 	id := stranger()
 	a := lookingUp(t, id)
 	a.Pacer.NoteFlood()
+	a.Tenure.Vetoes.Review(pacer.ReservedRepair, a.Mark.CutOff)
 	a.hear(600, silentReport(wire.Result, id))
 	a.f.mustWait(askerID, time.Second/2)
 	if a.f.run(2 * time.Second); len(a.answers) != 1 || a.answers[0].Outcome != search.NotFound {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/route/routetest"
@@ -46,16 +45,11 @@ func TestTheDenialOfAGatewayThatIsCutOffWaitsForAnotherAndIsThenMarked(t *testin
 func TestABridgeTakesNoDenialOfAGatewayThatItsRosterExpects(t *testing.T) {
 	for id, taken := range map[skipplus.ID]bool{stranger(): false, stranger() + 1: true} {
 		a := lookingUp(t, id)
-		// Others go on accusing three of its neighbors, which it hears.
-		for range 10 {
-			for i, n := range a.Table.Neighbors[:3] {
-				a.Tenure.Vetoes.OnAccused(n.ID, coretest.Peer(skipplus.ID(1<<20+i)))
-				a.Tenure.Vetoes.HeardFrom(n.ID)
-				n.Synced(a.Self.Now, &wire.Sync{})
-			}
-			a.Tenure.Vetoes.Review(pacer.ReservedRepair)
-			a.f.run(100 * time.Millisecond)
+		// Others are blocked from three of its neighbors, which it hears.
+		for i, n := range a.Table.Neighbors[:3] {
+			a.Tenure.Vetoes.OnPlea(repairtest.From(skipplus.ID(1<<20+i)), &wire.Plea{Proved: true, Missed: []skipplus.ID{n.ID}})
 		}
+		a.Tenure.Vetoes.Review(pacer.ReservedRepair, a.Mark.CutOff)
 		a.hearDenied(id)
 		if a.f.run(time.Second); (len(a.answers) > 0) != taken {
 			t.Errorf("the denial of %d gave %+v", id, a.answers)

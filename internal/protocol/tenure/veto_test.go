@@ -47,7 +47,7 @@ func TestABridgesVetoCoversTheHoleThatItReachesInto(t *testing.T) {
 	const answering = own + 1
 	r := tenured(t, lower, near, edge)
 	word := func() *wire.Veto {
-		return &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Named: []wire.Named{{ID: near}}}
+		return &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Beyond: true, Named: []wire.Named{{ID: near}}}
 	}
 	r.Lose(near, overlay.Silent)
 	r.Lose(edge, overlay.Silent)

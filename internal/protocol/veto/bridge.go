@@ -6,80 +6,127 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
 	// It takes splitPairs, with no gateway in two, to tell a divided fleet from one or two blocked gateways.
-	splitPairs = 3
+	splitPairs    = 3
+	maxComplaints = 128
 )
 
-// bridge is what a gateway knows of its own part between others that do not hear each other.
-type bridge struct {
-	// inTouchUntil: it has missed few of its neighbors itself.
-	inTouchUntil base.Time
-	// From bridgingSince to bridgingUntil, the fleet around it is divided and it hears both sides.
-	bridgingSince, bridgingUntil base.Time
-	// walled: it has seen in that time that a block is the cause.
-	walled bool
+// complaint is another gateway's word that it misses a neighbor.
+type complaint struct {
+	id skipplus.ID
+	by wire.Pointer
+	// It was first made at since, and last at at.
+	since, at base.Time
+	// answeredAt is when the neighbor was next heard here, or never.
+	answeredAt base.Time
+	// pleaded: that gateway has asked for testimony. proved: it has found a block to be the cause.
+	pleaded, proved bool
 }
 
-// isHeard reports whether a neighbor that others miss is known to run.
-func (v *Vetoes) isHeard(d *dispute, n *overlay.Neighbor) bool { return d.upheld && v.hears(d, n) }
+// repeated reports whether it has outlasted word from the neighbor by more than the end of a fade explains.
+func (c *complaint) repeated() bool { return c.at-leastGrace > c.answeredAt }
 
-// isBlocked reports whether a block is the cause. After a fade or a cut, complaints are left over from that, and those who make them have only just answered.
-func (v *Vetoes) isBlocked(d *dispute, n *overlay.Neighbor) bool {
-	by := v.Table.Neighbors.At(d.by)
-	return d.witnessed && (d.proved || d.repeated) && v.isHeard(d, n) && sound(n) && (by == nil || sound(by) && (v.steady(by) || v.swamped()))
-}
-
-// steady reports whether a gateway has long been a neighbor, and no suspect.
-func (v *Vetoes) steady(n *overlay.Neighbor) bool {
-	return !n.Doubted() && v.Self.Now-n.HeldSince > safety.VetoLasts
-}
-
-// inTouch reports whether most neighbors are steady, or were before the accusations could fill this gateway's link.
-func (v *Vetoes) inTouch() bool {
-	if 3*v.count(v.steady) >= 2*len(v.Table.Neighbors) {
-		v.inTouchUntil = v.Self.Now + safety.VetoEvery
+// OnAccused notes that another gateway gets no answer from an id.
+func (v *Vetoes) OnAccused(id skipplus.ID, by wire.Pointer) {
+	if v.holds(id) && by.ID != id {
+		v.complain(id, by)
 	}
-	return v.Self.Now < v.inTouchUntil
 }
 
-// pairs counts the fresh disputes that pass a test, with no gateway in two.
-func (v *Vetoes) pairs(passes func(*dispute, *overlay.Neighbor) bool) int {
+// holds reports whether an id is that of a neighbor which may run.
+func (v *Vetoes) holds(id skipplus.ID) bool {
+	n := v.Table.Neighbors.Find(id)
+	return n != nil && (!n.PresumedDead() || v.swamped())
+}
+
+// OnPlea notes that another gateway wants testimony.
+func (v *Vetoes) OnPlea(from *session.Sender, m *wire.Plea) {
+	for i, id := range m.Missed[:min(len(m.Missed), fewMissed)] {
+		c := v.complain(id, from.Pointer)
+		c.pleaded, c.proved = true, m.Proved && v.holds(id)
+		if i == 0 && c.proved && v.weak() {
+			v.complain(from.ID, v.Table.Neighbors.Find(id).Pointer).pleaded = true // the other side needs vetoes too
+		}
+	}
+	if !v.weak() {
+		v.reviewedAt = base.LongAgo
+	}
+}
+
+func (v *Vetoes) complain(id skipplus.ID, by wire.Pointer) *complaint {
+	c := complaint{id: id, by: by, since: v.Self.Now, answeredAt: base.Never}
+	if i := slices.IndexFunc(v.complaints, func(c complaint) bool { return c.id == id && c.by == by }); i >= 0 {
+		c = v.complaints[i]
+		v.complaints = slices.Delete(v.complaints, i, i+1)
+	}
+	c.at = v.Self.Now
+	v.complaints = append(v.complaints[max(len(v.complaints)+1-maxComplaints, 0):], c)
+	return &v.complaints[len(v.complaints)-1]
+}
+
+// HeardFrom notes any datagram.
+func (v *Vetoes) HeardFrom(id skipplus.ID) {
+	if len(v.complaints) == 0 {
+		return
+	}
+	if n := v.Table.Neighbors.Find(id); n != nil {
+		n.SentAt = v.Self.Now
+	}
+}
+
+func heardAt(n *overlay.Neighbor) base.Time { return max(n.HeardAt(), n.SentAt) }
+
+// reviewComplaints drops those that are old, and notes whether this gateway is a bridge.
+func (v *Vetoes) reviewComplaints() {
+	now := v.Self.Now
+	v.complaints = slices.DeleteFunc(v.complaints, func(c complaint) bool {
+		return c.at < now-safety.VetoLasts || !c.pleaded && !v.holds(c.id)
+	})
+	for i := range v.complaints {
+		c := &v.complaints[i]
+		if n := v.Table.Neighbors.Find(c.id); n == nil || n.Doubted() && !v.swamped() {
+			c.answeredAt = base.Never // the other is right for now
+		} else if heardAt(n) > c.since {
+			c.answeredAt = min(c.answeredAt, heardAt(n))
+		}
+	}
+	proved := v.pairs(func(c *complaint) bool { return c.proved })
+	if proved > 0 {
+		v.blockedAt = now
+	}
+	// The last release sends no pleas.
+	walled := v.Table.BesideOlder() && v.pairs((*complaint).repeated) >= splitPairs
+	if walled {
+		v.Detector.Helpers.Wall.Raise()
+	}
+	besieged := v.weak() && (proved > 0 || v.pairs(func(c *complaint) bool { return c.pleaded }) >= splitPairs)
+	if walled || besieged || proved >= splitPairs || v.unpaced() {
+		v.bridgingUntil = now + safety.VetoEvery
+	}
+}
+
+// pairs counts the complaints that pass a test, with no gateway in two.
+func (v *Vetoes) pairs(passes func(*complaint) bool) int {
 	var paired []skipplus.ID
-	for i := range v.disputes {
-		d := &v.disputes[i]
-		fresh := v.Self.Now-d.at < safety.VetoLasts && !slices.Contains(paired, d.id) && !slices.Contains(paired, d.by.ID)
-		if fresh && passes(d, v.Table.Neighbors.Find(d.id)) {
-			paired = append(paired, d.id, d.by.ID)
+	for i := range v.complaints {
+		if c := &v.complaints[i]; passes(c) && !slices.Contains(paired, c.id) && !slices.Contains(paired, c.by.ID) {
+			paired = append(paired, c.id, c.by.ID)
 		}
 	}
 	return len(paired) / 2
 }
 
-// reviewSides notes whether this gateway is a bridge.
-func (v *Vetoes) reviewSides() {
-	v.walled = v.walled && v.Bridging() || v.pairs(v.isBlocked) >= splitPairs
-	// Strangers stop accusing once they have their verdicts, and one side may have a single gateway among the neighbors.
-	if v.pairs(v.isHeard) < splitPairs && !v.unpaced() && (!v.Bridging() || v.pairs(v.isBlocked) == 0) {
-		return
-	}
-	now := v.Self.Now
-	if !v.Bridging() {
-		v.bridgingSince = now
-	}
-	// The longer the sides have been apart, the longer they take to mend.
-	v.bridgingUntil = now + min(safety.VetoEvery+max(now-v.bridgingSince, 0)/2, safety.VetoLasts)
-}
-
 // Bridging reports whether this gateway hears two sides that do not hear each other. Each may have given the other up.
 func (v *Vetoes) Bridging() bool { return v.Self.Now < v.bridgingUntil }
 
-// Lodging reports whether this gateway has lately heard any neighbor that others went on missing.
-func (v *Vetoes) Lodging() bool { return (v.Self.Now - v.lodgedAt).Abs() < safety.VetoLasts }
+// SeesBlock reports whether another gateway has lately been blocked from a neighbor that this one hears.
+func (v *Vetoes) SeesBlock() bool { return (v.Self.Now - v.blockedAt).Abs() < safety.VetoEvery }
 
 // Contradicts reports whether a report leaves out a gateway that is known here to run behind a block.
 // So does one that a neighbor's view still lists, if the sender may reach neither: that neighbor is in dispute, or this gateway is itself apart from some.
@@ -95,7 +142,7 @@ func (v *Vetoes) Contradicts(m *wire.Report) bool {
 			}
 		}
 	}
-	if !apart && len(v.disputes) == 0 {
+	if !apart && len(v.complaints) == 0 {
 		return false
 	}
 	hints := &v.Table.Hints
@@ -112,12 +159,11 @@ func (v *Vetoes) Contradicts(m *wire.Report) bool {
 
 // stillLists reports whether a neighbor's view outranks a denial.
 func (v *Vetoes) stillLists(n *overlay.Neighbor, apart bool) bool {
-	d := v.disputeOver(n.ID)
-	return apart && !n.Doubted() || d != nil && v.isHeard(d, n)
+	return apart && !n.Doubted() || slices.ContainsFunc(v.complaints, func(c complaint) bool { return c.proved && (c.id == n.ID || c.by.ID == n.ID) })
 }
 
 // Overrules reports whether this gateway knows better than another's verdict on a neighbor, or cannot check it.
 func (v *Vetoes) Overrules(id skipplus.ID) bool {
-	d := v.disputeOver(id)
-	return v.Names(id) || d != nil && (v.Self.Now-d.heardAt < safety.Fade || v.swamped() && v.Bridging())
+	n := v.Table.Neighbors.Find(id)
+	return v.Names(id) || n != nil && (v.Self.Now-n.SentAt < safety.Fade || v.swamped() && v.Bridging())
 }

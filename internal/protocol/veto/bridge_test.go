@@ -6,139 +6,142 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
-	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-type vetoes []repairtest.Sent[*wire.Veto]
-
-func (sent vetoes) any(passes func(*wire.Veto) bool) bool {
-	return slices.ContainsFunc(sent, func(s repairtest.Sent[*wire.Veto]) bool { return passes(s.Message) })
+func (r *rig) plea(by, missed skipplus.ID, proved bool) {
+	r.OnPlea(repairtest.From(by), &wire.Plea{Proved: proved, Missed: []skipplus.ID{missed}})
 }
 
-func names(m *wire.Veto, id skipplus.ID) bool {
-	return slices.ContainsFunc(m.Named, func(named wire.Named) bool { return named.ID == id })
-}
-
-// steadyRig has long held its neighbors.
-func steadyRig() *rig {
-	r := newRig()
-	r.wait(time.Minute)
-	return r
-}
-
-// block has two gateways keep accusing each of three neighbors, which are heard. No view shows that yet. It returns the vetoes that were lodged.
-func (r *rig) block(period time.Duration, each func()) vetoes {
+// testifies lets time go by in steps, and returns the testimony that was given meanwhile.
+func (r *rig) testifies(period time.Duration, each func()) []repairtest.Sent[*wire.Testimony] {
 	for range period / step {
-		for i := range 3 {
-			r.OnAccused(right[i], coretest.Peer(left[i]))
-			r.OnAccused(right[i], coretest.Peer(stranger))
-		}
 		r.wait(step)
-		for i := range 3 {
-			r.speak(right[i])
-		}
 		each()
-		r.Review(pacer.ReservedRepair)
+		r.review()
 	}
-	return repairtest.Only[*wire.Veto](r.Take())
+	return repairtest.Only[*wire.Testimony](r.Take())
 }
 
-func TestAQuickBridgeSpeaksWithinAFade(t *testing.T) {
-	sent, unheard := steadyRig().block(safety.LongestFade-2*step, func() {}), right[3]
-	if !sent.any(func(m *wire.Veto) bool { return m.Bridged && names(m, right[0]) }) {
-		t.Error("it told of no wall")
-	}
-	if !sent.any(func(m *wire.Veto) bool { return m.Untried && names(m, unheard) }) {
-		t.Error("it left out a neighbor that it has yet to try")
-	}
+func lists(m *wire.Testimony, id skipplus.ID) bool {
+	return slices.ContainsFunc(m.Heard, func(named wire.Named) bool { return named.ID == id })
 }
 
-func TestComplaintsThatAnOutageLeftOverShowNoWall(t *testing.T) {
-	for outage, returned := range map[string][]skipplus.ID{"its own": right, "the accusers'": left[:2]} {
-		r := steadyRig()
-		for _, id := range returned {
-			r.Neighbor(id).HeldSince = r.Stack.Self.Now
-		}
-		if sent := r.block(safety.Verdict, func() {}); len(sent) == 0 || sent.any(func(m *wire.Veto) bool { return m.Bridged }) {
-			t.Errorf("after %s outage, it should name them and tell of no wall", outage)
-		}
-	}
-}
-
-func TestAFullLinkAmongTheDeadIsNoBridge(t *testing.T) {
-	r := steadyRig()
-	for i := range 3 {
-		r.OnDoubted(right[i])
-		r.speak(right[i])
-	}
-	named := r.pass(safety.Verdict, func() {
-		r.Stack.Pacer.NoteFlood()
-		for i := range 3 {
-			r.OnAccused(right[i], coretest.Peer(left[i]))
-			r.OnAccused(right[i], coretest.Peer(stranger))
-		}
-	})
-	if len(named) > 0 || r.Bridging() {
-		t.Errorf("named %d, bridging %v", named, r.Bridging())
-	}
-}
-
-func TestASwampedBridgeVouchesForThoseThatItCannotHear(t *testing.T) {
-	// One that saw the wall begin does so for longer.
-	for after, r := range map[time.Duration]*rig{safety.VetoLasts: newRig(), 3 * safety.VetoLasts: steadyRig()} {
-		unheard := right[3]
-		flood := func() {
-			r.Stack.Pacer.NoteFlood()
-			r.OnAccused(unheard, coretest.Peer(left[3]))
-			for i := 0; after == safety.VetoLasts && i < len(right); i++ {
-				r.Neighbor(right[i]).HeldSince = r.Stack.Self.Now
+func TestOnlyAWeakGatewayTestifiesUnasked(t *testing.T) {
+	for _, weak := range []bool{false, true} {
+		r, heard, dead := newRig(), right[0], right[1]
+		sent := r.testifies(safety.Verdict, func() {
+			if weak {
+				r.Stack.Pacer.NoteFlood()
 			}
-		}
-		r.block(after, flood)
-		if sent := r.block(2*safety.VetoEvery, flood); !sent.any(func(m *wire.Veto) bool { return m.Untried && names(m, unheard) }) {
-			t.Errorf("it has given that one up after %v", after)
+			r.OnAccused(heard, coretest.Peer(stranger))
+			r.OnAccused(dead, coretest.Peer(left[0]))
+			r.HeardFrom(heard)
+		})
+		if told := repairtest.Receivers(sent); slices.Contains(told, stranger) != weak || slices.Contains(told, left[0]) || r.Bridging() {
+			t.Errorf("weak %v: it told %d, bridging %v", weak, told, r.Bridging())
 		}
 	}
 }
 
-func TestASwampedBridgeLetsItsQueueDrainFirst(t *testing.T) {
-	r := steadyRig()
-	if sent := r.block(step, r.Stack.Pacer.NoteFlood); len(sent) > 0 || !r.Bridging() {
+func TestOnlyAWeakBridgeTestifiesToThoseThatItMissesItself(t *testing.T) {
+	for _, weak := range []bool{false, true} {
+		r, unheard := newRig(), right[3]
+		r.wait(time.Minute)
+		r.miss(unheard)
+		r.Stack.Table.PresumeDead(r.Neighbor(unheard))
+		asked := func() {
+			if weak {
+				r.Stack.Pacer.NoteFlood()
+			}
+			r.plea(stranger, right[0], false)
+		}
+		if sent := r.testifies(safety.VetoEvery, asked); len(sent) == 0 || !lists(sent[0].Message, left[0]) || lists(sent[0].Message, unheard) != weak {
+			t.Fatalf("weak %v: it sent %+v", weak, sent)
+		}
+		r.testifies(safety.VetoLasts, asked)
+		if sent := r.testifies(safety.VetoEvery, asked); lists(sent[0].Message, unheard) {
+			t.Errorf("weak %v: it goes on vouching for the dead", weak)
+		}
+	}
+}
+
+func TestAQuickBridgeDoubtsDenialsOnlyBetweenTwoSides(t *testing.T) {
+	for pleaders, want := range map[[3]skipplus.ID]bool{[3]skipplus.ID(left): true, {stranger, stranger, stranger}: false} {
+		r := newRig()
+		for i, by := range pleaders {
+			r.plea(by, right[i], true)
+		}
+		if r.review(); r.Bridging() != want || !r.SeesBlock() {
+			t.Errorf("after the pleas of %d: bridging %v, sees a block %v", pleaders, r.Bridging(), r.SeesBlock())
+		}
+		if r.testifies(2*safety.VetoLasts, func() {}); r.Bridging() || r.SeesBlock() {
+			t.Error("that outlasts the pleas")
+		}
+	}
+}
+
+func TestASwampedBridgeLetsItsQueueDrainAndThenTellsBothSides(t *testing.T) {
+	r := newRig()
+	r.Stack.Pacer.NoteFlood()
+	r.review()
+	r.plea(stranger, right[0], true)
+	if sent := r.testifies(step, r.Stack.Pacer.NoteFlood); len(sent) > 0 || !r.Bridging() {
 		t.Errorf("it sent %d at once, bridging %v", len(sent), r.Bridging())
 	}
-	if sent := r.block(step, r.Stack.Pacer.NoteFlood); len(sent) == 0 {
-		t.Error("nothing followed")
+	if told := repairtest.Receivers(r.testifies(step, r.Stack.Pacer.NoteFlood)); !slices.Contains(told, stranger) || !slices.Contains(told, right[0]) {
+		t.Errorf("it then told %d", told)
 	}
 }
 
-func TestABridgeHandsItsVetoesToAStrangerThatWantsIt(t *testing.T) {
-	const caller = stranger + 1
-	r := steadyRig()
-	sent := r.block(safety.Verdict, func() { r.OnCaller(coretest.Peer(caller)) })
-	if !slices.Contains(repairtest.Receivers(sent), caller) {
-		t.Error("it was not told")
+func TestThoseWhoPleadAreToldBeforeACrowdOfAccusers(t *testing.T) {
+	r, accuser := newRig(), skipplus.ID(1000)
+	sent := r.testifies(2*safety.VetoLasts, func() {
+		r.Stack.Pacer.NoteFlood()
+		r.HeardFrom(right[0])
+		r.plea(stranger, right[0], false)
+		for range 5 {
+			accuser++
+			r.OnAccused(right[0], coretest.Peer(accuser))
+		}
+	})
+	if told := slices.DeleteFunc(sent, func(s repairtest.Sent[*wire.Testimony]) bool { return s.To != stranger }); len(told) < 4 {
+		t.Errorf("it was told %d times in two leases", len(told))
 	}
 }
 
-func TestAWeakWayRenewsAMaydayItself(t *testing.T) {
-	r, caller := newRig(), right[0]
-	r.OnVeto(repairtest.From(caller), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: caller}}}, nil)
-	r.HeardFrom(caller)
-	r.Take()
-	if named := r.pass(step, r.Stack.Pacer.NoteFlood); !slices.Equal(named, []skipplus.ID{caller}) {
-		t.Errorf("it named %d", named)
+func TestABridgeBesideTheLastReleaseTellsOfAWallUnasked(t *testing.T) {
+	r := newRig()
+	r.testifies(safety.LongestFade, func() {
+		for i := range 3 {
+			r.OnAccused(right[i], coretest.Peer(left[i]))
+			r.HeardFrom(right[i])
+		}
+		r.Neighbor(left[0]).Revision = 0
+	})
+	if !r.Stack.Detector.Helpers.Wall.Stands() || !r.Bridging() {
+		t.Errorf("bridging %v", r.Bridging())
 	}
 }
 
-func TestTheVetoOfASmallBudgetOutlastsThreeOfItsRenewals(t *testing.T) {
-	r := steadyRig()
-	r.Stack.Self.Round, r.Stack.Self.Budget = time.Second, 8
-	sent := r.block(safety.Verdict, func() {})
-	if len(sent) == 0 || sent.any(func(m *wire.Veto) bool { return m.Lasts.Duration() < 8*time.Second }) {
-		t.Errorf("of its %d vetoes, some lapse sooner", len(sent))
+func TestNoVerdictIsAdoptedAgainstFreshWord(t *testing.T) {
+	r := newRig()
+	r.OnAccused(right[0], coretest.Peer(left[0]))
+	if r.HeardFrom(right[0]); !r.Overrules(right[0]) || r.Overrules(right[1]) {
+		t.Error("another's verdict should count only for the unheard one")
+	}
+}
+
+func TestADenialIsContradictedOnlyByAViewThatItsSenderMayNotSee(t *testing.T) {
+	r, denial := newRig(), &wire.Report{Finding: wire.Result, Range: skipplus.Only(stranger)}
+	r.Show(right[0], stranger)
+	if r.Contradicts(denial) {
+		t.Error("a view that merely lags holds a denial up")
+	}
+	if r.plea(left[0], right[0], true); !r.Contradicts(denial) {
+		t.Error("it takes the denial of one that a neighbor behind a block still lists")
 	}
 }

@@ -24,6 +24,9 @@ type hole struct {
 // Covers reports whether a gateway that was lost at a time may only be behind a block that a bridge crosses.
 // One that has echoed directly since that began is on this side.
 func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
+	if v.stranded && len(v.crossings) > 0 && directAt < v.crossings[0].since {
+		return true
+	}
 	return slices.ContainsFunc(v.holes, func(h hole) bool {
 		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-min(safety.YoungHole+v.Self.Now-h.since, 2*safety.VetoLasts) && directAt < h.walledAt
 	})
@@ -32,10 +35,10 @@ func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 // spreadBeyond vetoes the holes around the gateways of a bridge's veto that lie on the other side. One does,
 // if it has been presumed dead here. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
 func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
-	word := wire.Veto{Bridged: true, Beyond: true, Age: m.Age, Hops: m.Hops + 1}
+	word := wire.Veto{Beyond: true, Age: m.Age, Hops: m.Hops + 1}
 	for _, named := range m.Named {
 		heardAt, until := v.spanOf(m, named)
-		if named.ID == v.Self.ID || until <= v.Self.Now || !v.isNews(named.ID, heardAt) || !m.Beyond && !v.misses(named.ID) {
+		if named.ID == v.Self.ID || until <= v.Self.Now || !v.isNews(named.ID, heardAt) {
 			continue
 		}
 		around := v.holeAround(named.ID)
@@ -53,12 +56,6 @@ func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus
 			v.post(n.Address, &word)
 		}
 	}
-}
-
-// misses reports whether this gateway has itself tried another in vain.
-func (v *Vetoes) misses(id skipplus.ID) bool {
-	l := v.find(id)
-	return l != nil && l.unexplained
 }
 
 // holeAround returns the stretch around an id up to the nearest gateways that answer this one directly, or up to this one.

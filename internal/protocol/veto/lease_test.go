@@ -14,13 +14,19 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// lose has a neighbor miss a try, be accused, and leave at once.
-func (r *rig) lose(id skipplus.ID) {
+// miss has a neighbor miss a try, and be accused.
+func (r *rig) miss(id skipplus.ID) {
 	n, c := r.Neighbor(id), peer.Conditions{Now: r.Stack.Self.Now, Link: new(peer.OwnLink)}
 	trial := c.Trial(&n.Watch)
 	trial.Try(&r.Stack.Self, 0)
 	trial.Doubt(0, nil)
 	trial.Called(0)
+}
+
+// lose has it leave at once too.
+func (r *rig) lose(id skipplus.ID) {
+	n := r.Neighbor(id)
+	r.miss(id)
 	r.PresumedDead(n)
 	r.Stack.Table.Remove(n, overlay.Silent)
 }
@@ -45,31 +51,13 @@ func TestWordFromBeforeTheSilenceHoldsUpNoDenial(t *testing.T) {
 	}
 }
 
-func TestNoSilenceRefutesAWitnessThatCannotKeepUp(t *testing.T) {
-	for _, m := range []wire.Veto{{Untried: true}, {Swamped: true}} {
-		r, missed, answering := newRig(), right[0], right[1]
-		r.lose(missed)
-		r.told(missed, time.Second, m)
-		r.told(answering, time.Second, m)
-		if !r.Names(missed) || r.Names(answering) {
-			t.Errorf("%+v holds for the missed: %v, and for one that answers: %v", m, r.Names(missed), r.Names(answering))
-		}
-	}
-}
-
-func TestOnlyASwampedBridgesVetoGrowsWithItsAge(t *testing.T) {
-	for _, swamped := range []bool{false, true} {
-		r := newRig()
-		for range 10 {
-			r.told(stranger, 0, wire.Veto{Swamped: swamped})
-			r.wait(safety.VetoEvery)
-		}
-		if r.wait(2 * safety.VetoLasts); r.Names(stranger) != swamped {
-			t.Errorf("swamped %v, still held %v", swamped, !swamped)
-		}
-		if r.wait(safety.VetoLasts); r.Names(stranger) {
-			t.Error("it outlasts the longest lease")
-		}
+func TestNoSilenceRefutesAVetoThatClaimsNoHearing(t *testing.T) {
+	r, missed, answering := newRig(), right[0], right[1]
+	r.lose(missed)
+	r.told(missed, time.Second, wire.Veto{Untried: true})
+	r.told(answering, time.Second, wire.Veto{Untried: true})
+	if !r.Names(missed) || r.Names(answering) {
+		t.Errorf("it holds for the missed: %v, and for one that answers: %v", r.Names(missed), r.Names(answering))
 	}
 }
 
@@ -109,27 +97,12 @@ func TestNoDenialIsTakenOfAGatewayThatRunsBehindABlock(t *testing.T) {
 	}
 }
 
-func TestAHoleOpensOnlyAroundAGatewayThatWasLostHereForNoKnownReason(t *testing.T) {
-	lost, narrow := right[0], right[1]
-	for anchor, want := range map[skipplus.ID]bool{lost: true, narrow: false, stranger: false} {
-		r := newRig()
-		r.Neighbor(narrow).Slowed = true
-		r.lose(lost)
-		r.lose(narrow)
-		r.wait(time.Second)
-		r.told(anchor, 0, wire.Veto{Bridged: true})
-		if r.Covers(anchor+1, r.Stack.Self.Now, base.LongAgo) != want {
-			t.Errorf("around %d, a hole: %v", anchor, !want)
-		}
-	}
-}
-
 func TestAYoungHoleIsBriefAndSparesEarlierDeaths(t *testing.T) {
 	r, anchor := newRig(), right[0]
 	r.lose(anchor)
 	r.wait(time.Second)
 	began := r.Stack.Self.Now
-	if r.told(anchor, 0, wire.Veto{Bridged: true}); r.Covers(stranger, began-safety.Verdict, base.LongAgo) {
+	if r.told(anchor, 0, wire.Veto{Beyond: true}); r.Covers(stranger, began-safety.Verdict, base.LongAgo) {
 		t.Error("it covers one that was lost well before")
 	}
 	for _, sent := range repairtest.Only[*wire.Veto](r.Take()) {
@@ -145,7 +118,7 @@ func TestAYoungHoleIsBriefAndSparesEarlierDeaths(t *testing.T) {
 func TestAHoleSparesAGatewayThatHasAnsweredSinceTheWallBegan(t *testing.T) {
 	r := newRig()
 	now := r.Stack.Self.Now
-	r.told(stranger, 0, wire.Veto{Bridged: true, Beyond: true, Age: wire.SpanOf(10 * time.Second)})
+	r.told(stranger, 0, wire.Veto{Beyond: true, Age: wire.SpanOf(10 * time.Second)})
 	for ago, want := range map[time.Duration]bool{5 * time.Second: false, 15 * time.Second: true} {
 		if r.Covers(stranger+1, now, now-ago) != want {
 			t.Errorf("one that answered %v ago is covered: %v", ago, !want)

@@ -1,7 +1,6 @@
 package veto
 
 import (
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -13,8 +12,6 @@ import (
 const (
 	// Over a distant round trip, a try would take longer than those who gain a suspect's range wait.
 	distant = safety.LongestRoundTrip / 2
-	// A gateway whose own round trip is far has no time to wait for a second accuser.
-	far = 1200 * time.Millisecond
 	// A round trip that has grown by more than jitter has met a queue.
 	jitter = 60 * time.Millisecond
 )
@@ -33,8 +30,10 @@ func (v *Vetoes) weak() bool { return v.swamped() || v.Detector.Slack() > 0 }
 // swamped reports whether this gateway cannot try all its neighbors in time, so that their silence here shows little.
 func (v *Vetoes) swamped() bool { return v.Self.Now < max(v.swampedUntil, v.drownedUntil) }
 
-// Unreliable reports whether a try of this gateway's shows little, since its link is full.
-func (v *Vetoes) Unreliable() bool { return v.Pacer.Flooded() || v.unpaced() }
+// Unreliable reports whether a try of this gateway's shows little, since its link is full or it is near a block.
+func (v *Vetoes) Unreliable() bool {
+	return v.swamped() || (v.Self.Now-v.bridgedAt).Abs() < safety.LongestVeto
+}
 
 // unpaced reports whether this gateway sends more than its link carries, as it does until it has learned the rate.
 // Its own queue then has room only for the smallest datagrams, and no verdict waits for it.
@@ -57,12 +56,11 @@ func (v *Vetoes) reviewLoad() {
 // The end of its own fade looks the same, and so do neighbors whose own links are narrow.
 func (v *Vetoes) drowning() bool {
 	now := v.Self.Now
-	accused := slices.ContainsFunc(v.disputes, func(d dispute) bool { return d.accused() })
-	if !accused || v.Pacer.Slowed() || v.Pacer.FadedWithin(safety.LongestFade) {
+	if len(v.complaints) == 0 || v.Pacer.Slowed() || v.Pacer.FadedWithin(safety.LongestFade) {
 		return false
 	}
 	unanswered := v.count(func(n *overlay.Neighbor) bool {
-		return !n.Slowed && !v.late(n) && n.Missing(now) && now-v.heardAt(n) < leastGrace
+		return !n.Slowed && !v.late(n) && n.Missing(now) && now-heardAt(n) < leastGrace
 	})
 	return unanswered >= splitPairs && 3*unanswered >= len(v.Table.Neighbors) && !v.unqueued()
 }

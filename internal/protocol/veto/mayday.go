@@ -3,7 +3,6 @@ package veto
 import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // mayday has a gateway whose neighbors are nearly all silent ask the rest for a veto on its own id.
@@ -32,11 +31,4 @@ func (v *Vetoes) mayday() {
 		}
 	}
 	v.Self.RepairBy(v.maydayAt + safety.VetoEvery/2)
-}
-
-// onMayday takes a neighbor's own word that most others miss it.
-func (v *Vetoes) onMayday(id skipplus.ID) {
-	if d := v.begin(id); d != nil {
-		d.at, d.upheld = v.Self.Now, true
-	}
 }

@@ -19,9 +19,6 @@ const forkingHops = 3
 
 // OnVeto takes in a veto, and passes on what is news. lost reports whether a neighbor has lately gone silent within a stretch.
 func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.Range) bool) {
-	if slices.ContainsFunc(m.Named, func(named wire.Named) bool { return named.ID == from.ID }) {
-		v.onMayday(from.ID)
-	}
 	transit := v.Pacer.RoundTrip() / 2
 	if n := v.Table.Neighbors.Find(from.ID); n != nil {
 		transit = max(transit, min(n.EchoTakes(), safety.LongestRoundTrip)/2)
@@ -30,7 +27,7 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.R
 	for i := range m.Named {
 		m.Named[i].Ago = wire.SpanOf(m.Named[i].Ago.Duration() + transit)
 	}
-	if m.Bridged {
+	if m.Beyond {
 		v.spreadBeyond(m, from.ID, lost)
 	}
 	v.spread(m, from.ID)
@@ -65,9 +62,9 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 	told := map[*overlay.Neighbor][]wire.Named{}
 	for _, named := range m.Named {
 		heardAt, until := v.spanOf(m, named)
-		// Word that may not be renewed in time, or that claims no hearing, holds however long the silence here has lasted.
+		// Word that claims no hearing holds however long the silence here has lasted.
 		news := named.ID == from || !m.Untried && v.isNews(named.ID, heardAt)
-		if named.ID == v.Self.ID || until <= v.Self.Now || !news && (!m.Untried && !m.Swamped || !v.isNews(named.ID, base.Never)) {
+		if named.ID == v.Self.ID || until <= v.Self.Now || !news && (!m.Untried || !v.isNews(named.ID, base.Never)) {
 			continue
 		}
 		id, bits := named.ID, v.Self.BitsOf(named.ID)
@@ -76,11 +73,11 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 			held = min(until, v.Self.Now+safety.Verdict) // its range may be about to grow, and a renewal will say so
 		}
 		l := v.renew(id, held)
+		if m.Bridged {
+			v.onBridged(id, m, from)
+		}
 		if wanted && news {
 			l.apartSince, l.wordUntil = min(l.apartSince, heardAt), max(min(l.wordUntil, l.until), until)
-			if m.Swamped {
-				l.until = max(l.until, min(until+heardAt-l.apartSince, v.Self.Now+safety.LongestVeto))
-			}
 		}
 		if m.Beyond || !v.passes(m, until, &l.passedUntil) {
 			continue
@@ -107,7 +104,8 @@ func (v *Vetoes) spanOf(m *wire.Veto, named wire.Named) (heardAt, until base.Tim
 // passes reports whether to pass on a veto that ends at a time, given the end of the last that was, which it then replaces.
 // Time in a queue is not counted, so word that went round through a weak gateway would come back as news.
 func (v *Vetoes) passes(m *wire.Veto, until base.Time, last *base.Time) bool {
-	if m.Hops >= maxHops || m.Hops > 0 && (v.Pacer.Slowed() || v.Detector.Own.Strained()) || until < *last+safety.VetoEvery*2/3+min(v.Self.Lag, safety.VetoEvery) {
+	weak := v.Pacer.Slowed() && (!m.Bridged || v.Bridging()) || v.Detector.Own.Strained()
+	if m.Hops >= maxHops || m.Hops > 0 && weak || until < *last+safety.VetoEvery*2/3+min(v.Self.Lag, safety.VetoEvery) {
 		return false
 	}
 	*last = until

@@ -1,13 +1,14 @@
 // Package veto keeps a gateway from being denied while another still reaches it.
 //
 // A verdict rests on helpers that would have reached the suspect. Where only a bridge can, and has more asked of it than it can carry,
-// the verdict shows no death. So whoever hears a gateway that others have given up lodges a veto on its id. That spreads among those who
-// could deny the id, and lapses unless it is renewed. It names only gateways that were just heard, so a needless one holds up no answer.
+// the verdict shows no death. The bridge cannot tell that from a storm, but one that has lost a neighbor and then has word of it can.
+// That one pleads for the bridge's testimony, and lodges a veto on each id in it. A veto spreads among those who could deny its id, and lapses unless it is renewed.
 package veto
 
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
@@ -15,7 +16,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
@@ -25,6 +25,8 @@ const (
 	closerKin = 2
 	// maxHops is enough to climb to an id's kin in the largest fleet, and to go round its neighbors.
 	maxHops = 12
+	// reviewEvery is how often complaints and crossings are looked at.
+	reviewEvery = 250 * time.Millisecond
 )
 
 // Parts are the layers that vetoes work with.
@@ -39,28 +41,50 @@ type Parts struct {
 // Vetoes are those that have been lodged with this gateway, and those that it has cause to lodge.
 type Vetoes struct {
 	Parts
-	leases   []lease
-	holes    []hole
-	disputes []dispute
+	leases []lease
+	holes  []hole
+	// As one that misses others, it has crossings, and the testimonies that it has pleaded for.
+	crossings   []crossing
+	testimonies []testimony
+	// stranded: it is cut off, and yet has a crossing. All that it has lost may then be behind one block.
+	stranded bool
+	// As one that hears them, it has complaints, the oldest first. Those who made them have been told, or are untold and next.
+	complaints []complaint
+	told       []telling
+	untold     []netip.AddrPort
 	load
-	bridge
-	// words are the vetoes that this gateway last lodged, on the heard and on the untried. untold are still to be handed them.
-	words  [2]wire.Veto
-	untold []netip.AddrPort
-	// callers are the last strangers that wanted this gateway while it was a bridge.
-	callers [2]netip.AddrPort
-	// reviewedAt, lodgedAt and maydayAt are when each was last done.
-	reviewedAt, lodgedAt, maydayAt base.Time
+	// blockedAt is when a complaint last stood proved, and bridgedAt when a veto last came that rests on such proof.
+	blockedAt, bridgedAt, bridgingUntil base.Time
+	// reviewedAt, pleadedAt and maydayAt are when each was last done.
+	reviewedAt, pleadedAt, maydayAt base.Time
 }
 
 // New returns no vetoes.
 func New(parts Parts) Vetoes {
 	return Vetoes{
-		Parts:      parts,
-		load:       load{swampedUntil: base.LongAgo, drownedUntil: base.LongAgo, drowningSince: base.Never},
-		bridge:     bridge{inTouchUntil: base.LongAgo, bridgingUntil: base.LongAgo},
-		reviewedAt: base.LongAgo, lodgedAt: base.LongAgo, maydayAt: base.LongAgo,
+		Parts:     parts,
+		load:      load{swampedUntil: base.LongAgo, drownedUntil: base.LongAgo, drowningSince: base.Never},
+		blockedAt: base.LongAgo, bridgedAt: base.LongAgo, bridgingUntil: base.LongAgo, reviewedAt: base.LongAgo, pleadedAt: base.LongAgo, maydayAt: base.LongAgo,
 	}
+}
+
+// Review does what is due. It goes before all other repair, since the accusations may fill the link.
+func (v *Vetoes) Review(share pacer.Share, cutOff func() bool) {
+	now := v.Self.Now
+	v.testify()
+	v.mayday()
+	v.reviewLoad()
+	if len(v.complaints)+len(v.crossings)+len(v.testimonies) == 0 || !v.Pacer.MaySend(min(v.reviewedAt, now)+reviewEvery, share) {
+		return
+	}
+	v.reviewedAt = now
+	v.Self.RepairBy(now + reviewEvery)
+	v.reviewCrossings()
+	v.stranded = len(v.crossings) > 0 && cutOff()
+	v.lodge()
+	v.lodgeHoles()
+	v.reviewComplaints()
+	v.chooseHearers()
 }
 
 // Audit drops the vetoes that have lapsed, and junk.
@@ -71,13 +95,19 @@ func (v *Vetoes) Audit() {
 		return end <= now || end > now+safety.LongestVeto
 	})...)
 	for _, n := range v.Table.Neighbors {
-		n.HeldSince, n.DirectAt = min(n.HeldSince, now), min(n.DirectAt, now)
+		n.HeldSince, n.DirectAt, n.SentAt = min(n.HeldSince, now), min(n.DirectAt, now), min(n.SentAt, now)
 	}
 	v.auditHoles()
-	v.disputes = append([]dispute(nil), slices.DeleteFunc(v.disputes, func(d dispute) bool {
-		return max(d.since, d.at, d.heardAt) > now || d.accused() && d.accusedAt > now
-	})...)
-	for _, until := range []*base.Time{&v.swampedUntil, &v.drownedUntil, &v.inTouchUntil, &v.bridgingUntil} {
+	v.complaints = append([]complaint(nil), slices.DeleteFunc(v.complaints, func(c complaint) bool { return max(c.since, c.at) > now })...)
+	v.crossings = append([]crossing(nil), slices.DeleteFunc(v.crossings, func(c crossing) bool { return max(c.since, c.at, c.heardAt, c.servedAt) > now })...)
+	v.testimonies = append([]testimony(nil), slices.DeleteFunc(v.testimonies, func(t testimony) bool { return t.at > now || t.at < now-safety.LongestVeto })...)
+	v.told = append([]telling(nil), slices.DeleteFunc(v.told, func(t telling) bool { return t.at > now || t.at < now-safety.LongestVeto })...)
+	for _, at := range []*base.Time{&v.blockedAt, &v.bridgedAt, &v.reviewedAt} {
+		if *at > now {
+			*at = base.LongAgo
+		}
+	}
+	for _, until := range []*base.Time{&v.swampedUntil, &v.drownedUntil, &v.bridgingUntil} {
 		if *until > now+safety.VetoLasts {
 			*until = base.LongAgo
 		}

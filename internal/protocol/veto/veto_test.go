@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
@@ -28,11 +29,13 @@ var (
 type rig struct {
 	*repairtest.Rig
 	veto.Vetoes
+	cutOff bool
 }
 
 func newRig() *rig {
 	r := &rig{Rig: repairtest.NewRig(own, all...)}
 	s := r.Stack
+	s.Self.Joined = true
 	r.Vetoes = veto.New(veto.Parts{Self: &s.Self, Port: &s.Port, Pacer: &s.Pacer, Table: &s.Table, Detector: &s.Detector})
 	for _, id := range all {
 		r.Neighbor(id).Revision = wire.Revision
@@ -40,6 +43,8 @@ func newRig() *rig {
 	}
 	return r
 }
+
+func (r *rig) review() { r.Review(pacer.ReservedRepair, func() bool { return r.cutOff }) }
 
 // speak has a neighbor answer, with a view of all the others but some.
 func (r *rig) speak(id skipplus.ID, lacks ...skipplus.ID) {
@@ -52,7 +57,7 @@ func (r *rig) pass(period time.Duration, each func()) (named []skipplus.ID) {
 	for range period / step {
 		r.Stack.Self.Now += step
 		each()
-		r.Review(pacer.ReservedRepair)
+		r.review()
 	}
 	for _, sent := range repairtest.Only[*wire.Veto](r.Take()) {
 		for _, gateway := range sent.Message.Named {
@@ -66,69 +71,6 @@ func (r *rig) pass(period time.Duration, each func()) (named []skipplus.ID) {
 func (r *rig) hear(id skipplus.ID, ago time.Duration, hops uint8) []skipplus.ID {
 	r.OnVeto(repairtest.From(left[0]), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Hops: hops, Named: []wire.Named{{ID: id, Ago: wire.SpanOf(ago)}}}, nil)
 	return repairtest.Receivers(repairtest.Only[*wire.Veto](r.Take()))
-}
-
-func TestAVetoIsLodgedWhileANeighborThatIsHeardStaysMissed(t *testing.T) {
-	r, blocked := newRig(), right[0]
-	r.OnDoubted(blocked)
-	missed := func() { r.speak(blocked); r.speak(left[0], blocked) }
-	for range 20 {
-		if named := r.pass(safety.VetoEvery, missed); !slices.Equal(named, []skipplus.ID{blocked}) || r.Bridging() {
-			t.Fatalf("named %d, bridging %v", named, r.Bridging())
-		}
-	}
-	mended := func() { r.speak(blocked); r.speak(left[0]) }
-	r.pass(2*safety.VetoEvery, mended)
-	if named := r.pass(safety.VetoLasts, mended); len(named) > 0 {
-		t.Errorf("after the repair it named %d", named)
-	}
-}
-
-func TestNoVetoIsLodgedForTheSilentOrAtTheEndOfAFade(t *testing.T) {
-	r, dead, faded := newRig(), right[0], right[1]
-	r.OnAccused(faded, coretest.Peer(left[1]))
-	named := r.pass(safety.VetoLasts, func() {
-		r.OnAccused(dead, coretest.Peer(left[0]))
-		r.speak(left[0], dead)
-		r.speak(faded)
-	})
-	if len(named) > 0 {
-		t.Errorf("it named %d", named)
-	}
-}
-
-func TestABridgeNamesAllThatItHearsAndDoubtsDenials(t *testing.T) {
-	r, dead := newRig(), right[3]
-	r.Doubt(dead)
-	for i := range 3 {
-		r.OnAccused(right[i], coretest.Peer(left[i]))
-	}
-	named := r.pass(2*safety.VetoEvery, func() {
-		for i := range 3 {
-			r.speak(left[i], right[i])
-			r.speak(right[i])
-		}
-		r.speak(left[3])
-	})
-	if want := slices.Concat(left, right[:3]); !slices.Equal(named, want) || !r.Bridging() {
-		t.Errorf("named %d, want %d; bridging %v", named, want, r.Bridging())
-	}
-	if !r.Overrules(right[0]) || r.Overrules(dead) {
-		t.Error("another's verdict should count only for the dead one")
-	}
-}
-
-func TestADenialIsContradictedOnlyByAViewThatItsSenderMayNotSee(t *testing.T) {
-	r, denial := newRig(), &wire.Report{Finding: wire.Result, Range: skipplus.Only(stranger)}
-	r.Show(right[0], stranger)
-	if r.Contradicts(denial) {
-		t.Error("a view that merely lags holds a denial up")
-	}
-	r.OnDoubted(right[0])
-	r.pass(safety.VetoEvery, func() { r.Show(right[0], stranger); r.HeardFrom(right[0]); r.speak(left[0], right[0]) })
-	if !r.Contradicts(denial) {
-		t.Error("it takes the denial of one that a neighbor behind a block still lists")
-	}
 }
 
 func TestAVetoIsPassedOnOnceAndLapses(t *testing.T) {
@@ -183,8 +125,8 @@ func TestJunkHoldsUpNoDenialForLong(t *testing.T) {
 		r.OnAccused(right[0], coretest.Peer(left[0]))
 		coretest.Scrambler(seed, r.Stack.Self.Now).Scramble(&r.Vetoes)
 		r.pass(2*safety.LongestVeto, r.Audit)
-		if named := slices.Collect(r.All()); len(named) > 0 || r.Bridging() {
-			t.Fatalf("seed %d: it still names %d, bridging %v", seed, named, r.Bridging())
+		if named := slices.Collect(r.All()); len(named) > 0 || r.Bridging() || r.SeesBlock() || r.Covers(stranger, r.Stack.Self.Now, base.LongAgo) {
+			t.Fatalf("seed %d: it still names %d, with %+v", seed, named, r.Vetoes)
 		}
 	}
 }

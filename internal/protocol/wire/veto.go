@@ -1,6 +1,10 @@
 package wire
 
-import "fernmoor.example/fernmoor/internal/protocol/skipplus"
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
 
 // Veto names gateways that some other has lately heard, so that nobody denies them for a while.
 type Veto struct {
@@ -10,13 +14,13 @@ type Veto struct {
 	Awaited bool
 	// Untried: they have not been heard either, and the one that may yet hear them is trying them. It is passed on.
 	Untried bool
-	// Bridged: the gateway that lodged it hears two sides that do not hear each other.
+	// Bridged: the gateway that lodged it has proof of a block, which a bridge crosses.
 	// Beyond: the gateways lie on the other side from the sender, and so may those that it has lost around them.
 	Bridged, Beyond bool
-	// Age is how long that gateway has been a bridge, if Bridged.
+	// Age is how long the block has been known, if Beyond, and how old the testimony is, if Bridged.
 	Age Span
-	// Swamped: the gateway that lodged it may not get to renew it in time.
-	Swamped bool
+	// Bridge, if Bridged, has given the testimony.
+	Bridge netip.AddrPort
 	// Hops is how many gateways have passed it on.
 	Hops  uint8
 	Named []Named
@@ -30,11 +34,45 @@ type Named struct {
 
 func (m *Veto) fields(c *codec) {
 	integer(c, &m.Lasts, 1)
-	c.flags(&m.Awaited, &m.Bridged, &m.Beyond, &m.Untried, &m.Swamped)
+	c.flags(&m.Awaited, &m.Bridged, &m.Beyond, &m.Untried)
 	integer(c, &m.Age, 1)
 	integer(c, &m.Hops, 1)
-	for i := range count(c, &m.Named) {
-		c.id(&m.Named[i].ID)
-		integer(c, &m.Named[i].Ago, 1)
+	c.named(&m.Named)
+	c.address(&m.Bridge)
+}
+
+func (c *codec) named(list *[]Named) {
+	for i := range count(c, list) {
+		c.id(&(*list)[i].ID)
+		integer(c, &(*list)[i].Ago, 1)
 	}
+}
+
+// Plea asks a gateway for its Testimony. Word of some that the sender misses has come through it.
+type Plea struct {
+	// Proved: they have been heard there, and have not answered the sender since.
+	Proved bool
+	Missed []skipplus.ID
+}
+
+func (m *Plea) fields(c *codec) {
+	c.flags(&m.Proved)
+	c.ids(&m.Missed)
+}
+
+// Testimony lists the sender's neighbors, and when each was last heard. It is not passed on.
+type Testimony struct {
+	// Weak: their silence there shows little, and the next Testimony may be late.
+	Weak bool
+	// Proved: another has found a block, and this receiver may be the only one told on its side.
+	Proved bool
+	// Every is how often the sender can give a few.
+	Every Span
+	Heard []Named
+}
+
+func (m *Testimony) fields(c *codec) {
+	c.flags(&m.Weak, &m.Proved)
+	integer(c, &m.Every, 1)
+	c.named(&m.Heard)
 }

@@ -1,0 +1,142 @@
+package veto
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// leastGrace holds a few tries of a suspect, and the wait for their echo.
+	leastGrace = 600 * time.Millisecond
+	// A few crossings say as much as many.
+	maxCrossings = 16
+	// A round of pleas goes to fewWays, and names fewMissed to each.
+	fewWays, fewMissed = 2, 4
+)
+
+// crossing is word, through another gateway, of one that does not answer this one.
+type crossing struct {
+	id skipplus.ID
+	// way brought the last word. The first came at since, and the last at at.
+	way       netip.AddrPort
+	since, at base.Time
+	// Testimony has it heard from firstHeardAt, or never, until heardAt. Other word is undated, and may be from before a death.
+	firstHeardAt, heardAt base.Time
+	// servedAt dates the newest testimony of it that another has lodged.
+	servedAt base.Time
+	// unexplained: no poor link or lag at either end accounts for its silence.
+	unexplained bool
+	lag         base.Time
+}
+
+// proves reports whether a block is the cause. The end of a fade looks the same until the next try, and a poor link until the next few.
+func (c *crossing) proves(now base.Time) bool {
+	if c.firstHeardAt == base.Never {
+		return false
+	}
+	return c.unexplained && now-c.since >= leastGrace/2 || c.heardAt-c.firstHeardAt >= safety.VetoEvery+4*c.lag
+}
+
+// sound reports whether a neighbor has told of nothing that could get it accused by chance.
+func sound(n *overlay.Neighbor) bool {
+	return n.Slack() == 0 && !n.Slowed && !n.Lagging() && !n.Lossy()
+}
+
+// OnWord notes that a gateway has been heard through another.
+func (v *Vetoes) OnWord(id skipplus.ID, way netip.AddrPort) { v.cross(id, way) }
+
+// onBridged follows another's veto for a bridge. This gateway takes its place if the renewals stop.
+func (v *Vetoes) onBridged(id skipplus.ID, m *wire.Veto, from skipplus.ID) {
+	v.bridgedAt = v.Self.Now
+	if from != v.Self.ID && base.Usable(m.Bridge) {
+		if c := v.cross(id, m.Bridge); c != nil {
+			c.servedAt = max(c.servedAt, v.Self.Now-m.Age.Duration())
+		}
+	}
+}
+
+// cross returns nil unless this gateway misses that one.
+func (v *Vetoes) cross(id skipplus.ID, way netip.AddrPort) *crossing {
+	i := slices.IndexFunc(v.crossings, func(c crossing) bool { return c.id == id })
+	if i < 0 {
+		if len(v.crossings) >= maxCrossings || !v.Self.Joined || !v.misses(id) {
+			return nil
+		}
+		n, l := v.Table.Neighbors.Find(id), v.find(id)
+		if n == nil && (l == nil || l.missedAt == base.LongAgo) {
+			return nil // it may not have been tried yet
+		}
+		ailing := v.Pacer.Slowed() || v.Pacer.Lossy() || v.late(n) || v.weak()
+		unexplained := !ailing && (n != nil && sound(n) || n == nil && l != nil && l.unexplained)
+		i, v.crossings = len(v.crossings), append(v.crossings, crossing{id: id, since: v.Self.Now, firstHeardAt: base.Never, heardAt: base.LongAgo, servedAt: base.LongAgo, unexplained: unexplained})
+		v.Self.RepairSoon()
+	}
+	c := &v.crossings[i]
+	c.way, c.at, c.lag = way, v.Self.Now, v.lag(v.Table.Neighbors.Find(id))
+	return c
+}
+
+// misses reports whether a gateway should be a neighbor that answers, and is not.
+func (v *Vetoes) misses(id skipplus.ID) bool {
+	if n := v.Table.Neighbors.Find(id); n != nil {
+		return n.Doubted() && !n.Joining || v.tethered(n)
+	}
+	return id != v.Self.ID && v.Table.Rule().Wants(id, v.Self.BitsOf(id))
+}
+
+// tethered reports whether a neighbor answers only through a relay, while others have been lost. That relay may have no room for those.
+func (v *Vetoes) tethered(n *overlay.Neighbor) bool {
+	return n != nil && !n.Doubted() && v.Detector.Ways().Relayed(n) && slices.ContainsFunc(v.leases, func(l lease) bool { return l.unexplained })
+}
+
+// reviewCrossings drops those that have ended, and asks for testimony where that is due.
+func (v *Vetoes) reviewCrossings() {
+	now := v.Self.Now
+	v.crossings = slices.DeleteFunc(v.crossings, func(c crossing) bool {
+		lasts := safety.VetoLasts
+		if c.proves(now) {
+			lasts = safety.LongestVeto
+		}
+		return c.at < now-lasts || !v.misses(c.id)
+	})
+	if (now - v.pleadedAt).Abs() < leastGrace {
+		return
+	}
+	var ways []netip.AddrPort
+	for _, i := range v.Self.Random.Perm(len(v.crossings)) {
+		c := &v.crossings[i]
+		if now-c.since >= leastGrace/3 && len(ways) < fewWays && !slices.Contains(ways, c.way) && !v.served(c) {
+			ways = append(ways, c.way)
+			v.plead(c.way)
+		}
+	}
+}
+
+// served reports whether a crossing needs no plea just now.
+func (v *Vetoes) served(c *crossing) bool {
+	if (v.Self.Now - c.servedAt).Abs() < 2*safety.VetoEvery {
+		return true // another lodges for this side
+	}
+	return c.firstHeardAt != base.Never && slices.ContainsFunc(v.testimonies, func(t testimony) bool { return t.from.Address == c.way && v.Self.Now-t.at < safety.VetoEvery })
+}
+
+func (v *Vetoes) plead(way netip.AddrPort) {
+	var plea wire.Plea
+	for _, i := range v.Self.Random.Perm(len(v.crossings)) {
+		if c := &v.crossings[i]; c.way == way && len(plea.Missed) < fewMissed {
+			plea.Missed, plea.Proved = append(plea.Missed, c.id), plea.Proved || c.proves(v.Self.Now)
+		}
+	}
+	v.pleadedAt = v.Self.Now
+	if base.Usable(way) && v.Pacer.MaySend(v.Self.Now, pacer.Echoes) {
+		v.sendDirectly(way, &plea)
+	}
+}

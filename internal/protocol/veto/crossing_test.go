@@ -1,0 +1,148 @@
+package veto_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const bridge = 500
+
+// bereft has lost some neighbors a second ago.
+func bereft(lost ...skipplus.ID) *rig {
+	r := newRig()
+	for _, id := range lost {
+		r.lose(id)
+	}
+	r.wait(time.Second)
+	return r
+}
+
+// testimony has the bridge say that it heard some gateways a while ago, and the stranger, whom this one never held.
+func (r *rig) testimony(m wire.Testimony, ago time.Duration, heard ...skipplus.ID) {
+	for _, id := range append([]skipplus.ID{stranger}, heard...) {
+		m.Heard = append(m.Heard, wire.Named{ID: id, Ago: wire.SpanOf(ago)})
+	}
+	r.OnTestimony(repairtest.From(bridge), &m)
+}
+
+func (r *rig) pleas(period time.Duration, each func()) []repairtest.Sent[*wire.Plea] {
+	for range period / step {
+		r.wait(step)
+		each()
+		r.review()
+	}
+	return repairtest.Only[*wire.Plea](r.Take())
+}
+
+func idle() {}
+
+func TestTestimonyIsLodgedOnlyOnProofOfABlock(t *testing.T) {
+	lost := right[0]
+	for name, c := range map[string]struct {
+		hear func(*rig)
+		want bool
+	}{
+		"it was heard since":            {func(r *rig) { r.testimony(wire.Testimony{}, 0, lost) }, true},
+		"it was heard before its death": {func(r *rig) { r.testimony(wire.Testimony{Weak: true}, time.Second, lost) }, false},
+		"nobody that it lists was lost": {func(r *rig) { r.testimony(wire.Testimony{Weak: true}, 0, right[1]) }, false},
+		"another has the proof":         {func(r *rig) { r.testimony(wire.Testimony{Proved: true}, 0) }, true},
+		"its fade has ended":            {func(r *rig) { r.testimony(wire.Testimony{}, 0, lost); r.Befriend(lost) }, false},
+		"this gateway lags":             {func(r *rig) { r.Stack.Self.Lag = step; r.testimony(wire.Testimony{}, 0, lost) }, false},
+	} {
+		r := bereft(lost)
+		c.hear(r)
+		if named := r.pass(safety.VetoEvery, idle); slices.Contains(named, stranger) != c.want {
+			t.Errorf("%s: it named %d", name, named)
+		}
+	}
+}
+
+func TestAPoorLinkIsTakenForABlockOnlyOnceThatHasLasted(t *testing.T) {
+	r := newRig()
+	for _, narrow := range right[:2] {
+		r.Neighbor(narrow).Slowed = true
+		r.lose(narrow)
+	}
+	r.wait(time.Second)
+	heard := func() { r.testimony(wire.Testimony{}, 0, right[:2]...) }
+	if named := r.pass(safety.VetoEvery-step, heard); len(named) > 0 {
+		t.Errorf("it named %d at once", named)
+	}
+	if named := r.pass(safety.VetoEvery, heard); !slices.Contains(named, stranger) || r.Covers(right[0]+1, r.Stack.Self.Now, base.LongAgo) {
+		t.Errorf("it should name them all, and open no hole; it named %d", named)
+	}
+}
+
+func TestAHoleOpensAroundTwoBlockedGatewaysAndNotAroundOne(t *testing.T) {
+	for count, want := range map[int]bool{1: false, 2: true} {
+		r := bereft(right[:count]...)
+		r.testimony(wire.Testimony{}, 0, right[:count]...)
+		if r.pass(3*step, idle); r.Covers(right[0]+1, r.Stack.Self.Now, base.LongAgo) != want {
+			t.Errorf("around %d, a hole: %v", count, !want)
+		}
+	}
+}
+
+func TestVetoesOutlastTheSilenceOfAWeakBridge(t *testing.T) {
+	for _, c := range []struct {
+		bridge        wire.Testimony
+		stood, silent time.Duration
+		want          bool
+	}{
+		{wire.Testimony{}, 10 * time.Second, 7 * time.Second, false},
+		{wire.Testimony{Weak: true}, time.Second, 9 * time.Second, false},
+		{wire.Testimony{Weak: true, Every: wire.SpanOf(2 * time.Second)}, time.Second, 9 * time.Second, true},
+		{wire.Testimony{Weak: true}, 10 * time.Second, 13 * time.Second, true},
+		{wire.Testimony{Weak: true}, time.Minute, safety.LongestVeto + step, false},
+	} {
+		r := bereft(right[0])
+		r.pass(c.stood, func() { r.testimony(c.bridge, 0, right[0]) })
+		if r.pass(c.silent, idle); r.Names(stranger) != c.want {
+			t.Errorf("%+v: the veto stands: %v", c, !c.want)
+		}
+	}
+}
+
+func TestWordOfALostGatewayIsFollowedUpWithPleas(t *testing.T) {
+	for id, want := range map[skipplus.ID]bool{right[0]: true, right[1]: false, stranger: false} {
+		r := bereft(right[0])
+		r.OnWord(id, coretest.Peer(bridge).Address)
+		if asked := repairtest.Receivers(r.pleas(safety.VetoEvery, idle)); slices.Contains(asked, bridge) != want {
+			t.Errorf("after word of %d it asked %d", id, asked)
+		}
+		if r.pleas(safety.VetoLasts, idle); len(r.pleas(safety.VetoLasts, idle)) > 0 {
+			t.Error("it goes on pleading unanswered")
+		}
+	}
+}
+
+func TestAnotherPleadsOnceTheRenewalsStop(t *testing.T) {
+	r := bereft(right[0])
+	renew := func() { r.told(right[0], 0, wire.Veto{Bridged: true, Bridge: coretest.Peer(bridge).Address}) }
+	if sent := r.pleas(safety.VetoLasts, renew); len(sent) > 0 {
+		t.Errorf("it added %d pleas to the bridge's load", len(sent))
+	}
+	if len(r.pleas(safety.VetoLasts-time.Second, idle)) == 0 {
+		t.Error("it lets the veto lapse")
+	}
+}
+
+func TestWordFromAcrossACutCoversAllThatWereLost(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		r := bereft(right[0])
+		r.cutOff = cutOff
+		r.OnWord(right[0], coretest.Peer(bridge).Address)
+		r.pass(step, idle)
+		if now := r.Stack.Self.Now; r.Covers(left[0]+1, now-time.Minute, base.LongAgo) != cutOff || r.Covers(left[0]+1, now, now) {
+			t.Errorf("cut off %v: it should cover just those that have not answered since", cutOff)
+		}
+	}
+}
