@@ -45,8 +45,11 @@ func (v *Vetoes) holds(id skipplus.ID) bool {
 	return n != nil && (!n.PresumedDead() || v.swamped())
 }
 
-// OnPlea notes that another gateway wants testimony.
+// OnPlea notes that another gateway wants testimony. A plea that names nobody only tries the direct way.
 func (v *Vetoes) OnPlea(from *session.Sender, m *wire.Plea) {
+	if len(m.Missed) == 0 && !from.Via.IsValid() && len(v.callers) < maxTold && !slices.Contains(v.callers, from.Address) {
+		v.callers = append(v.callers, from.Address)
+	}
 	for i, id := range m.Missed[:min(len(m.Missed), fewMissed)] {
 		c := v.complain(id, from.Pointer)
 		c.pleaded, c.proved = true, m.Proved && v.holds(id)
@@ -54,7 +57,7 @@ func (v *Vetoes) OnPlea(from *session.Sender, m *wire.Plea) {
 			v.complain(from.ID, v.Table.Neighbors.Find(id).Pointer).pleaded = true // the other side needs vetoes too
 		}
 	}
-	if !v.weak() {
+	if len(m.Missed) > 0 && !v.weak() {
 		v.reviewedAt = base.LongAgo
 	}
 }

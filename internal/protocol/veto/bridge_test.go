@@ -30,6 +30,14 @@ func lists(m *wire.Testimony, id skipplus.ID) bool {
 	return slices.ContainsFunc(m.Heard, func(named wire.Named) bool { return named.ID == id })
 }
 
+func TestADirectTryIsAnswered(t *testing.T) {
+	r := newRig()
+	r.OnPlea(repairtest.From(stranger), &wire.Plea{})
+	if sent := r.testifies(step, idle); len(sent) != 1 || sent[0].To != stranger || len(sent[0].Message.Heard) > 0 {
+		t.Errorf("it sent %+v", sent)
+	}
+}
+
 func TestOnlyAWeakGatewayTestifiesUnasked(t *testing.T) {
 	for _, weak := range []bool{false, true} {
 		r, heard, dead := newRig(), right[0], right[1]

@@ -17,19 +17,26 @@ const (
 	// leastGrace holds a few tries of a suspect, and the wait for their echo.
 	leastGrace = 600 * time.Millisecond
 	// A few crossings say as much as many.
-	maxCrossings = 16
+	maxCrossings = 8
+	// A proof takes briefTries, or lastingTries where a poor link may lose them.
+	briefTries, lastingTries = 2, 6
 	// A round of pleas goes to fewWays, and names fewMissed to each.
 	fewWays, fewMissed = 2, 4
 )
 
 // crossing is word, through another gateway, of one that does not answer this one.
 type crossing struct {
-	id skipplus.ID
+	id      skipplus.ID
+	address netip.AddrPort
 	// way brought the last word. The first came at since, and the last at at.
 	way       netip.AddrPort
 	since, at base.Time
 	// Testimony has it heard from firstHeardAt, or never, until heardAt. Other word is undated, and may be from before a death.
 	firstHeardAt, heardAt base.Time
+	// It has been tried directly so many times, last at triedAt. If it has answered, the crossing is kept only so that no other begins.
+	tries    uint8
+	triedAt  base.Time
+	answered bool
 	// servedAt dates the newest testimony of it that another has lodged.
 	servedAt base.Time
 	// unexplained: no poor link or lag at either end accounts for its silence.
@@ -37,12 +44,15 @@ type crossing struct {
 	lag         base.Time
 }
 
+// unanswered reports whether the first direct tries have had their time.
+func (c *crossing) unanswered() bool { return c.tries > briefTries && !c.answered }
+
 // proves reports whether a block is the cause. The end of a fade looks the same until the next try, and a poor link until the next few.
-func (c *crossing) proves(now base.Time) bool {
-	if c.firstHeardAt == base.Never {
+func (c *crossing) proves() bool {
+	if c.firstHeardAt == base.Never || !c.unanswered() {
 		return false
 	}
-	return c.unexplained && now-c.since >= leastGrace/2 || c.heardAt-c.firstHeardAt >= safety.VetoEvery+4*c.lag
+	return c.unexplained || c.tries > lastingTries && c.heardAt-c.firstHeardAt >= safety.VetoEvery+4*c.lag
 }
 
 // sound reports whether a neighbor has told of nothing that could get it accused by chance.
@@ -51,7 +61,11 @@ func sound(n *overlay.Neighbor) bool {
 }
 
 // OnWord notes that a gateway has been heard through another.
-func (v *Vetoes) OnWord(id skipplus.ID, way netip.AddrPort) { v.cross(id, way) }
+func (v *Vetoes) OnWord(of wire.Pointer, way netip.AddrPort) {
+	if c := v.cross(of.ID, way); c != nil && base.Usable(of.Address) {
+		c.address = of.Address
+	}
+}
 
 // onBridged follows another's veto for a bridge. This gateway takes its place if the renewals stop.
 func (v *Vetoes) onBridged(id skipplus.ID, m *wire.Veto, from skipplus.ID) {
@@ -74,12 +88,21 @@ func (v *Vetoes) cross(id skipplus.ID, way netip.AddrPort) *crossing {
 		if n == nil && (l == nil || l.missedAt == base.LongAgo) {
 			return nil // it may not have been tried yet
 		}
+		var address netip.AddrPort
+		if n != nil {
+			address = n.Address
+		} else {
+			address = l.address
+		}
 		ailing := v.Pacer.Slowed() || v.Pacer.Lossy() || v.late(n) || v.weak()
 		unexplained := !ailing && (n != nil && sound(n) || n == nil && l != nil && l.unexplained)
-		i, v.crossings = len(v.crossings), append(v.crossings, crossing{id: id, since: v.Self.Now, firstHeardAt: base.Never, heardAt: base.LongAgo, servedAt: base.LongAgo, unexplained: unexplained})
+		i, v.crossings = len(v.crossings), append(v.crossings, crossing{id: id, address: address, since: v.Self.Now, firstHeardAt: base.Never, heardAt: base.LongAgo, servedAt: base.LongAgo, unexplained: unexplained})
 		v.Self.RepairSoon()
 	}
 	c := &v.crossings[i]
+	if c.answered {
+		return nil
+	}
 	c.way, c.at, c.lag = way, v.Self.Now, v.lag(v.Table.Neighbors.Find(id))
 	return c
 }
@@ -102,21 +125,36 @@ func (v *Vetoes) reviewCrossings() {
 	now := v.Self.Now
 	v.crossings = slices.DeleteFunc(v.crossings, func(c crossing) bool {
 		lasts := safety.VetoLasts
-		if c.proves(now) {
+		if c.proves() {
 			lasts = safety.LongestVeto
 		}
 		return c.at < now-lasts || !v.misses(c.id)
 	})
+	for i := range v.crossings {
+		v.try(&v.crossings[i])
+	}
 	if (now - v.pleadedAt).Abs() < leastGrace {
 		return
 	}
 	var ways []netip.AddrPort
 	for _, i := range v.Self.Random.Perm(len(v.crossings)) {
 		c := &v.crossings[i]
-		if now-c.since >= leastGrace/3 && len(ways) < fewWays && !slices.Contains(ways, c.way) && !v.served(c) {
+		if c.tries > 1 && !c.answered && len(ways) < fewWays && !slices.Contains(ways, c.way) && !v.served(c) {
 			ways = append(ways, c.way)
 			v.plead(c.way)
 		}
+	}
+}
+
+// try calls a crossing's gateway with no relay. After a fade or a heal it answers that long before it is a neighbor again.
+func (v *Vetoes) try(c *crossing) {
+	now, gap := v.Self.Now, max(reviewEvery, v.Pacer.RoundTrip())
+	if c.proves() || c.tries > lastingTries {
+		gap = safety.VetoLasts / 2
+	}
+	if !c.answered && (c.tries == 0 || (now-c.triedAt).Abs() >= gap) && v.Pacer.MaySend(now, pacer.Echoes) {
+		c.tries, c.triedAt = min(c.tries, lastingTries)+1, now
+		v.sendDirectly(c.address, &wire.Plea{})
 	}
 }
 
@@ -132,11 +170,11 @@ func (v *Vetoes) plead(way netip.AddrPort) {
 	var plea wire.Plea
 	for _, i := range v.Self.Random.Perm(len(v.crossings)) {
 		if c := &v.crossings[i]; c.way == way && len(plea.Missed) < fewMissed {
-			plea.Missed, plea.Proved = append(plea.Missed, c.id), plea.Proved || c.proves(v.Self.Now)
+			plea.Missed, plea.Proved = append(plea.Missed, c.id), plea.Proved || c.proves()
 		}
 	}
 	v.pleadedAt = v.Self.Now
-	if base.Usable(way) && v.Pacer.MaySend(v.Self.Now, pacer.Echoes) {
+	if v.Pacer.MaySend(v.Self.Now, pacer.Echoes) {
 		v.sendDirectly(way, &plea)
 	}
 }

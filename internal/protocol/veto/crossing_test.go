@@ -39,7 +39,7 @@ func (r *rig) pleas(period time.Duration, each func()) []repairtest.Sent[*wire.P
 		each()
 		r.review()
 	}
-	return repairtest.Only[*wire.Plea](r.Take())
+	return slices.DeleteFunc(repairtest.Only[*wire.Plea](r.Take()), func(s repairtest.Sent[*wire.Plea]) bool { return s.To != bridge })
 }
 
 func idle() {}
@@ -55,7 +55,11 @@ func TestTestimonyIsLodgedOnlyOnProofOfABlock(t *testing.T) {
 		"nobody that it lists was lost": {func(r *rig) { r.testimony(wire.Testimony{Weak: true}, 0, right[1]) }, false},
 		"another has the proof":         {func(r *rig) { r.testimony(wire.Testimony{Proved: true}, 0) }, true},
 		"its fade has ended":            {func(r *rig) { r.testimony(wire.Testimony{}, 0, lost); r.Befriend(lost) }, false},
-		"this gateway lags":             {func(r *rig) { r.Stack.Self.Lag = step; r.testimony(wire.Testimony{}, 0, lost) }, false},
+		"it answers a direct try": {func(r *rig) {
+			r.testimony(wire.Testimony{}, 0, lost)
+			r.OnTestimony(repairtest.From(lost), &wire.Testimony{})
+		}, false},
+		"this gateway lags": {func(r *rig) { r.Stack.Self.Lag = step; r.testimony(wire.Testimony{}, 0, lost) }, false},
 	} {
 		r := bereft(lost)
 		c.hear(r)
@@ -114,7 +118,7 @@ func TestVetoesOutlastTheSilenceOfAWeakBridge(t *testing.T) {
 func TestWordOfALostGatewayIsFollowedUpWithPleas(t *testing.T) {
 	for id, want := range map[skipplus.ID]bool{right[0]: true, right[1]: false, stranger: false} {
 		r := bereft(right[0])
-		r.OnWord(id, coretest.Peer(bridge).Address)
+		r.OnWord(coretest.Peer(id), coretest.Peer(bridge).Address)
 		if asked := repairtest.Receivers(r.pleas(safety.VetoEvery, idle)); slices.Contains(asked, bridge) != want {
 			t.Errorf("after word of %d it asked %d", id, asked)
 		}
@@ -139,8 +143,8 @@ func TestWordFromAcrossACutCoversAllThatWereLost(t *testing.T) {
 	for _, cutOff := range []bool{false, true} {
 		r := bereft(right[0])
 		r.cutOff = cutOff
-		r.OnWord(right[0], coretest.Peer(bridge).Address)
-		r.pass(step, idle)
+		r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address)
+		r.pass(3*step, idle)
 		if now := r.Stack.Self.Now; r.Covers(left[0]+1, now-time.Minute, base.LongAgo) != cutOff || r.Covers(left[0]+1, now, now) {
 			t.Errorf("cut off %v: it should cover just those that have not answered since", cutOff)
 		}

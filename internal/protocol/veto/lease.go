@@ -3,6 +3,7 @@ package veto
 import (
 	"cmp"
 	"iter"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -19,6 +20,7 @@ type lease struct {
 	until, passedUntil base.Time
 	// missedAt is the first try that it left unanswered here, if it has been presumed dead since. Otherwise it is long ago.
 	missedAt base.Time
+	address  netip.AddrPort
 	// unexplained: no narrow link or lag accounts for that.
 	unexplained bool
 	// apartSince is when another first heard it, while it should have been a neighbor here and did not answer. Otherwise it is never.
@@ -55,7 +57,7 @@ func (v *Vetoes) Lift(id skipplus.ID) {
 func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
 	l := v.renew(n.ID, base.LongAgo)
 	l.missedAt, l.unexplained = v.Self.Now-safety.Verdict, !n.Slowed && !v.late(n) && !v.Pacer.Slowed()
-	if n.Probing() {
+	if l.address = n.Address; n.Probing() {
 		l.missedAt = n.Challenge().FirstAt
 	}
 	// Those who gain its range know nothing of a distant witness, so this side lodges for that one. A late trial adds no time.

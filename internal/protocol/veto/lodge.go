@@ -29,6 +29,14 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 	if from.Via.IsValid() {
 		return // the relay is the bridge
 	}
+	for i := range v.crossings {
+		if c := &v.crossings[i]; c.id == from.ID && len(m.Heard) == 0 {
+			c.answered = true
+		}
+	}
+	if len(m.Heard) == 0 {
+		return
+	}
 	now := v.Self.Now
 	taken := testimony{Testimony: *m, from: from.Pointer, at: now, since: base.Never, lodgedAt: base.LongAgo}
 	taken.Heard = slices.Clone(m.Heard[:min(len(m.Heard), maxNamed-1)])
@@ -68,14 +76,14 @@ func (v *Vetoes) lodge() {
 }
 
 func (v *Vetoes) proved(named wire.Named) bool {
-	return slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.id == named.ID && c.proves(v.Self.Now) })
+	return slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.id == named.ID && c.proves() })
 }
 
 // lodgeHoles vetoes the holes around the gateways that are behind a wall.
 func (v *Vetoes) lodgeHoles() {
 	now, word := v.Self.Now, wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts)}
 	for i := range v.crossings {
-		if c := &v.crossings[i]; v.stranded || c.unexplained && c.proves(now) {
+		if c := &v.crossings[i]; v.stranded && c.unanswered() || c.unexplained && c.proves() {
 			word.Age, word.Named = max(word.Age, wire.SpanOf(now-c.since)), append(word.Named, wire.Named{ID: c.id, Ago: wire.SpanOf(now - c.at)})
 		}
 	}

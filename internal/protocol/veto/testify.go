@@ -102,16 +102,19 @@ func (v *Vetoes) refresh(n *overlay.Neighbor) {
 
 // testify sends the testimony that is due, as far as the gate has room. It waits behind nothing, since the accusations may fill the link.
 func (v *Vetoes) testify() {
-	for len(v.untold) > 0 && v.Pacer.MaySend(v.Self.Now, pacer.Echoes) {
-		to := v.untold[0]
-		if v.untold = v.untold[1:]; base.Usable(to) {
-			v.sendDirectly(to, v.testimonyFor(to))
-		}
+	for ; len(v.untold) > 0 && v.Pacer.MaySend(v.Self.Now, pacer.Echoes); v.untold = v.untold[1:] {
+		v.sendDirectly(v.untold[0], v.testimonyFor(v.untold[0]))
+	}
+	for ; len(v.callers) > 0 && v.Pacer.MaySend(v.Self.Now, pacer.Echoes); v.callers = v.callers[1:] {
+		v.sendDirectly(v.callers[0], &wire.Testimony{})
 	}
 }
 
 // sendDirectly uses no relay, since that may lie behind the block. The caller has asked the gate.
 func (v *Vetoes) sendDirectly(to netip.AddrPort, m wire.Message) {
+	if !base.Usable(to) {
+		return
+	}
 	v.Port.Begin()
 	v.Port.Via(to)
 	v.Port.Put(m)

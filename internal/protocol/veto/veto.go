@@ -52,6 +52,8 @@ type Vetoes struct {
 	complaints []complaint
 	told       []telling
 	untold     []netip.AddrPort
+	// callers have tried the direct way to this gateway.
+	callers []netip.AddrPort
 	load
 	// blockedAt is when a complaint last stood proved, and bridgedAt when a veto last came that rests on such proof.
 	blockedAt, bridgedAt, bridgingUntil base.Time
@@ -80,7 +82,7 @@ func (v *Vetoes) Review(share pacer.Share, cutOff func() bool) {
 	v.reviewedAt = now
 	v.Self.RepairBy(now + reviewEvery)
 	v.reviewCrossings()
-	v.stranded = len(v.crossings) > 0 && cutOff()
+	v.stranded = slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.unanswered() }) && cutOff()
 	v.lodge()
 	v.lodgeHoles()
 	v.reviewComplaints()
