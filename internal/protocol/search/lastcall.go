@@ -80,10 +80,10 @@ func (a *asker) awaitCall(s *search, id skipplus.ID) base.Time {
 		a.lastCalls = lastCalls{}
 	}
 	switch {
-	case !made || call.endsAt < now-retryWithin || max(call.endsAt, call.doubtedUntil, call.heardUntil) > now+takes+retryWithin:
+	case !made || call.endsAt < s.waiters[0].since-retryWithin || max(call.endsAt, call.doubtedUntil, call.heardUntil) > now+takes+retryWithin:
 		call = lastCall{endsAt: now + takes, doubtedUntil: now + slowRetry, heardUntil: now}
 	case now < call.endsAt:
-	case call.endsAt < call.heardUntil, call.endsAt < call.doubtedUntil && (s.opinion.healing || a.Tenure.Vetoes.Unreliable()):
+	case a.Tenure.Vetoes.Bridging(), call.endsAt < call.heardUntil, call.endsAt < call.doubtedUntil && (s.opinion.healing || a.Tenure.Vetoes.Unreliable()):
 		call.endsAt = now + takes
 	}
 	a.lastCalls[id] = call

@@ -47,13 +47,13 @@ func (v *Vetoes) holds(id skipplus.ID) bool {
 
 // OnPlea notes that another gateway wants testimony. A plea that names nobody only tries the direct way.
 func (v *Vetoes) OnPlea(from *session.Sender, m *wire.Plea) {
-	if len(m.Missed) == 0 && !from.Via.IsValid() && len(v.callers) < maxTold && !slices.Contains(v.callers, from.Address) {
+	if len(m.Missed) == 0 && !from.Via.IsValid() && len(v.callers) < v.Pacer.Budget() && !v.Detector.Own.Strained() && !slices.Contains(v.callers, from.Address) {
 		v.callers = append(v.callers, from.Address)
 	}
-	for i, id := range m.Missed[:min(len(m.Missed), fewMissed)] {
+	for _, id := range m.Missed[:min(len(m.Missed), fewMissed)] {
 		c := v.complain(id, from.Pointer)
 		c.pleaded, c.proved = true, m.Proved && v.holds(id)
-		if i == 0 && c.proved && v.weak() {
+		if v.weak() && v.holds(id) && (c.proved || v.SeesBlock()) {
 			v.complain(from.ID, v.Table.Neighbors.Find(id).Pointer).pleaded = true // the other side needs vetoes too
 		}
 	}
@@ -108,7 +108,7 @@ func (v *Vetoes) reviewComplaints() {
 	if walled {
 		v.Detector.Helpers.Wall.Raise()
 	}
-	besieged := v.weak() && (proved > 0 || v.pairs(func(c *complaint) bool { return c.pleaded }) >= splitPairs)
+	besieged := v.weak() && (proved > 0 || v.pairs(func(c *complaint) bool { return c.pleaded || c.repeated() }) >= splitPairs)
 	if walled || besieged || proved >= splitPairs || v.unpaced() {
 		v.bridgingUntil = now + safety.VetoEvery
 	}

@@ -94,6 +94,9 @@ func (v *Vetoes) cross(id skipplus.ID, way netip.AddrPort) *crossing {
 		} else {
 			address = l.address
 		}
+		if address == way {
+			return nil
+		}
 		ailing := v.Pacer.Slowed() || v.Pacer.Lossy() || v.late(n) || v.weak()
 		unexplained := !ailing && (n != nil && sound(n) || n == nil && l != nil && l.unexplained)
 		i, v.crossings = len(v.crossings), append(v.crossings, crossing{id: id, address: address, since: v.Self.Now, firstHeardAt: base.Never, heardAt: base.LongAgo, servedAt: base.LongAgo, unexplained: unexplained})
@@ -131,7 +134,10 @@ func (v *Vetoes) reviewCrossings() {
 		return c.at < now-lasts || !v.misses(c.id)
 	})
 	for i := range v.crossings {
-		v.try(&v.crossings[i])
+		c := &v.crossings[i]
+		if v.try(c); c.heardAt < now-safety.LongestVeto {
+			c.firstHeardAt = base.Never // a bridge that cannot keep up lists the dead too
+		}
 	}
 	if (now - v.pleadedAt).Abs() < leastGrace {
 		return
@@ -163,7 +169,9 @@ func (v *Vetoes) served(c *crossing) bool {
 	if (v.Self.Now - c.servedAt).Abs() < 2*safety.VetoEvery {
 		return true // another lodges for this side
 	}
-	return c.firstHeardAt != base.Never && slices.ContainsFunc(v.testimonies, func(t testimony) bool { return t.from.Address == c.way && v.Self.Now-t.at < safety.VetoEvery })
+	return c.firstHeardAt != base.Never && slices.ContainsFunc(v.testimonies, func(t testimony) bool {
+		return t.from.Address == c.way && (t.Proved || !t.Weak || !c.proves()) && v.Self.Now-t.at < safety.VetoEvery
+	})
 }
 
 func (v *Vetoes) plead(way netip.AddrPort) {
