@@ -57,6 +57,10 @@ func (a *asker) callSilent(s *search) base.Time {
 		if gateway.ID == a.Self.ID || !base.Usable(gateway.Address) || a.Roster.Lacks(gateway.ID) {
 			continue
 		}
+		if call, made := a.lastCalls[gateway.ID]; made && !a.outdated(s, call) && s.awaitsTrial(gateway.ID) {
+			until = max(until, call.endsAt) // it may only be jammed, and one call ahead of the verdict is enough
+			continue
+		}
 		endsAt := a.awaitCall(s, gateway.ID)
 		if now < endsAt && (i >= s.opinion.called || endsAt > s.opinion.calledUntil) {
 			q := a.query(s, min(s.purpose, wire.Call), wire.ByKin)
@@ -71,7 +75,7 @@ func (a *asker) callSilent(s *search) base.Time {
 
 // awaitCall returns when the wait for a gateway's last call ends. It begins one if that is due.
 func (a *asker) awaitCall(s *search, id skipplus.ID) base.Time {
-	now, takes := a.Self.Now, max(a.waits.callTakes(s), a.Tenure.Link().LastCall())+a.Pacer.Backlog()
+	now, takes := a.Self.Now, min(max(a.waits.callTakes(s), a.Tenure.Link().LastCall())+a.Pacer.Backlog(), safety.Patience)
 	call, made := a.lastCalls[id]
 	if !made && len(a.lastCalls) >= maxUnanswered {
 		maps.DeleteFunc(a.lastCalls, func(_ skipplus.ID, old lastCall) bool { return old.endsAt < now || old.endsAt > now+takes })
@@ -80,14 +84,25 @@ func (a *asker) awaitCall(s *search, id skipplus.ID) base.Time {
 		a.lastCalls = lastCalls{}
 	}
 	switch {
-	case !made || call.endsAt < s.waiters[0].since-retryWithin || max(call.endsAt, call.doubtedUntil, call.heardUntil) > now+takes+retryWithin:
+	case !made || a.outdated(s, call):
 		call = lastCall{endsAt: now + takes, doubtedUntil: now + slowRetry, heardUntil: now}
 	case now < call.endsAt:
-	case a.Tenure.Vetoes.Bridging(), call.endsAt < call.heardUntil, call.endsAt < call.doubtedUntil && (s.opinion.healing || a.Tenure.Vetoes.Unreliable()):
+	case a.Tenure.Vetoes.Bridging(), call.endsAt < call.heardUntil, call.endsAt < call.doubtedUntil && a.Tenure.Vetoes.Unreliable():
 		call.endsAt = now + takes
 	}
 	a.lastCalls[id] = call
 	return call.endsAt
+}
+
+// outdated reports whether a call is too old for a search, or junk.
+func (a *asker) outdated(s *search, call lastCall) bool {
+	return call.endsAt < s.waiters[0].since-retryWithin || max(call.endsAt, call.doubtedUntil, call.heardUntil) > a.Self.Now+safety.Patience
+}
+
+// awaitsTrial reports whether a gateway is still being asked about, and nothing has ruled it out.
+func (s *search) awaitsTrial(id skipplus.ID) bool {
+	i, known := s.search(id)
+	return known && s.entries[i].absentAt < s.began && !s.ruledOut()(id)
 }
 
 // unheard returns the last addresses of the gateways that have not spoken since a time, in the order in which they came.

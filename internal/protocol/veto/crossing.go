@@ -85,7 +85,7 @@ func (v *Vetoes) cross(id skipplus.ID, way netip.AddrPort) *crossing {
 			return nil
 		}
 		n, l := v.Table.Neighbors.Find(id), v.find(id)
-		if n == nil && (l == nil || l.missedAt == base.LongAgo) {
+		if n == nil && !v.hasLost(id) {
 			return nil // it may not have been tried yet
 		}
 		var address netip.AddrPort

@@ -35,6 +35,10 @@ func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 // spreadBeyond vetoes the holes around the gateways of a bridge's veto that lie on the other side. One does,
 // if it has been presumed dead here. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
 func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
+	// A single blocked gateway misses everybody. It takes a second to show a side.
+	if m.Hops == 1 && !v.stranded && !slices.ContainsFunc(m.Named, func(named wire.Named) bool { return v.hasLost(named.ID) }) {
+		return
+	}
 	word := wire.Veto{Beyond: true, Age: m.Age, Hops: m.Hops + 1}
 	for _, named := range m.Named {
 		heardAt, until := v.spanOf(m, named)
@@ -56,6 +60,12 @@ func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus
 			v.post(n.Address, &word)
 		}
 	}
+}
+
+// hasLost reports whether this gateway has itself tried another in vain.
+func (v *Vetoes) hasLost(id skipplus.ID) bool {
+	l := v.find(id)
+	return l != nil && l.missedAt != base.LongAgo
 }
 
 // holeAround returns the stretch around an id up to the nearest gateways that answer this one directly, or up to this one.

@@ -46,6 +46,9 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 			continue
 		}
 		if c := v.cross(named.ID, from.Address); c != nil {
+			if c.firstHeardAt == base.Never && c.unexplained {
+				v.OnVouched(c.id) // its verdict would not wait for the proof
+			}
 			c.firstHeardAt, c.heardAt = min(c.firstHeardAt, heardAt), max(c.heardAt, heardAt)
 		}
 	}

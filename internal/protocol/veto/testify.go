@@ -123,13 +123,13 @@ func (v *Vetoes) sendDirectly(to netip.AddrPort, m wire.Message) {
 
 // testimonyFor dates each neighbor's last word back by this gateway's round trip, which that and the testimony spend on its link.
 func (v *Vetoes) testimonyFor(to netip.AddrPort) wire.Message {
-	m := &wire.Testimony{Weak: v.weak(), Proved: v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
+	m := &wire.Testimony{Weak: v.swamped(), Proved: v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
 	for _, n := range v.Table.Neighbors {
 		if v.SeesBlock() {
 			v.refresh(n)
 		}
 		ago := v.Self.Now - heardAt(n) + v.Pacer.RoundTrip() + v.Self.Lag
-		if len(m.Heard) < maxNamed && (!n.Doubted() || m.Weak && (!n.PresumedDead() || v.Self.Now-max(heardAt(n), n.Challenge().FirstAt) < safety.VetoLasts)) {
+		if len(m.Heard) < maxNamed && (!n.Doubted() || v.swamped() && (!n.PresumedDead() || v.Self.Now-max(heardAt(n), n.Challenge().FirstAt) < safety.VetoLasts)) {
 			m.Heard = append(m.Heard, wire.Named{ID: n.ID, Ago: wire.SpanOf(ago)})
 		}
 	}
