@@ -2,6 +2,7 @@ package contact
 
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -119,6 +120,18 @@ func (c *Contacts) countTry(k *candidate) {
 	if k.challenge.Tries == 2 {
 		glut{c}.lookFor(k)
 		c.reconsider()
+		c.checkLastHolders(k)
+	}
+}
+
+// checkLastHolders probes the neighbors whose views are the last to list a candidate. Word that they have dropped it may have been lost, which their echoes will show.
+func (c *Contacts) checkLastHolders(k *candidate) {
+	const few = 2
+	hints := c.table.Hints.WithID(k.ID)
+	for _, n := range c.table.Neighbors {
+		if len(hints) > 0 && len(hints) <= few && c.table.Hints.Holds(n.Slot, k.ID) && n.HeardAt() < k.challenge.FirstAt-overlay.LazyView {
+			c.detector.Probe(n)
+		}
 	}
 }
 

@@ -27,6 +27,11 @@ func (o *Own) checkLoss(samples int) {
 	free := func(n *overlay.Neighbor) bool {
 		return n.ProbeAt() > o.self.Now && !n.Probing() && n.Echo == 0 && !n.Slowed && o.prompt(n) && o.hasRoom(n)
 	}
+	for _, n := range o.table.Neighbors {
+		if n.Challenge().Tries == 1 {
+			samples-- // that try is one
+		}
+	}
 	for range samples {
 		if n := o.anyNeighbor(free); n != nil {
 			o.ProbeNow(n)

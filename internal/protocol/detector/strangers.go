@@ -91,7 +91,11 @@ func (s *Strangers) call(helpers *Helpers) {
 		for _, stranger := range s.sought {
 			pointers = append(pointers, stranger.Pointer)
 		}
-		helpers.ask(manyHelpers, s.Ways().Detour(), pointers)
+		count := manyHelpers
+		if s.Ways().large() {
+			count = min(count, maxStrangers/len(pointers)+1) // after garbage all have dozens, whose tries would take half of every budget
+		}
+		helpers.ask(count, s.Ways().Detour(), pointers)
 	}
 	s.self.RepairBy(s.calledAt + gap)
 }

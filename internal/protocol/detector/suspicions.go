@@ -86,10 +86,6 @@ func (d *Detector) OnSuspect(from *session.Sender, m *wire.Suspect) {
 			d.check(id, n)
 		}
 	}
-	if m.Reach > 0 && d.self.Now >= d.lastAlarm+d.alarmGap() {
-		d.alarmBy(d.self.Now)
-		d.spreadAlarm(min(m.Reach, maxReach)-1, 2*d.pacer.Timeout(0)) // it rides on the probes
-	}
 }
 
 // Overdue reports whether a neighbor has been unheard for long enough to be probed on another's mere doubt.

@@ -12,6 +12,8 @@ const (
 	swampedToldFor, lagOverToldIn = 2 * time.Second, 2 * time.Second
 	// laggardsToldEvery spaces the same news to neighbors that have lagged too.
 	laggardsToldEvery = 250 * time.Millisecond
+	// readingLasts is how long any echo makes a sample of a good link needless.
+	readingLasts = 600 * time.Millisecond
 	// probesApart is the least time between the routine probes of the two adjacent neighbors.
 	probesApart = 550 * time.Millisecond
 	// alarmEvery is the least time between two probes of the whole stable set.

@@ -95,7 +95,7 @@ func (j *Join) Describe(n *overlay.Neighbor, m *wire.Standing) {
 	m.Rested = j.reportRest(n)
 	j.describeFounding(n, m)
 	if n.Joining {
-		m.Unsure, m.Merged = wire.SpanOf(j.Tenure.UnsureFor(n.ID)), j.Self.Joined && j.founding.merged
+		m.Unsure, m.Merged = wire.SpanOf(max(j.Tenure.UnsureFor(n.ID), j.Table.UntoldFor())), j.Self.Joined && j.founding.merged
 	}
 	if n.Joining && !j.Self.Joined {
 		m.Unsure, m.Unanswered = wire.SpanOf(safety.Patience), wire.SpanOf(min(j.triesOthersFor(), j.Tenure.Repair()))

@@ -153,6 +153,9 @@ func (t Trial) ClosesAt() base.Time {
 	return max(t.silentSince()+t.w.unresolved(), calledAt-(closingTries-1)*TryGap) + t.w.Fade()
 }
 
+// Covered reports whether the link is known to have worked during the closing tries.
+func (t Trial) Covered() bool { return t.seen().covered }
+
 // triesLeft is how many more tries a verdict needs.
 func (t Trial) triesLeft() int {
 	loss := t.loss()
