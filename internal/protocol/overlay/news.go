@@ -39,8 +39,8 @@ const (
 type flux struct {
 	// The view last changed at changedAt, and all fallbacks will have been sent by toldAt.
 	changedAt, toldAt base.Time
-	// lost: a neighbor that may be gone has left it since.
-	lost bool
+	// lostAt is when a neighbor that may be gone last left it.
+	lostAt base.Time
 }
 
 // schedule says when a change is due.
@@ -56,7 +56,8 @@ func (f *flux) schedule(t *Table) schedule {
 	now := t.self.Now
 	due := schedule{now, now, now, now + LazyView}
 	if t.gathers() {
-		if !f.lost {
+		// A view that has dropped the dead, and lacks those who took their place, makes the fleet seem smaller.
+		if (now - f.lostAt).Abs() > LongestUntold {
 			due.routine = now + LongestUntold
 		}
 		if (now - f.changedAt).Abs() < gatherFor {
@@ -66,7 +67,7 @@ func (f *flux) schedule(t *Table) schedule {
 			due.joiners, due.fallback = now+joinersGatherFor, f.toldAt
 		}
 	}
-	f.changedAt, f.lost = now, false
+	f.changedAt = now
 	return due
 }
 
@@ -84,7 +85,7 @@ func (s schedule) of(n *Neighbor) base.Time {
 
 // noteLoss follows a neighbor that leaves the view, and may be gone.
 func (t *Table) noteLoss(lost *Neighbor) {
-	t.flux.lost = true
+	t.flux.lostAt = t.self.Now
 	for _, n := range t.Neighbors {
 		if n != lost && t.gathers() && (t.Hints.Holds(n.Slot, lost.ID) || t.Selects(n, lost)) {
 			n.owed = max(n.owed, lifting)
