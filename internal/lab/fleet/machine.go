@@ -209,7 +209,7 @@ func Enroll(s *scenario.Scenario, authorityDir, credentialsDir string) error {
 	for _, g := range s.Fleet {
 		orders = append(orders, authority.Order{ID: g.ID, Dir: filepath.Join(credentialsDir, g.ID.String())})
 	}
-	return issuer.Enroll(orders...)
+	return issuer.Enroll(context.Background(), orders...)
 }
 
 func (m *Machine) addWorkers() error {
