@@ -9,9 +9,9 @@ It confirmed each finding on simulated fleets or fixtures. This was one short re
 |---|---|---|
 | [A revoked gateway could choose the next group key](bugs/n-revoked-gateway-plants-a-key.md), through any one newcomer | It undid a revocation's change of key | Fixed |
 | [A gateway's certificate with `CA:TRUE` could certify any id](bugs/n-gateway-certifies-others.md) | One slip of a utility's CA broke the first aim | Fixed |
-| [Retirements need no proof](bugs/n-retirements-need-no-proof.md) | A member can take a dark gateway off the outage list, or put one back for good | Open. A repeated address no longer undoes one |
+| [Retirements need no proof](bugs/n-retirements-need-no-proof.md) | A member can take a dark gateway off the outage list, or put one back for good | Open. A repeated address no longer undoes one, and nothing is for good |
 | [A member could retire a running gateway for good](bugs/n-last-version-retires-for-good.md) | It outlived the revocation | Fixed with certificates |
-| [A member can feign a key file](bugs/n-member-feigns-a-key-file.md) | Its revocation then takes a second command | Open |
+| [A member can feign a key file](bugs/n-member-feigns-a-key-file.md) | Its revocation then takes a second command | Fixed, after the review |
 | [A narrowed token kept its wider streams](bugs/n-narrowed-token-keeps-its-streams.md) | Small | Fixed |
 
 The reviewer read the fixes too, and found no other way to plant a key.

@@ -35,7 +35,7 @@ A member that relays a challenge gets a signature over the victim's own address.
 | The boot number as a hash, whose preimage is the goodbye | It needs no signature, but 48 bits are hours on a graphics card |
 | Proofs with a collector's list | Its crowd would get the same 7 kB again and again. The origin asks each member once instead, and a slow one asks the collector |
 
-A certificate of the fleet's own authority is plain X.509, and travels as the 108 bytes that differ between two. The receiver puts the DER together again, and the standard library checks it like any other.
+A certificate of the fleet's own authority is plain X.509, and travels as the 108 bytes that differ between two. The receiver fills them into the signed part's DER, and the standard library checks the signature over that.
 
 ## The group key
 

@@ -64,5 +64,6 @@ func TestAnOutageThatNoClientSawCanBeReplayed(t *testing.T) {
 	s.outageSays(t, "--history --json --since 0s", 0, `^\{"outages":\[\{"gateway":\{"id":"0+50"[^\]]*\],"gaps":\[\],"complete":true\}`)
 	s.outageSays(t, "--history 0/0", 3, `Outages: 2`)
 	s.outageSays(t, "--history ff00000000000000/8", 2, `^$`)
+	s.outageSays(t, "--history --since 7d", 0, `still dark`)
 	s.outageSays(t, "--history --since yesterday", 2, `^$`)
 }

@@ -1,6 +1,6 @@
 # Certificates make slow links and small budgets refuse more
 
-Status: fixed.
+Status: fixed. [A busy bridge](n-busy-bridge-refuses-ranges.md) refuses with a key too, and still more often with certificates.
 
 ## Found by
 Playing the scoreboard's storms and searches with certificates, in the simulator.

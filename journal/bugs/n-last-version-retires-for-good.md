@@ -16,7 +16,7 @@ Any version is admitted, and the one that would undo the highest wraps to zero. 
 
 ## Fix
 
-With certificates the highest version is refused, so the last word is always an undoing, and no running gateway stays retired. A member can still [use up an id's versions](n-retirements-need-no-proof.md), which keeps it on the outage list while it is dark.
+With certificates the highest version that is admitted is an undoing, so no running gateway stays retired. It rises after each revocation, so the id can be retired again.
 
 ## Test
 

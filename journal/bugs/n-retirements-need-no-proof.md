@@ -1,6 +1,6 @@
 # A member can undo a retirement with no fresh proof
 
-Status: open.
+Status: open. A replay undoes none, and nothing is for good any more. A member can still decide as an operator can.
 
 ## Found by
 
@@ -18,13 +18,16 @@ A simulated member answered a lookup of a dark, retired gateway with that one's 
 
 Half is done. With certificates an answer is no sighting: the origin sends the retirement to the address, and only a gateway that runs there undoes it. A watcher's `up` and a new neighbor had fresh proof already. A neighbor's later Syncs have none.
 
-A member can still write an entry outright, even with the last version, after which that id cannot be retired again. The gateway's own signature on an undoing would not stop that, because `outage --unretire` works at any agent, and a thief has one. It takes all of these:
+A member could also use up an id's versions, after which that could never be retired again. Now versions have a ceiling, which is an undoing, and which rises once the keys from before a revocation are useless.
 
-- A role in the certificates of the agents at which operators decide.
-- One signature for a whole decision. One for each entry would be 6 MB in a full register, and 12 s of checks at 120 µs.
-- A signed moment for the witnesses of a run behind a cut, where the gateway cannot sign a version that it has not heard of.
-- Signatures in the ledger, which now writes entries again from their versions alone.
+A member can still write an entry outright. That was not built against, for these reasons:
+
+- `outage --retire` works at every agent that `enroll` has made, and a thief has one. Signing alone cannot tell the two apart. A role for control centers could, but as a default it would end that.
+- An undoing behind a cut is a witness's word of what it has heard. To prove it, each gateway would have to sign the time for its neighbors every few seconds, which by arithmetic is a quarter more idle traffic.
+- A signature for each entry is 6 MB in a full register, and 9 s of checks on every gateway. One for each decision needs the decision's list of ids to travel with it.
+
+The history shows each such decision, and an operator can reverse it.
 
 ## Test
 
-`TestARepeatedAddressUndoesNoRetirement` in lab/sim passes. `TestAMemberCannotWriteAnUndoing` is marked.
+`TestARepeatedAddressUndoesNoRetirement`, `TestARetirementByAMemberCanBeUndone` and `TestARevokedMemberHasUsedUpNobodysVersions` in lab/sim pass. `TestAMemberCannotWriteAnUndoing` is marked.

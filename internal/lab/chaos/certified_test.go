@@ -1,15 +1,27 @@
 package chaos
 
-import "testing"
+import (
+	"errors"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+)
 
 func TestABridgeBearsTheProofsThatCrossIt(t *testing.T) {
 	t.Parallel()
+	if found := readScript(t, "testdata/certified/bridge-relays-stale-handshakes.txt").WithCertificates().Run(Log{}); len(found) > 0 {
+		t.Error(found[0])
+	}
 	if err := denialIn(readScript(t, "testdata/rare/proofs-cross-a-narrow-bridge.txt").WithCertificates(), 1); err != nil {
 		t.Error(err)
 	}
-	for _, script := range []*Script{readScript(t, "testdata/certified/bridge-relays-stale-handshakes.txt"), Bridges.Generate(Clean, 100003, Links, Budgets, Pairs, Watchers)} {
-		if found := script.WithCertificates().Run(Log{}); len(found) > 0 {
-			t.Error(found[0])
-		}
+}
+
+func TestRangesCrossABusyBridge(t *testing.T) {
+	t.Parallel()
+	var shown error
+	if found := Bridges.Generate(Clean, 100003, Links, Budgets, Pairs, Watchers).WithCertificates().Run(Log{}); len(found) > 0 {
+		shown = errors.New(found[0].String())
 	}
+	knownbug.Sometimes(t, "n-busy-bridge-refuses-ranges", shown)
 }

@@ -5,12 +5,14 @@ import (
 	"crypto/hpke"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"math"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -138,6 +140,22 @@ func TestARepeatedAddressUndoesNoRetirement(t *testing.T) {
 	if !register.IsRetired(nodes[0].Retirements().Get(id).Version) {
 		t.Error("a gateway that has not run is no longer retired")
 	}
+}
+
+func TestAMemberCannotWriteAnUndoing(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 20)
+	retired := register.Retirement(nodes[10].ID(), register.Reversed(0), 1)
+	nodes[10].PowerCut()
+	f.RunFor(time.Minute)
+	nodes[0].WriteRetirements(retired)
+	f.RunFor(10 * time.Second)
+	nodes[5].WriteRetirements(register.Entry{Key: retired.Key, Version: register.Reversed(retired.Version)})
+	f.RunFor(10 * time.Second)
+	var shown error
+	if !register.IsRetired(nodes[0].Retirements().Get(retired.Key).Version) {
+		shown = errors.New("a gateway that has not run is no longer retired")
+	}
+	knownbug.Always(t, "n-retirements-need-no-proof", shown)
 }
 
 func TestARevokedMemberHasUsedUpNobodysVersions(t *testing.T) {
