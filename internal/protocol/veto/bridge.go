@@ -103,6 +103,7 @@ func (v *Vetoes) reviewComplaints() {
 	if proved > 0 {
 		v.blockedAt = now
 	}
+	v.hasty = v.Detector.Own.Delay() >= distant && v.pairs(v.untried) >= splitPairs
 	// The last release sends no pleas.
 	walled := v.Table.BesideOlder() && v.pairs((*complaint).repeated) >= splitPairs
 	if walled {
@@ -112,6 +113,12 @@ func (v *Vetoes) reviewComplaints() {
 	if walled || besieged || proved >= splitPairs || v.unpaced() {
 		v.bridgingUntil = now + safety.VetoEvery
 	}
+}
+
+// untried reports whether the first try of a complaint's neighbor is still on its way there.
+func (v *Vetoes) untried(c *complaint) bool {
+	n := v.Table.Neighbors.Find(c.id)
+	return n != nil && n.Probing() && v.Self.Now-n.Challenge().FirstAt < v.Detector.Own.Delay()/2
 }
 
 // pairs counts the complaints that pass a test, with no gateway in two.

@@ -56,7 +56,7 @@ func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus
 		}
 	}
 	for _, n := range v.Table.Neighbors {
-		if len(word.Named) > 0 && n.ID != from && !n.Doubted() && !n.Slowed {
+		if len(word.Named) > 0 && n.ID != from && !n.Doubted() && !n.Slowed && !v.Port.Relays(n.Address) {
 			v.post(n.Address, &word)
 		}
 	}

@@ -30,7 +30,7 @@ type telling struct {
 func (v *Vetoes) owes(c *complaint) bool {
 	n := v.Table.Neighbors.Find(c.id)
 	switch {
-	case c.pleaded:
+	case c.pleaded, v.hasty:
 		return true
 	case c.answeredAt == base.Never:
 		return false
@@ -123,7 +123,7 @@ func (v *Vetoes) sendDirectly(to netip.AddrPort, m wire.Message) {
 
 // testimonyFor dates each neighbor's last word back by this gateway's round trip, which that and the testimony spend on its link.
 func (v *Vetoes) testimonyFor(to netip.AddrPort) wire.Message {
-	m := &wire.Testimony{Weak: v.swamped(), Proved: v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
+	m := &wire.Testimony{Weak: v.swamped(), Proved: v.hasty || v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
 	for _, n := range v.Table.Neighbors {
 		if v.SeesBlock() {
 			v.refresh(n)

@@ -54,6 +54,8 @@ type Vetoes struct {
 	untold     []netip.AddrPort
 	// callers have tried the direct way to this gateway.
 	callers []netip.AddrPort
+	// hasty: several neighbors are accused, and their echoes would come after the first denials. It asks for vetoes without proof.
+	hasty bool
 	load
 	// blockedAt is when a complaint last stood proved, and bridgedAt when a veto last came that rests on such proof.
 	blockedAt, bridgedAt, bridgingUntil base.Time

@@ -64,7 +64,7 @@ func (m *Plea) fields(c *codec) {
 type Testimony struct {
 	// Weak: their silence there shows little, and the next Testimony may be late.
 	Weak bool
-	// Proved: another has found a block, and this receiver may be the only one told on its side.
+	// Proved: the receiver is to lodge it without a proof of its own. Another has one, or none could come in time.
 	Proved bool
 	// Every is how often the sender can give a few.
 	Every Span
