@@ -89,7 +89,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	if k.duty == held && !k.owed {
 		c.hooks.Greet(k.ID, false)
 	}
-	c.detector.Put(c.detector.Alarm())
+	c.detector.Put(c.detector.Alarms())
 	// In a mass return a joiner's first try is missed since its receiver is busy, and early relays would add to that.
 	early := k.member || c.self.Joined
 	if tries := k.challenge.Tries; k.challenged() && tries%2 == 0 && (tries > base.BriefTries || early) {
@@ -101,7 +101,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 		c.port.Via(k.via) // twins may be unable to talk, but their witness hears both
 	}
 	if (window{c}).refers(k, m.Wanted) {
-		if referrals := c.table.ReferralsFor(k.ID, k.bits, c.detector.Unheard); len(referrals) > 0 {
+		if referrals := c.table.ReferralsFor(k.ID, k.bits, c.detector.Alarm.Unheard); len(referrals) > 0 {
 			c.port.Put(&wire.Refer{Pointers: wire.Fitting(referrals, c.port.Room()-wire.MaxFrameBytes-1)})
 		}
 	}

@@ -106,7 +106,7 @@ func (c *Contacts) Discredit(id skipplus.ID) {
 		if k.ID != id {
 			break
 		}
-		if k.duty == hearsay && (k.overdue() || c.detector.InStorm()) {
+		if k.duty == hearsay && (k.overdue() || c.detector.Alarm.InStorm()) {
 			k.duty = rumor
 			c.reconsider()
 		}

@@ -62,7 +62,7 @@ func (c *Contacts) scanHints(side base.Side) {
 // unheardHolders returns the slots of the neighbors that have yet to answer in a storm. The views of the dead are full of the dead.
 func (c *Contacts) unheardHolders() (slots []uint16) {
 	for _, n := range c.table.Neighbors {
-		if c.detector.Unheard(n) {
+		if c.detector.Alarm.Unheard(n) {
 			slots = append(slots, n.Slot)
 		}
 	}

@@ -76,9 +76,9 @@ func TestOneNeighborThatIsNotSteadyMakesTheWaysUnsteady(t *testing.T) {
 func TestSignsOfTwoMissedGatewaysRaiseTheAlarm(t *testing.T) {
 	o := newSteadyObserver(t)
 	for i, id := range []skipplus.ID{1, 1, 2} {
-		o.Detector.Rumor(id)
-		if o.run(50 * ms); o.Detector.InStorm() != (id == 2) {
-			t.Errorf("after %d signs, the alarm is raised: %t", i+1, o.Detector.InStorm())
+		o.Detector.Alarm.Rumor(id)
+		if o.run(50 * ms); o.Detector.Alarm.InStorm() != (id == 2) {
+			t.Errorf("after %d signs, the alarm is raised: %t", i+1, o.Detector.Alarm.InStorm())
 		}
 	}
 }

@@ -38,48 +38,58 @@ func CaveatsOf(m *wire.Sync) (said overlay.Caveats) {
 
 // restateCaveats probes those who were told of trouble that has ended, or have yet to learn that this gateway is a slow way.
 // Unlike a plain Sync, a probe is repeated if it is lost.
-func restateCaveats(d *Detector) {
-	if d.pacer.State() != pacer.Clear || d.pacer.Fragile() {
+func (o *Own) restateCaveats() {
+	if o.pacer.State() != pacer.Clear || o.pacer.Fragile() {
 		return // probes could bring the trouble back
 	}
-	m := wire.Sync{Slowed: d.pacer.Slowed()}
-	d.Own.Describe(&m)
+	m := wire.Sync{Slowed: o.pacer.Slowed()}
+	o.Describe(&m)
 	holds := CaveatsOf(&m)
 	news := holds & slowWord
 	if m.Cost > 0 {
 		news |= holds & narrowWord
 	}
-	for _, n := range d.table.Neighbors {
+	for _, n := range o.table.Neighbors {
 		if n.ToldCaveats&^holds|news&^n.ToldCaveats != 0 && !n.Probing() {
 			n.ToldCaveats &= holds
-			d.Probe(n)
+			o.Probe(n)
 		}
 	}
 }
 
 // takeBackSlowWitness tells those who were warned of a slow neighbor that none is left.
-func takeBackSlowWitness(d *Detector) {
+func (o *Own) takeBackSlowWitness() {
 	warned := func(n *overlay.Neighbor) bool { return n.ToldSlowest >= inUnits(notableDelay) && !n.Doubted() }
-	if slices.ContainsFunc(d.table.Neighbors, warned) && d.Own.Slowest(nil) < inUnits(notableDelay) {
-		d.probeAll(warned)
+	if slices.ContainsFunc(o.table.Neighbors, warned) && o.Slowest(nil) < inUnits(notableDelay) {
+		o.probeAll(warned)
 	}
 }
 
 // remeasure probes the neighbors whose last echo was slow, though neither end knows of a slow link. One late echo is no slow way,
 // but two that agree are.
-func remeasure(d *Detector) {
-	if d.pacer.State() != pacer.Clear || d.pacer.Fragile() || d.pacer.Slowed() || d.Own.slack() >= notableDelay/2 {
+func (o *Own) remeasure() {
+	if o.pacer.State() != pacer.Clear || o.pacer.Fragile() || o.pacer.Slowed() || o.slack() >= notableDelay/2 {
 		return
 	}
-	for _, n := range d.table.Neighbors {
+	for _, n := range o.table.Neighbors {
 		if n.Slack() > 0 {
 			n.Remeasured = 0 // its own word explains that for now, and the figure must not outlast it
 		}
 		agrees := (n.RoundTrip() - n.Remeasured).Abs() < n.RoundTrip()/4
-		agrees = agrees && (d.self.Now-n.EchoedAt() < safety.Patience/2 || n.RoundTrip() < slowLink && !d.Ways().Few()) // an old figure would lengthen verdicts
-		if n.RoundTrip() >= notableDelay && !agrees && n.Slack() == 0 && !n.Slowed && d.hasRoom(n) && !d.Ways().Relayed(n) {
+		agrees = agrees && (o.self.Now-n.EchoedAt() < safety.Patience/2 || n.RoundTrip() < slowLink && !o.Ways().Few()) // an old figure would lengthen verdicts
+		if n.RoundTrip() >= notableDelay && !agrees && n.Slack() == 0 && !n.Slowed && o.hasRoom(n) && !o.Ways().Relayed(n) {
 			n.Remeasured = n.RoundTrip()
-			d.Probe(n)
+			o.Probe(n)
 		}
+	}
+}
+
+// tellOfSlowWitness brings the others up to date if a neighbor is slower than they were told.
+// A far one would not hear of it for a sweep, and its early verdict would be adopted by those who know better.
+func (o *Own) tellOfSlowWitness(n *overlay.Neighbor) {
+	takes := int(inUnits(min(asWitness(n), safety.LongestRoundTrip)))
+	stale := func(other *overlay.Neighbor) bool { return other != n && takes > int(other.ToldSlowest)*5/4 }
+	if takes > 0 {
+		o.probeAll(stale)
 	}
 }

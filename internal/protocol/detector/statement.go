@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
-	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -24,34 +23,24 @@ func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	if steady && m.Neighbor && !m.Steady && d.Own.Steady && !slices.ContainsFunc(d.table.Neighbors, func(o *overlay.Neighbor) bool { return o != n && unsteady(o) }) {
 		d.probeAll((*overlay.Neighbor).Steady) // they were told that all its ways are
 	}
-	d.tellOfSlowWitness(n)
-	if m.Nonce&base.TryMask > 0 && m.Loss == 0 && m.Slack == 0 && !m.Suspected && !d.InStorm() && !d.port.Relays(n.Address) {
+	d.Own.tellOfSlowWitness(n)
+	if m.Nonce&base.TryMask > 0 && m.Loss == 0 && m.Slack == 0 && !m.Suspected && !d.Alarm.InStorm() && !d.port.Relays(n.Address) {
 		d.Own.checkLoss(afterOthersLoss)
 	}
 	if took >= notableDelay && asWitness(n) < notableDelay {
-		takeBackSlowWitness(d)
+		d.Own.takeBackSlowWitness()
 	}
 	if n.Lagging() && !lagged {
 		d.Helpers.answerAccusers(n) // it may not have read its tries yet
 	}
 	if s := n.Shortage(); s.Starves() && !starved {
-		d.noteStarving(d.self.Now, s.Stall)
+		d.Alarm.noteStarving(d.self.Now, s.Stall)
 	}
 	if !m.Flooded && !m.Busy || n.Slack() < d.pacer.RoundTrip()+slowLink/2 || d.pacer.Narrow() {
 		return
 	}
 	d.table.Spare(n.ID, 0)
-	if d.swamped.add(n.ID, d.self.Now, overlay.SpareFor/2) {
+	if d.note(&d.swamped, n.ID, overlay.SpareFor/2) {
 		d.tell(d.self.Now, d.hasRoom)
-	}
-}
-
-// tellOfSlowWitness brings the others up to date if a neighbor is slower than they were told.
-// A far one would not hear of it for a sweep, and its early verdict would be adopted by those who know better.
-func (d *Detector) tellOfSlowWitness(n *overlay.Neighbor) {
-	takes := int(inUnits(min(asWitness(n), safety.LongestRoundTrip)))
-	stale := func(other *overlay.Neighbor) bool { return other != n && takes > int(other.ToldSlowest)*5/4 }
-	if takes > 0 {
-		d.probeAll(stale)
 	}
 }

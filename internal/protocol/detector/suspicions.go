@@ -12,7 +12,7 @@ import (
 
 // Suspicions returns what a Sync to a neighbor is sent with: the alarm, and whom this gateway cannot reach.
 func (d *Detector) Suspicions(told *overlay.Neighbor) wire.Suspect {
-	m, older := d.Alarm(), d.table.BesideOlder()
+	m, older := d.Alarms(), d.table.BesideOlder()
 	if told.Doubted() {
 		m.IDs = d.witnessedBy(told)
 		return m
@@ -31,8 +31,9 @@ func (d *Detector) Suspicions(told *overlay.Neighbor) wire.Suspect {
 			m.Unsure = append(m.Unsure, n.ID)
 		}
 	}
-	m.Unsure = d.questioned.appendSince(m.Unsure, d.self.Now-d.pacer.Timeout(0), maxSuspects-len(m.IDs))
-	m.Swamped = d.swamped.appendSince(nil, d.self.Now-swampedToldFor, maxSwamped)
+	m.Unsure = slices.AppendSeq(m.Unsure, d.questioned.After(d.self.Now-d.pacer.Timeout(0)))
+	m.Swamped = slices.Collect(d.swamped.After(d.self.Now - swampedToldFor))
+	m.Unsure, m.Swamped = m.Unsure[:min(len(m.Unsure), maxSuspects-len(m.IDs))], m.Swamped[:min(len(m.Swamped), maxSwamped)]
 	return m
 }
 
@@ -70,7 +71,7 @@ func (d *Detector) OnSuspect(from *session.Sender, m *wire.Suspect) {
 			c.Trial(&n.Watch).SaidToRun()
 		}
 	}
-	d.weighRumors(m)
+	d.Alarm.weighRumors(m)
 	for _, id := range m.IDs {
 		n := d.table.Neighbors.Find(id)
 		if n != nil {
@@ -107,7 +108,7 @@ func (d *Detector) check(id skipplus.ID, n *overlay.Neighbor) bool {
 // Canvass asks the neighbors whose views list an id to check it, and probes them, as they may be dead too.
 // It may be called as often as the answer is wanted.
 func (d *Detector) Canvass(id skipplus.ID) {
-	if !d.questioned.add(id, d.self.Now, 4*d.pacer.Timeout(0)) {
+	if !d.note(&d.questioned, id, 4*d.pacer.Timeout(0)) {
 		return
 	}
 	lists := func(n *overlay.Neighbor) bool { return d.table.Hints.Holds(n.Slot, id) }
@@ -127,7 +128,16 @@ func (d *Detector) Disprove(pointer wire.Pointer) {
 		return !n.Mutual() || slices.ContainsFunc(entries, func(h overlay.Hint) bool { return h.Holder == n.Slot && d.table.Hints.Pointer(h) == pointer })
 	}
 	if slices.ContainsFunc(d.table.Neighbors, mayHold) {
-		d.questioned.add(pointer.ID, d.self.Now, d.pacer.Timeout(0))
+		d.note(&d.questioned, pointer.ID, d.pacer.Timeout(0))
 		d.tell(d.self.Now, mayHold)
 	}
+}
+
+// Alarms returns what a Sync to a stranger is sent with: the alarm and word of a wall, while there is either.
+func (d *Detector) Alarms() (m wire.Suspect) {
+	if d.self.Now < d.Alarm.spreadUntil {
+		m.Reach = d.Alarm.reach
+	}
+	m.Wall = d.Helpers.Wall.word()
+	return m
 }

@@ -1,9 +1,6 @@
 package gateway
 
-import (
-	"fernmoor.example/fernmoor/internal/protocol/peer"
-	"fernmoor.example/fernmoor/internal/protocol/safety"
-)
+import "fernmoor.example/fernmoor/internal/protocol/safety"
 
 // audit derives again all that can be derived, and pulls every timer back into
 // its range. It is what lets repair start from any state, not only from any pointers.
@@ -16,10 +13,10 @@ func (g *Gateway) audit() {
 	g.pacer.Audit()
 	damaged := g.table.Audit()
 	if g.detector.Audit(); damaged {
-		g.detector.RaiseAlarm()
+		g.detector.Alarm.Raise()
 		g.pacer.Gauge().ForgetJams()
 		for _, n := range g.table.Neighbors {
-			peer.ForgetWays(&n.Watch)
+			n.ForgetWays()
 		}
 	}
 	g.table.Reselect()

@@ -41,7 +41,7 @@ type founding struct {
 // a still line beside this gateway says little of the rest, so every change counts.
 func (j *Join) stir(n *overlay.Neighbor) {
 	if n == j.Table.Adjacent(base.SideOf(j.Self.ID, n.ID)) {
-		j.Tenure.Unplace() // no fleet is founded where the line is still sorting itself
+		j.Tenure.Place.GiveUp() // no fleet is founded where the line is still sorting itself
 	}
 	if j.Self.Lag > 0 || slices.ContainsFunc(j.Table.Neighbors, (*overlay.Neighbor).Lagging) {
 		j.founding.stirredAt = j.Self.Now
@@ -60,9 +60,9 @@ func (j *Join) hearFounder(n *overlay.Neighbor, m *wire.Standing) {
 	f.drift.hear(j, n, m.Drift)
 	f.apart.hear(n, m)
 	if !j.Self.Joined && !f.metFleet && (!n.Fellow || m.Merged) {
-		f.merged = m.Merged && n.Fellow || j.Self.Now >= j.Tenure.PlacedAt()+j.Tenure.Repair()/2
+		f.merged = m.Merged && n.Fellow || j.Self.Now >= j.Tenure.Place.Since()+j.Tenure.Repair()/2
 		f.metFleet = true
-		j.Tenure.Unplace()
+		j.Tenure.Place.GiveUp()
 	}
 }
 
@@ -120,7 +120,7 @@ func (j *Join) atRest() bool {
 	if !slices.ContainsFunc(j.Table.Neighbors, func(n *overlay.Neighbor) bool { return !n.InOrder() }) {
 		f.orderedAfter = changes
 	}
-	placed := j.Tenure.PlacedAt() != base.Never && !j.Tenure.Obstructed() && f.orderedAfter == changes
+	placed := j.Tenure.Place.Since() != base.Never && !j.Tenure.Place.Obstructed() && f.orderedAfter == changes
 	return placed && !j.Contacts.Courier.HoldsLinks() && j.hasTriedOthers()
 }
 
@@ -139,7 +139,7 @@ func (j *Join) childrenRested() bool {
 // hasTriedOthers reports whether this gateway, and the few that it may be alone with, have nobody left to try.
 func (j *Join) hasTriedOthers() bool {
 	now := j.Self.Now
-	awaitsSeed := j.Contacts.Knocks.AwaitsSeed() && now < j.Tenure.PlacedAt()+safety.Patience
+	awaitsSeed := j.Contacts.Knocks.AwaitsSeed() && now < j.Tenure.Place.Since()+safety.Patience
 	return !awaitsSeed && now >= j.waits.foundAt && j.triesOthersFor() == 0 && !j.Contacts.Unsettled()
 }
 
@@ -157,7 +157,7 @@ func (j *Join) mayFound() bool {
 	case j.parent() == nil && now >= j.founding.restedAt+j.Tenure.Repair():
 		return true // a report of unrest that was on its way has had time to come
 	}
-	return now >= max(j.Tenure.PlacedAt(), j.founding.stirredAt)+safety.Unfounded(j.Tenure.Repair())
+	return now >= max(j.Tenure.Place.Since(), j.founding.stirredAt)+safety.Unfounded(j.Tenure.Repair())
 }
 
 // tellChildren passes an acknowledgement down the tree.

@@ -107,7 +107,7 @@ func (j *Join) triesOthersFor() base.Time {
 	if len(j.Table.Neighbors) >= fewNeighbors || !j.Contacts.Knocks.AnySilent() {
 		return 0
 	}
-	return max(min(j.Tenure.PlacedAt(), j.Self.Now)+safety.Patience-j.Self.Now, 0)
+	return max(min(j.Tenure.Place.Since(), j.Self.Now)+safety.Patience-j.Self.Now, 0)
 }
 
 // OnStanding takes in what came with a neighbor's newest Sync.
@@ -127,7 +127,7 @@ func (j *Join) acknowledge(spread base.Time) {
 	if !j.Self.Joined && contact.Despairing(j.Contacts) {
 		w.sureAt = max(w.sureAt, now+j.Tenure.Repair()) // it may be in a fade, and come back with its tenure
 	}
-	if j.Self.Joined || j.Tenure.PlacedAt() == base.Never || now < w.listedAt || j.Tenure.Contested() || j.Tenure.Unheld() {
+	if j.Self.Joined || j.Tenure.Place.Since() == base.Never || now < w.listedAt || j.Tenure.Place.Contested() || j.Tenure.Place.Unheld() {
 		return
 	}
 	wait := j.Tenure.Repair()
@@ -135,10 +135,10 @@ func (j *Join) acknowledge(spread base.Time) {
 		wait = max(wait, spread)
 	}
 	// A neighbor that has made room for this gateway names whom it displaced only in its referrals.
-	sure := w.vouched && j.Tenure.Consented() && !j.Contacts.Wanting() && now >= w.sureAt && j.Tenure.UnsureFor(j.Self.ID) == 0
-	if anchored := j.Table.Anchored(); sure && anchored || j.Tenure.PlacedAt()+wait <= now && (anchored || j.mayFound()) {
+	sure := w.vouched && j.Tenure.Place.Consented() && !j.Contacts.Wanting() && now >= w.sureAt && j.Tenure.UnsureFor(j.Self.ID) == 0
+	if anchored := j.Table.Anchored(); sure && anchored || j.Tenure.Place.Since()+wait <= now && (anchored || j.mayFound()) {
 		*w = waits{}
-		j.Tenure.Acknowledge()
+		j.Tenure.Place.Acknowledge()
 		j.Self.Notice(base.Event{Kind: base.EventJoined})
 		j.tellChildren()
 	}
@@ -151,7 +151,7 @@ func (j *Join) trace() {
 	}
 	hold := base.Hold("tenure's timer, as views are in doubt")
 	switch {
-	case j.Tenure.PlacedAt() == base.Never:
+	case j.Tenure.Place.Since() == base.Never:
 		hold = "until all in range hold it"
 	case j.Self.Now < j.waits.listedAt:
 		hold = "until rosters have it"

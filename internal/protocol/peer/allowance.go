@@ -6,8 +6,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// allowance is what a neighbor's newest Sync asked others to allow for, in the units of the wire. It times that neighbor's trial.
-type allowance struct {
+// said is the allowance: what a neighbor's newest Sync asked others to allow for, in the units of the wire. It times that neighbor's trial.
+type said struct {
 	slack, lag, stall, slowest, loss, cost uint8
 	deaf, fragile, flooded                 bool
 	// steady: ARP adds nothing to its fades. steadyWays: nor to those of its neighbors, of which any may be the only way to it.
@@ -15,15 +15,15 @@ type allowance struct {
 }
 
 // allowanceOf reads a Sync. Only one to a neighbor tells of the ways.
-func allowanceOf(m *wire.Sync, deaf bool) allowance {
-	return allowance{
+func allowanceOf(m *wire.Sync, deaf bool) said {
+	return said{
 		slack: m.Slack, lag: m.Lag, stall: m.Stall, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded,
 		steady: m.Steady, steadyWays: m.SteadyWays,
 	}
 }
 
 // check is zero for the zero allowance.
-func (a allowance) check() (sum uint16) {
+func (a *said) check() (sum uint16) {
 	for i, set := range [...]bool{a.steady, a.steadyWays} {
 		if set {
 			sum |= 1 << i
@@ -38,50 +38,55 @@ func (a allowance) check() (sum uint16) {
 func period(units uint8) base.Time { return base.Time(units) * wire.SlackUnit }
 
 // Steady reports whether it says that its machine keeps its next hop's address.
-func (w *Watch) Steady() bool { return w.said.steady }
+func (a *said) Steady() bool { return a.steady }
 
 // Fade is how long one fade may silence it, be that its own or that of the only way to it.
-func (w *Watch) Fade() base.Time {
-	if w.said.steady && w.said.steadyWays {
+func (a *said) Fade() base.Time {
+	if a.steady && a.steadyWays {
 		return safety.SteadyFade
 	}
 	return safety.Fade
 }
 
 // Slack is how long it says that its link or budget may keep an echo.
-func (w *Watch) Slack() base.Time { return period(w.said.slack) }
+func (a *said) Slack() base.Time { return period(a.slack) }
 
 // Slowest is the slack of the slowest of its other neighbors, as far as the promises cover that.
-func (w *Watch) Slowest() base.Time { return min(period(w.said.slowest), safety.LongestRoundTrip) }
+func (a *said) Slowest() base.Time { return min(period(a.slowest), safety.LongestRoundTrip) }
 
 // Cost is how long it says that it would take to call a feeder.
-func (w *Watch) Cost() base.Time { return max(period(w.said.cost), base.UsualCost) }
+func (a *said) Cost() base.Time { return max(period(a.cost), base.UsualCost) }
 
 // Lagging reports whether it says that it is so short of CPU that queries should go round it.
-func (w *Watch) Lagging() bool { return period(w.said.lag) >= NotableLag }
+func (a *said) Lagging() bool { return period(a.lag) >= NotableLag }
 
 // Jam reports whether it last said that its link may jam without warning, and whether it has.
-func (w *Watch) Jam() (fragile, jammed bool) { return w.said.fragile, w.said.fragile && w.said.flooded }
+func (a *said) Jam() (fragile, jammed bool) { return a.fragile, a.fragile && a.flooded }
 
 // Lossy reports whether it has said that it is losing tries.
-func (w *Watch) Lossy() bool { return w.said.loss > 0 }
+func (a *said) Lossy() bool { return a.loss > 0 }
 
 // Choked reports whether it has said that it is fragile, and that it loses more tries than weather would explain.
-func (w *Watch) Choked() bool {
-	return w.said.fragile && (w.said.loss >= 100*HeavyLoss || w.said.loss > 0 && w.said.flooded)
+func (a *said) Choked() bool {
+	return a.fragile && (a.loss >= 100*HeavyLoss || a.loss > 0 && a.flooded)
 }
 
 // unresolved is how much longer than a fade the loss that it states may silence it. Loss hits ARP too,
 // and while either end of its link asks in vain, all tries fail together. So only one a second counts.
-func (w *Watch) unresolved() base.Time {
-	switch loss := float64(w.said.loss) / 100; {
+func (a *said) unresolved() base.Time {
+	switch loss := float64(a.loss) / 100; {
 	case loss == 0:
 		return 0
-	case w.said.steady:
+	case a.steady:
 		return safety.SpeakingUp // only its router can fail, and it then says that it runs
 	case loss < HeavyLoss:
 		questions := base.Time(triesFor(verdictOdds, loss)) - safety.Rechecks
 		return max(questions*safety.ResolveEvery-safety.Fade, 0)
 	}
 	return safety.LongestUnresolved - safety.Fade
+}
+
+// Hindered reports whether it names a passing cause for which it may miss its tries. Its chatter then counts as an answer.
+func (a *said) Hindered() bool {
+	return (a.flooded || a.fragile || a.loss > 0 || a.lag > 0) && !a.deaf
 }

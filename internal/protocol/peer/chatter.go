@@ -8,11 +8,6 @@ import (
 // A link that works one way counts as none. So a suspect is waited for while it answers, which shows that somebody reaches it.
 // All else that it sends is chatter, which a deaf gateway sends too.
 
-// Hindered reports whether it names a passing cause for which it may miss its tries. Its chatter then counts as an answer.
-func (w *Watch) Hindered() bool {
-	return (w.said.flooded || w.said.fragile || w.said.loss > 0 || w.said.lag > 0) && !w.said.deaf
-}
-
 // Heard takes in any datagram from a suspect. An answer starts its silence anew.
 // Chatter gains it only the time for which a gateway that is back from a fade may send and not hear.
 func (w *Watch) Heard(now base.Time, counter uint32, answers bool) {

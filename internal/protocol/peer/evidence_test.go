@@ -126,7 +126,7 @@ func calm(w Watch) Trial {
 
 func TestAPeerThatIsLossyOrMayBeJammedIsOwedMoreTries(t *testing.T) {
 	usual := calm(Watch{}).triesLeft()
-	for _, said := range []allowance{{loss: 50}, {fragile: true}} {
+	for _, said := range []said{{loss: 50}, {fragile: true}} {
 		if tries := calm(Watch{said: said}).triesLeft(); tries <= usual {
 			t.Errorf("%+v: %d tries, where any gets %d", said, tries, usual)
 		}

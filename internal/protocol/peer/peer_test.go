@@ -89,7 +89,7 @@ func (t *trial) adopt(waited base.Time) {
 	t.watch = *other.w
 }
 
-var steady = allowance{steady: true, steadyWays: true}
+var steady = said{steady: true, steadyWays: true}
 
 func field(silent, cut func(base.Time) bool) trial {
 	return trial{watch: Watch{roundTrip: fieldTrip}, roundTrip: fieldTrip, silent: silent, cut: cut}

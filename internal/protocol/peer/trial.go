@@ -9,33 +9,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// Conditions are what the observer knows of itself.
-type Conditions struct {
-	Now  base.Time
-	Link *OwnLink
-	// Loss is the share of its last few tries that living peers left unanswered, and UsualLoss that of some hundreds.
-	Loss, UsualLoss float64
-	// Typical is the mean round trip of late, and Usual how long it waits for an echo from a peer that it knows nothing of.
-	Typical, Usual base.Time
-	// Lag is how long its work waits for the processor.
-	Lag  base.Time
-	Lags Lags
-	// Several neighbors began to starve shortly before StarvingUntil, and expect a SharedStall.
-	StarvingUntil, SharedStall base.Time
-	// Suspects is how many it has.
-	Suspects int
-	// Flooded: its link is full. Storm: many have failed together. Hemmed: only one or two still answer, so it may be behind a block itself.
-	Flooded, Storm, Hemmed bool
-	// Narrow: its own link has been jammed. Jams counts those that are so now, of its own and its neighbors'.
-	Narrow bool
-	Jams   int
-	// Detour is the round trip of the slowest gateway that may be the only way to a suspect, or zero while there are many ways.
-	Detour base.Time
-	// StaySilent: the fleet is large, and all its suspects have been silent for longer than a fade. One last answered again at ReturnedAt.
-	StaySilent bool
-	ReturnedAt base.Time
-}
-
 // Trial applies the rules to one neighbor. It is dead once it has been silent for longer than a fade,
 // has then missed the closing tries while this gateway's own link worked, and others have had time to try it.
 type Trial struct {
@@ -256,46 +229,6 @@ func (t Trial) Doubt(counter uint32, witnesses []wire.Pointer) {
 	q := t.w.gathered()
 	t.w.counter, q.witnesses, q.detour = counter, witnesses, max(q.detour, t.c.Detour)
 }
-
-// Witnesses returns a suspect's other neighbors.
-func (t Trial) Witnesses() []wire.Pointer { return t.seen().witnesses }
-
-// Calls is how often others have been asked to try a suspect.
-func (t Trial) Calls() uint8 { return t.seen().calls }
-
-// CallAt is when others are next to be asked. The first call waits until a try was missed while this gateway's link worked.
-func (t Trial) CallAt() base.Time {
-	q, link, firstAt, closesAt := t.seen(), t.c.Link, t.w.challenge.FirstAt, t.silentSince()+t.w.Fade()
-	switch {
-	case q.calls == 0 && !link.WorkedAfter(firstAt):
-		return base.Never
-	case q.calls == 0 && link.since > firstAt+2*t.wait()+longestGap:
-		return link.since + longestGap + t.wait()
-	case closesAt > t.c.Now+safety.Verdict:
-		return closesAt - safety.Verdict // it has said that its link is full
-	case q.calls == 0:
-		return t.c.Now
-	case q.calls == 1 && !t.w.reported:
-		return q.calledAt // one lost datagram must not decide
-	case q.detour > 0 && !q.indirect:
-		return q.calledAt + RecallGap(q.detour)
-	case q.calledAt < q.firstCallAt+t.w.Fade() && t.c.Suspects == 1:
-		return q.firstCallAt + t.w.Fade() // the others may have met a fade
-	}
-	return q.calledAt + safety.Verdict + t.w.EchoTakes()
-}
-
-// Called notes that other gateways have been asked to try the suspect, some of them with this round trip.
-func (t Trial) Called(helperTakes base.Time) {
-	q, now := t.w.gathered(), t.c.Now
-	if q.calls == 0 {
-		q.firstCallAt, q.helperTakes, q.closed, q.covered = now, helperTakes, 0, false
-	}
-	q.calls, q.calledAt = min(q.calls, math.MaxUint8-1)+1, now
-}
-
-// HasSlowWitness reports whether one of its other neighbors is so slow that word through it cannot be left to chance.
-func (t Trial) HasSlowWitness() bool { return t.w.Slowest() > safety.UsualRoundTrip }
 
 // Retry begins a suspect's trial anew, with new calls to others. It reports false if patience has run out.
 func (t Trial) Retry() bool {

@@ -21,7 +21,7 @@ const (
 
 // speak gives this gateway's own word, unless its id may be another's, or it was reached at an address that others cannot use.
 func (r *Router) speak(q *wire.Query) {
-	if r.Tenure.Contested() || r.Port.Disowns(q.To.Address) {
+	if r.Tenure.Place.Contested() || r.Port.Disowns(q.To.Address) {
 		return
 	}
 	r.count(q)

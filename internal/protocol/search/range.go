@@ -73,7 +73,7 @@ func (a *asker) askRosters(s *search, ids skipplus.Range) {
 	q.Range = ids
 	wanted := 3
 	for _, i := range a.Self.Random.Perm(len(neighbors)) {
-		if n := neighbors[i]; wanted > 0 && !n.Suspect(a.Self.Now) && !a.Detector.Unheard(n) && (s.holes.tries > 0 || !s.want.Contains(n.ID)) {
+		if n := neighbors[i]; wanted > 0 && !n.Suspect(a.Self.Now) && !a.Detector.Alarm.Unheard(n) && (s.holes.tries > 0 || !s.want.Contains(n.ID)) {
 			a.Forward(q, n.Pointer)
 			wanted--
 		}

@@ -2,20 +2,12 @@ package tenure
 
 import (
 	"iter"
-	"slices"
 
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
-
-// awaited is a neighbor's trial of a suspect that has left its view. It holds up a denial here, but is no word of life, and so no verdict.
-type awaited struct {
-	id    skipplus.ID
-	until base.Time
-}
 
 // Accompany has a Sync name each suspect that has left this gateway's view, and whose trial here may outlast the receiver's wait.
 // That one knows nothing of a slow witness, or of later word of the suspect.
@@ -48,35 +40,19 @@ func (t *Tenure) OnAwaited(m *wire.Veto) {
 		if f != nil && f.left {
 			continue
 		}
-		t.await(named.ID, until)
+		t.awaited.Keep(now, now+safety.LongestVeto)
+		t.awaited.Renew(named.ID, until, maxFormer)
 		if t.Table.Neighbors.Find(named.ID) == nil && (f == nil || !f.condemned) {
 			t.putOff(until - t.Link().Fade() - t.needs(Recent))
 		}
 	}
 }
 
-func (t *Tenure) await(id skipplus.ID, until base.Time) {
-	t.auditAwaited()
-	if i := slices.IndexFunc(t.awaited, func(a awaited) bool { return a.id == id }); i >= 0 {
-		t.awaited[i].until = max(t.awaited[i].until, until)
-		return
-	}
-	t.awaited = append(t.awaited[max(len(t.awaited)+1-maxFormer, 0):], awaited{id, until})
-}
-
-// auditAwaited drops the trials that have ended, and junk.
-func (t *Tenure) auditAwaited() {
-	now := t.Self.Now
-	if t.awaited = slices.DeleteFunc(t.awaited, func(a awaited) bool { return a.until <= now || a.until > now+safety.LongestVeto }); len(t.awaited) == 0 {
-		t.awaited = nil
-	}
-}
-
 // sought yields the ids that are no neighbors, and that this gateway or a neighbor is still trying.
 func (t *Tenure) sought() iter.Seq[skipplus.ID] {
 	return func(yield func(skipplus.ID) bool) {
-		for _, a := range t.awaited {
-			if t.Self.Now < a.until && !yield(a.id) {
+		for id := range t.awaited.After(t.Self.Now) {
+			if !yield(id) {
 				return
 			}
 		}

@@ -98,7 +98,7 @@ func (v *Vetoes) renewHole(around skipplus.Range, walledAt, until base.Time) *ho
 	} else if i < 0 {
 		i, v.holes = len(v.holes), append(v.holes, fresh)
 		if fresh.since == now {
-			v.Detector.RaiseAlarm() // those who answer it are on this side
+			v.Detector.Alarm.Raise() // those who answer it are on this side
 		}
 	}
 	h := &v.holes[i]

@@ -78,7 +78,7 @@ func (p *Publisher) HasSubscribers() bool { return len(p.subscribers) > 0 }
 // OnSubscribe grants or renews a subscription. The answer waits for its turn, so that a crowd neither
 // fills the queue that lookups need nor has to ask again.
 func (p *Publisher) OnSubscribe(from netip.AddrPort, m *wire.Subscribe) {
-	if p.Port.Disowns(m.At) || !p.Self.Joined && p.Tenure.Contested() {
+	if p.Port.Disowns(m.At) || !p.Self.Joined && p.Tenure.Place.Contested() {
 		return // the answer would prove that address
 	}
 	if len(p.subscribers) == 0 {

@@ -1,0 +1,58 @@
+package tenure
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Lives notes word that a gateway runs, and reports whether it belongs among the neighbors and is not there.
+// That looks past those who are presumed dead, as the clock beyond them is running. slack is how slow it says it is.
+func (t *Tenure) Lives(id skipplus.ID, slack base.Time) bool {
+	missing := id != t.Self.ID && t.Table.Neighbors.Find(id) == nil && t.Table.Rule().Wants(id, t.Self.BitsOf(id))
+	if missing {
+		t.remember(id, t.Self.Now, t.needs(Recent)+min(slack, pacer.MaxRoundTrip)).lives = true
+	}
+	return missing
+}
+
+// Expects reports whether a gateway that belongs among the neighbors has lately been said to run.
+func (t *Tenure) Expects(id skipplus.ID) bool {
+	f := t.find(id)
+	return f != nil && f.lives && t.Self.Now < f.vetoUntil
+}
+
+// Calls is Lives for a gateway that has called. That shows only that it can send, and earns one veto, which lasts until it could have echoed.
+// A deaf one calls for ever, so further calls count only if they are excused: they answer, or name a cause for a late echo.
+func (t *Tenure) Calls(id skipplus.ID, excused bool, slack base.Time) {
+	if f := t.find(id); (excused || f == nil || !f.called) && t.Lives(id, slack) {
+		t.find(id).called = !excused
+	}
+}
+
+// OnVeto takes in a veto, but for those who have just said goodbye: the word of them may be older than that.
+func (t *Tenure) OnVeto(from *session.Sender, m *wire.Veto) {
+	m.Named = slices.DeleteFunc(m.Named, func(named wire.Named) bool {
+		f := t.find(named.ID)
+		return f != nil && f.left && t.Self.Now-f.at < safety.Verdict
+	})
+	if m.Awaited {
+		t.OnAwaited(m)
+	} else {
+		t.Vetoes.OnVeto(from, m, t.lostWithin)
+	}
+}
+
+// lostWithin reports whether a neighbor is silent within a stretch, or has lately gone so.
+func (t *Tenure) lostWithin(ids skipplus.Range) bool {
+	return slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Doubted() && ids.Contains(n.ID) }) ||
+		slices.ContainsFunc(t.former, func(f former) bool {
+			return !f.left && ids.Contains(f.id) && (f.at > t.Self.Now-safety.VetoLasts || f.walledOff(t))
+		})
+}
