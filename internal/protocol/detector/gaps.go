@@ -33,7 +33,7 @@ func (o *Own) linkGap(n *overlay.Neighbor) (gap base.Time) {
 	if !o.pacer.Slowed() {
 		return gap
 	}
-	if !n.Doubted() && !n.Reported() && o.pacer.State() > pacer.Clear {
+	if !n.Doubted() && !n.Reported() && o.health() >= queued {
 		gap = max(gap, o.pacer.Timeout(0))
 	}
 	open, cost, longest := 0, 2*pacer.SmallPacket, time.Second

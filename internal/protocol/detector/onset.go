@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
-	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
 )
 
@@ -21,7 +20,7 @@ func (o *Own) checkLoss(samples int) {
 	if !o.self.Joined || o.toldLoss || o.lossIsUsual() || o.pacer.Loss() >= peer.HeavyLoss {
 		return
 	}
-	if o.pacer.State() != pacer.Clear || o.pacer.Slowed() || o.statedDelay() > 0 || o.self.Lag > 0 || slices.ContainsFunc(o.table.Neighbors, (*overlay.Neighbor).Lagging) {
+	if o.health() > sound || o.statedDelay() > 0 || slices.ContainsFunc(o.table.Neighbors, (*overlay.Neighbor).Lagging) {
 		return // a slow link or a full processor explains it, and probes would add to that
 	}
 	free := func(n *overlay.Neighbor) bool {

@@ -47,14 +47,14 @@ func (p parts) tell(by base.Time, passes func(*overlay.Neighbor) bool) {
 
 // TellAll sends a Sync to the neighbors that pass a test and have room for it, unless this gateway is short of room itself.
 func (p parts) TellAll(passes func(*overlay.Neighbor) bool) {
-	if p.pacer.State() < pacer.Jammed && !p.self.Lagging() {
+	if p.health() < overwhelmed {
 		p.tell(p.self.Now+base.DefaultRound, func(n *overlay.Neighbor) bool { return p.hasRoom(n) && passes(n) })
 	}
 }
 
 // probeAll is TellAll for word that a denial rests on. Unlike a plain Sync, a probe is repeated until it is answered.
 func (p parts) probeAll(passes func(*overlay.Neighbor) bool) {
-	if p.pacer.State() > pacer.Clear || p.self.Lagging() || p.Strained() {
+	if p.health() >= queued || p.Strained() {
 		p.TellAll(passes) // it has no room for the echoes
 		return
 	}

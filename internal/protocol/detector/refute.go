@@ -108,7 +108,7 @@ func (h *Helpers) inReach(helper wire.Pointer) bool {
 // spreadWord tells a few of a suspect's other neighbors that it runs behind a block. Where one slow gateway is the only way to it,
 // some accusers get no word in time, and nothing else goes between far neighbors.
 func (h *Helpers) spreadWord(n *overlay.Neighbor) {
-	if h.pacer.State() == pacer.Clear && !h.pacer.Lossy() && h.table.BesideOlder() {
+	if h.health() < queued && !h.pacer.Lossy() && h.table.BesideOlder() {
 		h.tellWitnesses(n, &peer.Conditions{}, false, &wire.Suspect{Indirect: []skipplus.ID{n.ID}})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
-	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -39,8 +38,8 @@ func CaveatsOf(m *wire.Sync) (said overlay.Caveats) {
 // restateCaveats probes those who were told of trouble that has ended, or have yet to learn that this gateway is a slow way.
 // Unlike a plain Sync, a probe is repeated if it is lost.
 func (o *Own) restateCaveats() {
-	if o.pacer.State() != pacer.Clear || o.pacer.Fragile() {
-		return // probes could bring the trouble back
+	if o.health() >= fragile {
+		return
 	}
 	m := wire.Sync{Slowed: o.pacer.Slowed()}
 	o.Describe(&m)
@@ -68,7 +67,7 @@ func (o *Own) takeBackSlowWitness() {
 // remeasure probes the neighbors whose last echo was slow, though neither end knows of a slow link. One late echo is no slow way,
 // but two that agree are.
 func (o *Own) remeasure() {
-	if o.pacer.State() != pacer.Clear || o.pacer.Fragile() || o.pacer.Slowed() || o.slack() >= notableDelay/2 {
+	if o.health() > sound || o.slack() >= notableDelay/2 {
 		return
 	}
 	for _, n := range o.table.Neighbors {
