@@ -73,3 +73,16 @@ func TestNobodyIsSlowWhereAllAre(t *testing.T) {
 		t.Errorf("the paces are %v", paces)
 	}
 }
+
+func TestAGatewayIsKnownAsNarrowOnlyIfNearlyAllViewsSaySo(t *testing.T) {
+	own, _ := pacedPair(t)
+	for i, n := range own.Neighbors {
+		if 2*i <= len(own.Neighbors) && own.KnownAsNarrow() {
+			t.Fatalf("%d of %d views were enough", i, len(own.Neighbors))
+		}
+		n.paces = []paced{{own.self.ID, Narrow}}
+	}
+	if !own.KnownAsNarrow() {
+		t.Error("all views were not enough")
+	}
+}
