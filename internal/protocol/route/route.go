@@ -161,7 +161,7 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 // mayDeny returns those who are likeliest to have tenure for an id whose best kin is this gateway. If that is still joining, so may
 // they all be. The nearest acknowledged neighbor on either side of the id may then have it from before they came.
 func (r *Router) mayDeny(id skipplus.ID) []wire.Pointer {
-	others := r.withOneNarrow(r.known.LikelyNeighbors(r.known.Subject(id)))
+	others := r.known.LikelyNeighbors(r.known.Subject(id))
 	if r.Self.Joined && r.Pacer.Gauge().AmongJams() && len(others) > 1 {
 		i := r.Self.Random.IntN(len(others))
 		return others[i : i+1] // each retry draws another
@@ -181,22 +181,6 @@ func (r *Router) mayDeny(id skipplus.ID) []wire.Pointer {
 		}
 	}
 	return others
-}
-
-// withOneNarrow draws one of those on narrow links, and keeps all others. A crowd's copies would otherwise fill each of those links.
-func (r *Router) withOneNarrow(gateways []wire.Pointer) (kept []wire.Pointer) {
-	var narrow []wire.Pointer
-	for _, gateway := range gateways {
-		if r.narrow(gateway.ID) {
-			narrow = append(narrow, gateway)
-		} else {
-			kept = append(kept, gateway)
-		}
-	}
-	if len(narrow) == 0 {
-		return kept
-	}
-	return append(kept, narrow[r.Self.Random.IntN(len(narrow))])
 }
 
 // goesStraight reports whether any gateway that knows the address of a query's subject may send it there.
