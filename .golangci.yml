@@ -50,6 +50,9 @@ linters:
       # A deferred Close is clean-up. Writers close explicitly and check the result.
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\(\)'
+      # What a neighbor has said of itself reads apart from what is measured here.
+      - linters: [staticcheck]
+        text: 'QF1008: could remove embedded field "said"'
 
 formatters:
   enable:
