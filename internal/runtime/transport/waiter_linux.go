@@ -29,6 +29,8 @@ type Waiter struct {
 	timer *os.File
 	// timerFD is the timer's, until Close.
 	timerFD uintptr
+	// setFD and socketFD are for Heed.
+	setFD, socketFD int
 
 	// These belong to the goroutine that waits.
 	poll     func(fd uintptr) bool
@@ -48,6 +50,7 @@ func NewWaiter(s *Socket) (*Waiter, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("epoll_create1", err), w.timer.Close())
 	}
+	w.setFD, w.socketFD = set, s.Descriptor()
 	err = unix.SetNonblock(set, true)
 	for token, fd := range [...]int{socketToken: s.Descriptor(), timerToken: timer} {
 		err = errors.Join(err, unix.EpollCtl(set, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(token)}))
@@ -78,6 +81,15 @@ func (w *Waiter) ready(set uintptr) bool {
 func (w *Waiter) WakeIn(pause time.Duration) {
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(pause, 1)))} // Zero would stop the timer.
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, w.timerFD, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+}
+
+// Heed says whether datagrams end a Wait. It must not be called beside Close.
+func (w *Waiter) Heed(datagrams bool) {
+	event := unix.EpollEvent{Fd: socketToken}
+	if datagrams {
+		event.Events = unix.EPOLLIN
+	}
+	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(w.setFD), unix.EPOLL_CTL_MOD, uintptr(w.socketFD), uintptr(unsafe.Pointer(&event)), 0, 0)
 }
 
 // Close ends any Wait.

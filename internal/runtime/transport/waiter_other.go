@@ -38,3 +38,6 @@ func (w *Waiter) Close() error {
 	close(w.closed)
 	return nil
 }
+
+// Heed does nothing here, so a seat that rests still wakes for datagrams.
+func (w *Waiter) Heed(bool) {}
