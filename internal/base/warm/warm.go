@@ -22,7 +22,7 @@ func Slice[T any](s []T) {
 //
 //go:noinline
 //go:norace
-func touch(bytes []byte) (sum byte) {
+func touch(bytes []byte) (sum byte) { //nolint:unparam // See above.
 	for i := 0; i < len(bytes); i += lineBytes {
 		sum += bytes[i]
 	}
