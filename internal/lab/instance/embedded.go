@@ -102,7 +102,7 @@ func (e *embedded) await(ctx context.Context, ask Attempt) (search.Answer, error
 func (e *embedded) Vitals() gateway.Vitals { return e.node.Vitals() }
 
 func (e *embedded) Sent(context.Context) (Sent, error) {
-	counters := e.node.Status().Counters
+	counters := e.node.Vitals()
 	return Sent{Datagrams: counters.SentDatagrams, Bytes: counters.SentBytes}, nil
 }
 

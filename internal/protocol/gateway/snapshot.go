@@ -30,12 +30,13 @@ func (g *Gateway) OwnLink() OwnLink { return OwnLink{g.port.Address(), g.pacer.G
 type Vitals struct {
 	RosterTrusted bool
 	SentDatagrams uint64
+	SentBytes     uint64
 	Lag           base.Time
 }
 
 // Vitals returns those, at little cost.
 func (g *Gateway) Vitals(now base.Time) Vitals {
-	return Vitals{g.roster.Trusted(), g.self.Counters.SentDatagrams, g.self.LagAt(now)}
+	return Vitals{g.roster.Trusted(), g.self.Counters.SentDatagrams, g.self.Counters.SentBytes, g.self.LagAt(now)}
 }
 
 // Status returns a snapshot, and changes nothing.

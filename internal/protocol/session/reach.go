@@ -97,12 +97,12 @@ func (p *Port) linkOf(address netip.AddrPort) (link netip.Prefix, width int) {
 		if !link.Contains(address.Addr()) {
 			continue
 		}
-		switch {
-		case p.reach.routed.has(markOf(link)):
+		switch mark := markOf(link); {
+		case p.reach.routed.has(mark):
 			return link, widest
-		case p.reach.shared.has(markOf(link)):
+		case p.reach.shared.has(mark):
 			return link, widthOf(link)
-		case p.reach.split.has(markOf(link)):
+		case p.reach.split.has(mark):
 			return link, unshared + 2*widthOf(link) - 1
 		}
 		return link, unshared + 2*widthOf(link)
