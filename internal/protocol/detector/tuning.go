@@ -12,6 +12,8 @@ const (
 	swampedToldFor, lagOverToldIn = 2 * time.Second, 2 * time.Second
 	// laggardsToldEvery spaces the same news to neighbors that have lagged too.
 	laggardsToldEvery = 250 * time.Millisecond
+	// readingLasts is how long any echo makes a sample of a good link needless.
+	readingLasts = 600 * time.Millisecond
 	// probesApart is the least time between the routine probes of the two adjacent neighbors.
 	probesApart = 550 * time.Millisecond
 	// alarmEvery is the least time between two probes of the whole stable set.
@@ -40,6 +42,6 @@ const (
 	jamsLast = 10 * time.Second
 	// lossMemory is about how many exchanges the usual loss is the mean of.
 	lossMemory = 96
-	// lossyLink is the share of unanswered tries that is warned of.
-	lossyLink = 0.35
+	// Shares of unanswered tries: up to calmLoss, several neighbors seldom miss one together. From lossyLink, that is warned of.
+	calmLoss, lossyLink = 0.05, 0.35
 )
