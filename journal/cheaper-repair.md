@@ -47,11 +47,11 @@ Idle traffic was not worked on: the probes of the two adjacent neighbors alone t
 
 Runs differ by up to a tenth on that machine.
 
-**Resting on a busy core** ([patch](cheaper-repair-tick.patch)). An agent whose timers are late rests for up to 40 ms between visits. These are three alternating runs of `storm-front`, with 300 real agents on one core:
+**Resting on a busy core** ([since landed](cpu-floor.md#resting)). An agent whose timers are late rests for up to 40 ms between visits. These are three alternating runs of `storm-front`, with 300 real agents on one core:
 
 | | Storm p99, s | Live p99, ms | p50, ms | Gave up |
 |---|---|---|---|---|
 | Without | 7.0, 5.0, 3.6 | 479, 601, 411 | 128, 143, 143 | 1, 1, 0 |
 | With | 3.3, 3.6, 3.2 | 367, 375, 336 | 148, 151, 150 | 0, 0, 0 |
 
-It does not help agents that other programs starve. It is not in the product yet: it has no test, and what it does to one agent that its own clients keep busy has not been measured.
+It does not help agents that other programs starve.
