@@ -64,7 +64,7 @@ That was still wider than the limit, and there were now three mechanisms: ages, 
 | Ages alone, stored | A stored sighting needs to say how long ago it was *at most*, and a power cut is of unknown length |
 | The timeline alone | Two readings of it differ by seconds, so it misses a short run just after a retirement. And a site that lost power and backhaul at once is on a timeline of its own |
 
-So ages decide, and the timeline gives them back after a restart. The questions went: whoever takes up the timeline knows what they asked for.
+So the timeline decides where it is sure, ages decide the rest, and the timeline gives them back after a restart. At first an age could overrule it, and then a timeline that leapt ahead undid retirements. It still would where a sighting is on no timeline or another, so none is resumed under another offset of the machine's clock. The questions went: whoever takes up the timeline knows what they asked for.
 
 | What hid a return | Now |
 |---|---|

@@ -174,16 +174,18 @@ func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 	r.Register.Hear(from, message)
 	for _, e := range entries {
 		s := r.sightingOf(e.Key)
-		if s != nil && s.check == s.hash() && r.table.Get(e.Key) == e.Entry && (s.at >= r.madeBy(e.Age) || s.follows(e.Entry)) {
+		if s != nil && s.check == s.hash() && r.table.Get(e.Key) == e.Entry && s.follows(e.Entry, r.madeBy(e.Age)) {
 			r.undo(e.Key)
 		}
 	}
 }
 
-// follows needs no age, so it serves even if all who shared the timeline have lost power since.
-func (s Sighting) follows(retirement Entry) bool {
-	made, known := momentOf(retirement)
-	return known && s.surelyAfter(made)
+// follows goes by the timeline if that is sure, as it is even after all who shared it have lost power, or a clock has leapt. Otherwise it goes by the age.
+func (s *sighting) follows(retirement Entry, madeBy tick) bool {
+	if made, known := momentOf(retirement); known && (s.surelyAfter(made) || made.surelyAfter(s.Moment)) {
+		return s.surelyAfter(made)
+	}
+	return s.at >= madeBy
 }
 
 func (r *Retirements) undo(id skipplus.ID) {

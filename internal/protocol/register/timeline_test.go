@@ -1,15 +1,21 @@
 package register_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// A note has the timeline's name here.
+const nameFrom, nameTo = 6, 10
+
 // timelines counts those on which the gateways date a retirement.
 func (f fleet) timelines() int {
-	const nameFrom, nameTo = 6, 10
 	names, first := map[wire.Note]bool{}, int(f.Now()/time.Millisecond)
 	for i, n := range f.Up() {
 		names[reverse(n, absent(first+i, 1)...)[0].Note[nameFrom:nameTo]] = true
@@ -34,5 +40,23 @@ func TestAFleetComesToOneTimeline(t *testing.T) {
 		}
 		f.RunFor(3 * healsWithin)
 		mustHaveOne("after junk")
+	})
+}
+
+// The leap makes the age too great, as it seems to a witness whose virtual machine was paused.
+func TestNoAgeOverrulesTheTimeline(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.addCenter()
+		f.RunFor(2 * base.LongestSweep) // until every sighting is on it
+		gone := f.Nodes()[0]
+		gone.PowerCut()
+		parts := f.cutOff(*gateways - 1)
+		retired := reverse(parts.near[0], gone.ID())[0]
+		leap := &wire.Timeline{Name: binary.BigEndian.Uint32([]byte(retired.Note[nameFrom:])), Reading: uint64(time.Hour / wire.AgeUnit)}
+		sealer := wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{sim.FleetKey})
+		parts.near[0].Inject(f.Address(5000), sealer.Seal(nil, wire.Header{Sender: firstAbsent, Boot: 1}, new(wire.Encoder).Append(nil, leap)))
+		parts.near[0].StaysOn = true
+		f.restart(parts.near...)
+		parts.mustEndWith(retired)
 	})
 }

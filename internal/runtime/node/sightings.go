@@ -1,6 +1,9 @@
 package node
 
 import (
+	"hash/crc32"
+	"os"
+	"sync"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -18,9 +21,14 @@ type sightings struct {
 	savedAt, pause time.Duration
 }
 
-func machineClock() store.MachineClock {
-	return store.MachineClock{Boot: bootNumber(), Origin: originSinceBoot}
-}
+// machineClock counts a container's other offset as another boot. The timeline would otherwise leap, for the whole fleet.
+var machineClock = sync.OnceValue(func() store.MachineClock {
+	clock := store.MachineClock{Boot: bootNumber(), Origin: originSinceBoot}
+	if offsets, err := os.ReadFile("/proc/self/timens_offsets"); err == nil && clock.Boot != 0 {
+		clock.Boot = crc32.Update(clock.Boot, crc32.IEEETable, offsets)
+	}
+	return clock
+})
 
 // noticeSighting follows a neighbor's coming or going, or a new timeline.
 func (n *Node) noticeSighting() {
