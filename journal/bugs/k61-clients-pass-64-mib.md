@@ -1,6 +1,6 @@
 # Clients within their limits took an agent past 64 MiB
 
-Status: open. Slow watchers, a batch in an outage, idle connections and downs that are held back are each fixed. Clients now get only what the gateway leaves. A live watch of 60,000 with the longest names still passes it alone.
+Status: open. Slow watchers, a batch in an outage, idle connections and downs that are held back are each fixed. Clients now get only what the gateway leaves. A live watch of 60,000 still passes it if their profiles are near the longest, and have under half their text in common with those beside them.
 
 ## Found by
 A model testing crashes, hangs, leaks and guards, and one that used every limit at once.
@@ -64,8 +64,18 @@ The second row is from an earlier form of the fix. Closing further connections i
 
 With the soft limit then lowered from 46 to 42 MiB, the longest names without ballast peaked at 61 to 64 in the test binary, which has 3 MiB more of program. Fewer places for connections saved 2 MiB, but kept a health check waiting for up to a minute.
 
+## Profiles that resemble each other
+A watch and the record now hold a profile as its difference from a neighbor's, where that saves half (`base/alike`). Otherwise they hold it as it is, so nothing grows.
+With 13 MiB of ballast and names of 230 bytes, three runs peaked at 61.0, 61.4 and 62.3 MiB, against 69 to 70. Those names are padded with dots, which is the best case. A test demands the same room where a feeder's profiles share three quarters.
+
+| Option, by calculation for 60,000 of the longest | Saves, MiB | Why not |
+|---|---|---|
+| Smaller entries in the watcher and the ledger | 5 | About 8 are needed, and every field would need a narrow type of its own |
+| Compressed blocks of 64 | Up to 13 | The watcher and the ledger change at different times, so each needs its own. Text that does not compress would take double |
+| Profiles on disk | 14 | A frozen disk would hold up watches, and a gateway may have no data folder |
+
 ## What is left
-- With the ballast and the longest names, 45 MiB are live before any client comes. The program takes 11 more, and Go's runtime about 12. Only smaller entries in the watcher and the ledger, or profiles on disk, can mend that.
+- With the ballast and the longest names, if those have nothing in common, 45 MiB are live before any client comes. The program takes 11 more, and Go's runtime about 12. Only smaller entries in the watcher and the ledger, or profiles on disk, can mend that.
 - With the ballast and short names, a full batch just as all 60,000 go dark peaked at 67 to 68, and at 67 without the fix. Refusing that batch is the other choice.
 - A new watch of a range that is watched already is queued whole, at about 200 bytes a gateway by calculation, before the agent can look.
 
@@ -80,7 +90,7 @@ A soft limit of 42 MiB in place of 46, through `GOMEMLIMIT`, peaked at 63 MiB in
 
 `TestClientsCannotSwellAnAgentThatKnowsAWholeFleetOfLongNames`, `TestAReducedAllowanceRefusesAllButLocalRequests`.
 
-`TestAFleetOfLongProfilesLeavesClientsTheirMemory` is expected to fail.
+The case `nothing in common` of `TestAFleetOfLongProfilesLeavesClientsTheirMemory` is expected to fail.
 
 ## The DNS flood that was none
 On a busy machine the test with long names passed 64 MiB in 2 runs of 18. The peak rose by 8 or 9 MiB during its flood of DNS queries, so that was blamed. Wrongly: with the flood left out, it still reached 60 to 61.
