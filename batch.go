@@ -61,9 +61,12 @@ type flight struct {
 }
 
 func (f flight) start(requests []batch.Request, timeout time.Duration) {
-	for _, request := range requests {
-		done := func(answer search.Answer) { f.replies <- reply{request, &answer} }
-		f.tags[request.ID] = f.gateway.node().Lookup(search.LookupRequest{ID: request.ID, Timeout: timeout}, done)
+	lookups := make([]search.LookupRequest, len(requests))
+	for i, request := range requests {
+		lookups[i] = search.LookupRequest{ID: request.ID, Timeout: timeout}
+	}
+	for i, tag := range f.gateway.node().Lookups(lookups, func(i int, answer search.Answer) { f.replies <- reply{requests[i], &answer} }) {
+		f.tags[requests[i].ID] = tag
 	}
 }
 

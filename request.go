@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync"
 	"time"
 
 	"fernmoor.example/fernmoor/directory"
@@ -87,14 +88,26 @@ func checkLimit(limit int) error {
 	return nil
 }
 
+// mailbox takes the one answer to a request. It is used again only once that has been read.
+type mailbox struct {
+	answers chan search.Answer
+	put     func(search.Answer)
+}
+
+var mailboxes = sync.Pool{New: func() any {
+	answers := make(chan search.Answer, 1)
+	return &mailbox{answers, func(a search.Answer) { answers <- a }}
+}}
+
 // await starts a request, waits for its answer, and turns the outcome into an error.
 func (g *Gateway) await(ctx context.Context, start func(time.Duration, func(search.Answer)) (tag uint64)) (search.Answer, error) {
 	answer := search.Answer{Outcome: search.Retry, Reason: search.ReasonTimeout}
 	if ctx.Err() == nil {
-		answers := make(chan search.Answer, 1)
-		tag := start(timeoutOf(ctx), func(a search.Answer) { answers <- a })
+		box := mailboxes.Get().(*mailbox)
+		tag := start(timeoutOf(ctx), box.put)
 		select {
-		case answer = <-answers:
+		case answer = <-box.answers:
+			mailboxes.Put(box)
 		case <-deadline.Canceled(ctx): // The core answers in time.
 			g.node().Cancel(tag)
 		}

@@ -16,14 +16,16 @@ const MaxID ID = math.MaxUint64
 const idDigits = 16
 
 // String returns the id as 16 lowercase hex digits.
-func (id ID) String() string {
+func (id ID) String() string { return string(id.appendHex(make([]byte, 0, idDigits))) }
+
+func (id ID) appendHex(text []byte) []byte {
 	var bytes [8]byte
 	binary.BigEndian.PutUint64(bytes[:], uint64(id))
-	return hex.EncodeToString(bytes[:])
+	return hex.AppendEncode(text, bytes[:])
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+func (id ID) MarshalText() ([]byte, error) { return id.appendHex(nil), nil }
 
 // UnmarshalText accepts all that ParseID does.
 func (id *ID) UnmarshalText(text []byte) (err error) {

@@ -12,6 +12,8 @@ import (
 const (
 	// attendEvery spreads the cost of a look at the socket, which is mostly empty, over so many pieces of clients' work.
 	attendEvery = 16
+	// attendRest lets a crowd's answers gather, as its requests do.
+	attendRest = time.Millisecond
 	// busyRoundShare: after the core has refused a request, others are refused unasked for this share of a round.
 	busyRoundShare = 10
 	// crowdOfClients is how many requests must be under way for refusing more to spare the processor.
@@ -23,6 +25,7 @@ const (
 // priority puts the protocol before the node's clients. It is read without the mutex.
 type priority struct {
 	clientWork atomic.Uint32
+	attendAt   atomic.Int64
 	// The node is busy before busyUntil, and after overdueAt.
 	busyUntil, overdueAt atomic.Int64
 	// overloadedUntil is a round after a request last ran out of time for want of budget.
@@ -33,7 +36,10 @@ type priority struct {
 // does the seat's work instead. Go has no priorities, so in a process that
 // clients keep busy the seat would wait behind them all, and repair with it.
 func (n *Node) Attend() {
-	if n.priority.clientWork.Add(1)%attendEvery == 0 {
+	if n.priority.clientWork.Add(1)%attendEvery != 0 {
+		return
+	}
+	if now, at := Clock(), n.priority.attendAt.Load(); now >= base.Time(at) && n.priority.attendAt.CompareAndSwap(at, int64(now+attendEvery)) {
 		(*occupant)(n).Ring(LinkAlarm)
 		(*occupant)(n).Visit(true)
 	}
@@ -83,6 +89,7 @@ func (n *Node) expectTurn(at base.Time) {
 	if n.shedding() {
 		n.stayBusy(n.meter.Round / busyRoundShare)
 	}
+	n.reviewGathering()
 	overdueAt := agenda.Never
 	if n.crowded() && at < agenda.Never-starvedAfter {
 		overdueAt = at + starvedAfter

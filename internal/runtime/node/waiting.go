@@ -9,7 +9,6 @@ import (
 // waitingRoom holds the clients whose requests are under way.
 type waitingRoom struct {
 	clients map[uint64]client
-	lastTag uint64
 	// deadline is not after any client's that is yet to come.
 	deadline base.Time
 }
@@ -23,10 +22,8 @@ func newWaitingRoom() waitingRoom {
 	return waitingRoom{clients: map[uint64]client{}, deadline: agenda.Never}
 }
 
-func (w *waitingRoom) admit(c client) (tag uint64) {
-	w.lastTag++
-	w.clients[w.lastTag], w.deadline = c, min(w.deadline, c.deadline)
-	return w.lastTag
+func (w *waitingRoom) admit(tag uint64, c client) {
+	w.clients[tag], w.deadline = c, min(w.deadline, c.deadline)
 }
 
 func (w *waitingRoom) answer(answer search.Answer) {
@@ -50,6 +47,7 @@ func (w *waitingRoom) take(tag uint64) (c client, ok bool) {
 // Their callbacks are not called after it returns. A request that has ended is passed over.
 func (n *Node) Cancel(tags ...uint64) {
 	n.call(func() {
+		n.admit(n.gathering.take())
 		canceled := map[uint64]bool{}
 		for _, tag := range tags {
 			if _, ok := n.waiting.take(tag); ok {

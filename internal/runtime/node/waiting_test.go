@@ -11,8 +11,8 @@ import (
 func TestOnlyAStarvedAndCrowdedNodeEndsRequestsEarly(t *testing.T) {
 	n := &Node{waiting: newWaitingRoom(), lag: lag{until: 1}}
 	alone := n.timeToWork(300)
-	for range crowdOfClients {
-		n.waiting.admit(client{})
+	for tag := range uint64(crowdOfClients) {
+		n.waiting.admit(tag, client{})
 	}
 	crowded := n.timeToWork(300)
 	if n.now = n.lag.until; alone != 300 || crowded != 200 || n.timeToWork(300) != 300 {
@@ -24,7 +24,9 @@ func TestAWaitingRoomFollowsTheFirstDeadline(t *testing.T) {
 	room := newWaitingRoom()
 	var answered []uint64
 	done := func(answer search.Answer) { answered = append(answered, answer.Tag) }
-	late, early := room.admit(client{done, 30}), room.admit(client{done, 10})
+	const late, early = 1, 2
+	room.admit(late, client{done, 30})
+	room.admit(early, client{done, 10})
 	if room.deadline != 10 {
 		t.Errorf("the first deadline is %d", room.deadline)
 	}

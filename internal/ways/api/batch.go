@@ -41,12 +41,13 @@ func (h *handler) lookups(w http.ResponseWriter, r *http.Request) {
 	batch.Profiles, batch.Timeout = profiles, timeout
 
 	beginStream(w, jsonLines)
-	control, lines := http.NewResponseController(w), json.NewEncoder(w)
-	if control.Flush() != nil {
+	if http.NewResponseController(w).Flush() != nil {
 		return
 	}
+	lines := newLineWriter(w)
+	defer lines.drain()
 	for result, err := range h.Directory.Lookups(r.Context(), batch) {
-		if err != nil || !h.admits(r) || !h.mayKnow(r, result.ID) || lines.Encode(answer.Line(short[result.ID], result)) != nil || control.Flush() != nil {
+		if err != nil || !h.admits(r) || !h.mayKnow(r, result.ID) || lines.write(answer.Line(short[result.ID], result)) != nil {
 			return
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -23,9 +24,18 @@ var (
 	errCanceled = &fernmoor.RetryError{Reason: "the caller closed its side of the connection, or the agent is stopping"}
 )
 
+const lookupPath = "/v1/gateways/"
+
+// isPlainLookup reports whether a request needs no router to tell that it is a lookup.
+func isPlainLookup(r *http.Request) bool {
+	id, under := strings.CutPrefix(r.URL.Path, lookupPath)
+	return under && r.Method == http.MethodGet && r.URL.RawPath == "" && !strings.ContainsAny(id, "/.")
+}
+
 func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 	q, queryErr := parseQuery(r, "timeout", "trace")
-	id, idErr := fernmoor.ParseID(r.PathValue("id"))
+	typed := strings.TrimPrefix(r.URL.Path, lookupPath)
+	id, idErr := fernmoor.ParseID(typed)
 	timeout, timeoutErr := q.timeout()
 	trace, traceErr := q.flag("trace")
 	if err := cmp.Or(idErr, queryErr, timeoutErr, traceErr); err != nil {
@@ -41,7 +51,7 @@ func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 		found, err = find(ctx, id)
 		return err
 	})
-	conclude(w, err, answer.Lookup(r.PathValue("id"), found, err))
+	conclude(w, err, answer.Lookup(typed, found, err))
 }
 
 func (h *handler) statusOf(w http.ResponseWriter, r *http.Request) {

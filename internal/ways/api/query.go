@@ -19,6 +19,9 @@ type query struct{ url.Values }
 
 // parseQuery is parseRepeatable for parameters that may be given only once, which is all but tag.
 func parseQuery(r *http.Request, known ...string) (query, error) {
+	if r.URL.RawQuery == "" {
+		return query{}, nil
+	}
 	q, err := parseRepeatable(r, known...)
 	return q, cmp.Or(err, q.single(known...))
 }

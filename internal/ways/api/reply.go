@@ -12,12 +12,12 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
+// All answers share these. One is true only for the request that got it.
+var noStore, noSniff = []string{"no-store"}, []string{"nosniff"}
+
 func setHeaders(w http.ResponseWriter, contentType string) {
 	header := w.Header()
-	header.Set("Content-Type", contentType)
-	// An answer is true only for the request that got it.
-	header.Set("Cache-Control", "no-store")
-	header.Set("X-Content-Type-Options", "nosniff")
+	header["Content-Type"], header["Cache-Control"], header["X-Content-Type-Options"] = []string{contentType}, noStore, noSniff
 }
 
 // beginStream is setHeaders for an answer that comes piece by piece.

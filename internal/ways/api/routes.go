@@ -73,7 +73,7 @@ type handler struct {
 func Handler(config Config) http.Handler {
 	h := &handler{Config: config, metrics: newRequestMetrics()}
 	guarded := http.NewServeMux()
-	route(guarded, http.MethodGet, "/v1/gateways/{id...}", h.lookup)
+	route(guarded, http.MethodGet, lookupPath+"{id...}", h.lookup)
 	guarded.HandleFunc("GET /v1/gateways/{id}/status", h.statusOf)
 	route(guarded, http.MethodGet, "/v1/gateways", h.list)
 	route(guarded, http.MethodPost, "/v1/lookups", h.lookups)
@@ -105,7 +105,14 @@ func Handler(config Config) http.Handler {
 	statuspage.Register(public)
 	openapi.Register(public)
 	public.Handle("/", h.guard(guarded))
-	return public
+	lookup := h.guard(http.HandlerFunc(h.lookup))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isPlainLookup(r) {
+			lookup.ServeHTTP(w, r)
+		} else {
+			public.ServeHTTP(w, r)
+		}
+	})
 }
 
 // route is mux.HandleFunc, with JSON for a wrong method too.

@@ -2,8 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"net/http"
 	"time"
 
@@ -17,7 +15,8 @@ const lineBytes = 800
 
 // stream sends a range line by line. The status waits for the first, so that a refusal has its code.
 func (h *handler) stream(w http.ResponseWriter, r *http.Request, request fernmoor.StreamRequest, typed []string, timeout time.Duration) {
-	control, lines := http.NewResponseController(w), json.NewEncoder(w)
+	lines := newLineWriter(w)
+	defer lines.drain()
 	last, begun := fernmoor.Line{Next: request.Range.From}, false
 	err := h.ask(r.Context(), timeout, h.metrics.ranges, func(ctx context.Context) (err error) {
 		if !door.Reserve(ctx, h.streamBytes(request)) {
@@ -34,7 +33,7 @@ func (h *handler) stream(w http.ResponseWriter, r *http.Request, request fernmoo
 			if !begun {
 				beginStream(w, jsonLines)
 			}
-			if begun = true; errors.Join(lines.Encode(answer.StreamLine(line)), control.Flush()) != nil {
+			if begun = true; lines.write(answer.StreamLine(line)) != nil {
 				break
 			}
 		}
@@ -48,7 +47,7 @@ func (h *handler) stream(w http.ResponseWriter, r *http.Request, request fernmoo
 	if !begun {
 		beginStream(w, jsonLines)
 	}
-	_ = lines.Encode(verdict) // It fails only when the caller has gone.
+	_ = lines.write(verdict) // It fails only when the caller has gone.
 }
 
 // streamBytes is the most that a stream holds, which is one page however slow its reader is.

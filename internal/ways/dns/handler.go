@@ -50,8 +50,9 @@ type handler struct {
 	crew      crew
 	resolver  resolver
 	oversized oversized
-	// overloaded may be nil.
+	// These may be nil.
 	overloaded func() bool
+	expected   func(fernmoor.Range, int) int
 }
 
 // serve has a query answered, and returns false if the text is none. Only a query that
@@ -65,7 +66,7 @@ func (h *handler) serve(text []byte, from asker) bool {
 	case q.reply.Rcode != dns.RcodeSuccess:
 	case !h.allows(from.remote):
 		h.fill(q, records{}, refusal{dns.ExtendedErrorCodeProhibited, "not in dns-allow"})
-	case !from.overTCP && h.oversized.exceeds(q.question(), q.room):
+	case !from.overTCP && (h.oversized.exceeds(q.question(), q.room) || h.tooWide(q.question())):
 		q.reply.Authoritative, q.reply.Truncated = true, true
 	default:
 		err := h.start(q)

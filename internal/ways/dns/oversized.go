@@ -10,6 +10,8 @@ import (
 
 const (
 	maxOversized = 1024
+	// mostInDatagram goes by the 16 bytes of the shortest record. It is more than a feeder has.
+	mostInDatagram = MaxUDPBytes / 16
 	// oversizedFor ends a note, in case a feeder has shrunk and its client cannot use TCP.
 	oversizedFor = time.Minute
 )
@@ -51,4 +53,14 @@ func (o *oversized) note(question dns.Question, bytes int) {
 		o.notes = map[dns.Question]sizeNote{}
 	}
 	o.notes[noteKey(question)] = sizeNote{bytes, time.Now()}
+}
+
+// tooWide reports whether a question is about more gateways than any datagram has room for. That needs no first answer to tell.
+func (h *handler) tooWide(question dns.Question) bool {
+	name, isFeeder := strings.CutSuffix(strings.ToLower(question.Name), "."+feederLabel+"."+h.resolver.zone)
+	if !isFeeder || h.expected == nil {
+		return false
+	}
+	ids, err := parseFeederLabel(name[strings.LastIndexByte(name, '.')+1:])
+	return err == nil && h.expected(ids, mostInDatagram+1) > mostInDatagram
 }

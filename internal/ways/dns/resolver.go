@@ -103,12 +103,16 @@ func parseGatewayLabel(label string) (fernmoor.ID, error) {
 	return id, err
 }
 
-func (r resolver) resolveFeeder(ctx context.Context, question dns.Question, label string, below []string) (records, error) {
+func parseFeederLabel(label string) (fernmoor.Range, error) {
 	dash := strings.LastIndexByte(label, '-')
 	if dash < 0 {
-		return records{}, invalid.Errorf("write a feeder as ID-BITS")
+		return fernmoor.Range{}, invalid.Errorf("write a feeder as ID-BITS")
 	}
-	prefix, err := fernmoor.ParsePrefix(label[:dash] + "/" + label[dash+1:])
+	return fernmoor.ParsePrefix(label[:dash] + "/" + label[dash+1:])
+}
+
+func (r resolver) resolveFeeder(ctx context.Context, question dns.Question, label string, below []string) (records, error) {
+	prefix, err := parseFeederLabel(label)
 	if err != nil {
 		return records{}, err
 	}

@@ -71,6 +71,8 @@ type Config struct {
 	Gateway door.Gateway
 	// Overloaded, if set, says when to refuse queries over UDP at once. Many resolvers give up before a query that waits is refused.
 	Overloaded func() bool
+	// Expected, if set, counts the gateways that a range is known to have had, up to most.
+	Expected func(ids fernmoor.Range, most int) int
 	// Refused, if set, counts the queries that are refused at once for want of budget or room.
 	Refused *atomic.Uint64
 	// Logger defaults to slog's.
@@ -112,7 +114,7 @@ func Listen(config Config) (*Server, error) {
 	s := &Server{
 		address: stream.Addr().(*net.TCPAddr).AddrPort(), log: log, packets: packets, cancel: cancel,
 		handler: &handler{
-			ctx: ctx, allow: config.Allow, overloaded: config.Overloaded, refused: config.Refused, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
+			ctx: ctx, allow: config.Allow, overloaded: config.Overloaded, expected: config.Expected, refused: config.Refused, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
 			slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
 			crew: crew{jobs: make(chan func()), dismissed: ctx.Done()},
 		},

@@ -272,6 +272,18 @@ func TestKnownBigAnswerGoesToTCPUnasked(t *testing.T) {
 	})
 }
 
+func TestARangeThatIsTooWideForADatagramGoesToTCPUnlisted(t *testing.T) {
+	for expected, pages := range map[int]int{mostInDatagram: 1, mostInDatagram + 1: 0} {
+		fleet := testFleet()
+		h := newHandler(t, fleet)
+		h.expected = func(_ fernmoor.Range, most int) int { return min(expected, most) }
+		reply := <-handOver(t, h, "::1", pack(t, question("_fernmoor._udp.0102000000000000-16.feeder", dns.TypeSRV)))
+		if !reply.Truncated || int(fleet.Pages.Load()) != pages {
+			t.Errorf("with %d expected, after %d pages:\n%s", expected, fleet.Pages.Load(), reply)
+		}
+	}
+}
+
 func TestErrorsKeepToRFC6891(t *testing.T) {
 	h := newHandler(t, testFleet())
 	spoiled := func(spoil func(*dns.Msg)) []byte {
