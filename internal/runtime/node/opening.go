@@ -129,6 +129,9 @@ func (n *Node) inherit(core *gateway.Config, l legacy) {
 	}
 }
 
+// Recalling reports whether the stored record has yet to be read.
+func (n *Node) Recalling() bool { return n.memory.recalling.Load() }
+
 // Remembers reports whether the gateway's data folder shows, or may show, that it has been in a fleet.
 func (n *Node) Remembers() bool {
 	n.mu.Lock()

@@ -120,6 +120,7 @@ func (a *agent) serveAPI(m *member, place int, wanted config.Listener, served do
 	a.doors.add(func(d *doors) io.Closer {
 		served.Beside = d.api
 		d.api, m.apiAddresses[place] = api.Serve(listener, served), listener.Addr().String()
+		d.api.Allow(a.leftForClients(atMostOwn()))
 		return d.api
 	})
 	m.log.Info("serving the API", "address", listener.Addr().String(), "tls", wanted.TLS, "needs_token", wanted.Token)
@@ -128,7 +129,7 @@ func (a *agent) serveAPI(m *member, place int, wanted config.Listener, served do
 
 func (a *agent) serveDNS(m *member, settings dns.Config) error {
 	settings.Directory, settings.Gateway, settings.Refused, settings.Logger = m.gateway(), m.turnstile, &m.dnsRefused, m.log
-	settings.Overloaded = m.node.Overloaded
+	settings.Overloaded, settings.Expected = m.node.Overloaded, m.node.Expected
 	server, err := dns.Listen(settings)
 	if err != nil {
 		return err

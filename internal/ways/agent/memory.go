@@ -5,12 +5,15 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 )
 
 const (
 	// collectorsRoom is the part of Go's soft limit that is left for garbage, and for the runtime's own tables.
 	collectorsRoom = 11 << 20
+	// usualOwn is what that leaves any gateway beside the full limits of its clients.
+	usualOwn = 6 << 20
 	// recheckEvery is the longest that clients are kept short for memory that is only garbage.
 	recheckEvery = 10 * time.Second
 	// Clients are charged before they use memory. So unless they are idle, the gateway's part is taken to shrink only slowly.
@@ -32,6 +35,22 @@ func (o *ownMemory) update(now time.Time, used, charged int64) {
 	o.bytes, o.at = max(used-charged, least, 0), now
 }
 
+// leftForClients counts what a gateway holds beyond the usual twice: a large heap takes long to mark, and clients make garbage meanwhile.
+// What they have been given cannot be taken back, so they get the least while a record is still being read.
+func (a *agent) leftForClients(own ownMemory) int64 {
+	if slices.ContainsFunc(a.members, func(m *member) bool { return m.node.Recalling() }) {
+		return 0
+	}
+	return debug.SetMemoryLimit(-1) - collectorsRoom - own.bytes - max(own.bytes-usualOwn, 0)
+}
+
+// atMostOwn is for the time before the first look. It includes garbage.
+func atMostOwn() ownMemory {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(samples)
+	return ownMemory{bytes: int64(samples[0].Value.Uint64())}
+}
+
 // shareMemory gives the clients what the gateway leaves. Memory grows only between collections, so it looks after each.
 func (a *agent) shareMemory() {
 	debug.FreeOSMemory() // The last collection may have come before the record was read.
@@ -43,7 +62,7 @@ func (a *agent) shareMemory() {
 		if server := a.doors.anyAPI(); server != nil {
 			metrics.Read(samples)
 			own.update(time.Now(), int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()), server.Held())
-			if watches := server.Allow(debug.SetMemoryLimit(-1) - collectorsRoom - own.bytes); watches < math.MaxInt {
+			if watches := server.Allow(a.leftForClients(own)); watches < math.MaxInt {
 				for _, m := range a.members {
 					m.node.KeepWatches(watches)
 				}
