@@ -85,11 +85,11 @@ func (r *Router) tellNeighbors(m *wire.Spare) {
 }
 
 // collectors counts a range's query, and returns how many collectors the ranges need, which is none while they are few.
-// A range opens at two of its members and then calls them all, so an Open stands for a call to half of those that it names.
+// A range opens at a few of its members and then calls them all, so an Open stands for a call to its share of those that it names.
 func (r *Router) collectors(q *wire.Query, named int) uint8 {
 	weight, now := 1, r.Self.Now/rangeMemories
 	if q.Purpose == wire.Open {
-		weight = min(named, maxNear) / 2
+		weight = min(named, maxNear) / openersOf(q)
 	}
 	r.demand.ranges.Add(now, float64(weight))
 	// A single Open would pass for a crowd on a slow link.

@@ -83,6 +83,16 @@ func (a *asker) pursue(s *search) base.Time {
 	if hopeful && s.role != origin {
 		next = min(next, since+a.waits.routeTakes(s))
 	}
+	var doubtful []*entry
+	try := func(e *entry) {
+		if room <= 0 {
+			s.behind, s.behindAt, a.behindAt = true, now, now
+			next = min(next, a.roomAt(s))
+			return
+		}
+		room -= a.askAbout(s, e)
+		next = min(next, e.dueAt)
+	}
 	for e, settled := range s.pageAndBeyond(a.Self.ID, hopeful) {
 		if count++; count == s.limit {
 			end = e.ID
@@ -94,14 +104,18 @@ func (a *asker) pursue(s *search) base.Time {
 			next = min(next, s.rosterAt)
 		case !e.due(now):
 			next = min(next, e.dueAt)
-		case room <= 0:
-			s.behind, s.behindAt, a.behindAt = true, now, now
-			next = min(next, a.roomAt(s))
+		case now < e.calledUntil:
+			next = min(next, e.calledUntil)
+		case s.purpose == wire.List && (e.tries > 0 || !e.likely() && !e.opens):
+			doubtful = append(doubtful, e)
+			continue
 		default:
-			room -= a.askAbout(s, e)
-			next = min(next, e.dueAt)
+			try(e)
 		}
 		waiting = waiting || e.tries <= 1 && (e.likely() || now < s.rosterAt)
+	}
+	for _, e := range doubtful { // the dead must not keep the living waiting for room
+		try(e)
 	}
 	if count < s.limit && a.planMore(s) > 0 {
 		a.awaitOpeners(s)
@@ -159,7 +173,9 @@ func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
 		purpose = wire.Open
 	}
 	q := a.query(s, purpose, wire.ByKin)
-	q.Subject, q.Copy = e.ID, e.tries
+	if q.Subject, q.Copy = e.ID, e.tries; a.Self.Now == s.began {
+		q.Calls = e.calls
+	}
 	if a.callBooked(s, e, q) {
 		return 1
 	}
