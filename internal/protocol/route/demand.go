@@ -89,7 +89,7 @@ func (r *Router) tellNeighbors(m *wire.Spare) {
 func (r *Router) collectors(q *wire.Query, named int) uint8 {
 	weight, now := 1, r.Self.Now/rangeMemories
 	if q.Purpose == wire.Open {
-		weight = min(named, maxNear) / openersOf(q)
+		weight = min(named, maxNear) / Openers(named, q.Calls != skipplus.Range{})
 	}
 	r.demand.ranges.Add(now, float64(weight))
 	// A single Open would pass for a crowd on a slow link.

@@ -8,17 +8,21 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// A feeder's search opens at so many of its members, or at more if those call the rest.
 const (
-	Openers        = 2
-	CallingOpeners = 4
+	fewestOpeners, mostOpeners = 2, 4
+	// With under leastCalled members for each opener, a crowd's Opens would fill a small feeder before it could turn them away.
+	leastCalled = 8
+	// MostCalledFor leaves each opener no more calls than one round of its budget takes.
+	MostCalledFor = mostOpeners * base.DefaultBudget * 3 / 4
 )
 
-func openersOf(open *wire.Query) int {
-	if open.Calls == (skipplus.Range{}) {
-		return Openers
+// Openers returns at how many members a feeder's search opens. Those that call the rest are more,
+// so that none has many to call, and a storm seldom takes them all.
+func Openers(members int, calling bool) int {
+	if !calling {
+		return fewestOpeners
 	}
-	return CallingOpeners
+	return min(max(members/leastCalled, fewestOpeners), mostOpeners)
 }
 
 // callFor calls the members around this gateway on behalf of a range's origin, and reports whether it has.

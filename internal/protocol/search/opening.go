@@ -9,17 +9,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// mostCalledFor leaves each opener no more calls than one round of its budget takes.
-const mostCalledFor = route.CallingOpeners * base.DefaultBudget * 3 / 4
-
 // drawOpeners cuts the expected ids into stretches, and draws one of each to be asked at once.
-// For a lightly loaded client, a feeder's openers also call their stretches. They are then more, so that none has many to call, and a storm seldom takes all.
+// For a lightly loaded client, a feeder's openers also call their stretches.
 func (a *asker) drawOpeners(s *search, ids []skipplus.ID) {
-	now, openers := a.Self.Now, route.Openers
-	calling := s.role == origin && s.lavish && s.began == now && len(ids) > fewMembers && len(ids) <= min(s.limit, mostCalledFor) && !a.Center()
-	if calling {
-		openers = route.CallingOpeners
-	}
+	now := a.Self.Now
+	calling := s.role == origin && s.lavish && s.began == now && len(ids) > fewMembers && len(ids) <= min(s.limit, route.MostCalledFor) && !a.Center()
+	openers := route.Openers(len(ids), calling)
 	for stretch := range slices.Chunk(ids, min(max((min(len(ids), s.limit)+openers-1)/openers, 1), openEvery)) {
 		e := s.enter(stretch[a.Self.Random.IntN(len(stretch))])
 		if e.opens = true; calling {
