@@ -29,6 +29,8 @@ type demand struct {
 	queries  base.Rate
 	sparedAt base.Time
 	ranges   base.Rate
+	// calledForAt is when this gateway last called members for an origin.
+	calledForAt base.Time
 }
 
 // count notes a query that ends here. If its subject draws too many, the neighbors are told to share them out.

@@ -12,6 +12,8 @@ const (
 	fewestOpeners, mostOpeners = 2, 4
 	// With under leastCalled members for each opener, a crowd's Opens would fill a small feeder before it could turn them away.
 	leastCalled = 8
+	// Calls for others take at most one part of the budget in callingShare.
+	callingShare = 16
 	// MostCalledFor leaves each opener no more calls than one round of its budget takes.
 	MostCalledFor = mostOpeners * base.DefaultBudget * 3 / 4
 )
@@ -32,9 +34,10 @@ func (r *Router) callFor(open *wire.Query, near []wire.Pointer) bool {
 		return false
 	}
 	members := slices.DeleteFunc(slices.Clone(near), func(p wire.Pointer) bool { return !open.Calls.Contains(p.ID) })
-	if !r.Pacer.Afford(len(members) + 1) {
+	if (r.Self.Now-r.demand.calledForAt).Abs() < r.Pacer.Takes(callingShare*len(members)) || !r.Pacer.Afford(len(members)+1) {
 		return false
 	}
+	r.demand.calledForAt = r.Self.Now
 	q := *open
 	q.Purpose, q.Way, q.Calls = wire.Call, wire.ByKin, skipplus.Range{}
 	for _, member := range members {

@@ -86,15 +86,6 @@ func (a *asker) pursue(s *search) base.Time {
 		next = min(next, since+a.waits.routeTakes(s))
 	}
 	var doubtful []*entry
-	try := func(e *entry) {
-		if room <= 0 {
-			s.behind, s.behindAt, a.behindAt = true, now, now
-			next = min(next, a.roomAt(s))
-			return
-		}
-		room -= a.askAbout(s, e)
-		next = min(next, e.dueAt)
-	}
 	for e, settled := range s.pageAndBeyond(a.Self.ID, hopeful) {
 		if count++; count == s.limit {
 			end = e.ID
@@ -112,12 +103,12 @@ func (a *asker) pursue(s *search) base.Time {
 			doubtful = append(doubtful, e)
 			continue
 		default:
-			try(e)
+			next = min(next, a.askWithin(&room, s, e))
 		}
 		waiting = waiting || e.tries <= 1 && (e.likely() || now < s.rosterAt)
 	}
 	for _, e := range doubtful { // the dead must not keep the living waiting for room
-		try(e)
+		next = min(next, a.askWithin(&room, s, e))
 	}
 	if count < s.limit && a.planMore(s) > 0 {
 		a.awaitOpeners(s)
@@ -127,6 +118,16 @@ func (a *asker) pursue(s *search) base.Time {
 		next = min(next, a.askAboutHoles(s, end, since))
 	}
 	return next
+}
+
+// askWithin makes a try if there is room for one, and returns when to look again.
+func (a *asker) askWithin(room *int, s *search, e *entry) base.Time {
+	if now := a.Self.Now; *room <= 0 {
+		s.behind, s.behindAt, a.behindAt = true, now, now
+		return a.roomAt(s)
+	}
+	*room -= a.askAbout(s, e)
+	return e.dueAt
 }
 
 // room is how many queries a search may send now. It may always send a little, or others' queries could shut it out.

@@ -39,7 +39,7 @@ func (n *Node) Attend() {
 	if n.priority.clientWork.Add(1)%attendEvery != 0 {
 		return
 	}
-	if now, at := Clock(), n.priority.attendAt.Load(); now >= base.Time(at) && n.priority.attendAt.CompareAndSwap(at, int64(now+attendEvery)) {
+	if now, at := Clock(), n.priority.attendAt.Load(); now >= base.Time(at) && n.priority.attendAt.CompareAndSwap(at, int64(now+attendRest)) {
 		(*occupant)(n).Ring(LinkAlarm)
 		(*occupant)(n).Visit(true)
 	}
