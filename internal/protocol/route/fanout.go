@@ -30,7 +30,7 @@ func Openers(members int, calling bool) int {
 // callFor calls the members around this gateway on behalf of a range's origin, and reports whether it has.
 // That saves the origin half a round trip, and the wait for its budget. A call between two slow links would lose as much.
 func (r *Router) callFor(open *wire.Query, near []wire.Pointer) bool {
-	if open.Calls == (skipplus.Range{}) || r.Pacer.Cost() > 3*base.UsualCost/2 || r.Pacer.Fragile() {
+	if open.Calls == (skipplus.Range{}) || r.poorlyPlaced() {
 		return false
 	}
 	members := slices.DeleteFunc(slices.Clone(near), func(p wire.Pointer) bool { return !open.Calls.Contains(p.ID) })
@@ -45,4 +45,14 @@ func (r *Router) callFor(open *wire.Query, near []wire.Pointer) bool {
 		r.Forward(&q, member)
 	}
 	return true
+}
+
+func (r *Router) poorlyPlaced() bool { return r.Pacer.Cost() > 3*base.UsualCost/2 || r.Pacer.Fragile() }
+
+// keepToStretch has an opener with no bytes to spare name only the members that no other opener is asked about, and those beside its cover.
+func (r *Router) keepToStretch(open *wire.Query, m *wire.Report) {
+	if open.Calls == (skipplus.Range{}) || m.Collectors == 0 && !r.poorlyPlaced() {
+		return
+	}
+	m.Near = slices.DeleteFunc(m.Near, func(p wire.Pointer) bool { return !open.Calls.Contains(p.ID) && m.Range.Distance(p.ID) > 1 })
 }
