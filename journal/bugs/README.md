@@ -258,3 +258,4 @@ Some came from the fixes above, and were in no release.
 | [A range through two agents gave up early if one had just been revoked](n-revoked-agent-ends-a-range-early.md) | fixed |
 | [A revoked gateway can choose the next group key](n-revoked-gateway-plants-a-key.md) | fixed |
 | [One lost reply had a distant gateway's lookup refused](n-lost-reply-refuses-a-distant-gateway.md) | fixed |
+| [Ranges that cross a busy bridge are refused](n-busy-bridge-refuses-ranges.md) | open |
