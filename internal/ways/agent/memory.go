@@ -5,12 +5,15 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 )
 
 const (
 	// collectorsRoom is the part of Go's soft limit that is left for garbage, and for the runtime's own tables.
 	collectorsRoom = 11 << 20
+	// usualOwn is what that leaves any gateway beside the full limits of its clients.
+	usualOwn = 6 << 20
 	// recheckEvery is the longest that clients are kept short for memory that is only garbage.
 	recheckEvery = 10 * time.Second
 	// Clients are charged before they use memory. So unless they are idle, the gateway's part is taken to shrink only slowly.
@@ -34,7 +37,23 @@ func (o *ownMemory) update(now time.Time, used, charged int64) {
 	o.bytes, o.at = max(used-charged, least, 0), now
 }
 
-// garbagePercent is for such an agent. Only its clients may take it beyond an ordinary one's limit, and not a wide watch.
+// leftForClients counts what a gateway holds beyond the usual twice: a large heap takes long to mark, and clients make garbage meanwhile.
+// What they have been given cannot be taken back, so they get the least while a record is still being read.
+func (a *agent) leftForClients(own ownMemory) int64 {
+	if slices.ContainsFunc(a.members, func(m *member) bool { return m.node.Recalling() }) {
+		return 0
+	}
+	return debug.SetMemoryLimit(-1) - collectorsRoom - own.bytes - max(own.bytes-usualOwn, 0)
+}
+
+// atMostOwn is for the time before the first look. It includes garbage.
+func atMostOwn() ownMemory {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(samples)
+	return ownMemory{bytes: int64(samples[0].Value.Uint64())}
+}
+
+// garbagePercent is for an agent with a raised budget. Only its clients may take it beyond an ordinary one's limit, and not a wide watch.
 func garbagePercent(used, own int64, gateways int) int {
 	own = min(own, used)
 	room := max((softLimitBytes-collectorsRoom/2)*int64(gateways)-own, own/4)
@@ -55,7 +74,7 @@ func (a *agent) shareMemory(busy bool) {
 			if own.update(time.Now(), used, server.Held()); busy {
 				debug.SetGCPercent(garbagePercent(used, own.bytes, len(a.members)))
 			}
-			if watches := server.Allow(debug.SetMemoryLimit(-1) - collectorsRoom - own.bytes); watches < math.MaxInt {
+			if watches := server.Allow(a.leftForClients(own)); watches < math.MaxInt {
 				for _, m := range a.members {
 					m.node.KeepWatches(watches)
 				}
