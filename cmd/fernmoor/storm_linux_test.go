@@ -170,6 +170,6 @@ func TestAStormThatAnAgentSeesIsStoredAndReplayed(t *testing.T) {
 	if dark := forwardtest.Dark(history); len(dark) != *liveDeaths {
 		t.Errorf("it adds up to %d dark", len(dark))
 	}
-	awaitDark(*liveDeaths)
 	center.agent.checkPeakMemory(t)
+	awaitDark(*liveDeaths)
 }

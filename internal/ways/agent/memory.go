@@ -56,7 +56,7 @@ func atMostOwn() ownMemory {
 // garbagePercent is for an agent with a raised budget. Only its clients may take it beyond an ordinary one's limit, and not a wide watch.
 func garbagePercent(used, own int64, gateways int) int {
 	own = min(own, used)
-	room := max((softLimitBytes-collectorsRoom/2)*int64(gateways)-own, own/4)
+	room := max((softLimitBytes-collectorsRoom)*int64(gateways)-own, own/4)
 	return int(100 * (busyGarbage*(used-own) + min(busyGarbage*own, room)) / max(used, 1))
 }
 
