@@ -85,11 +85,11 @@ func (r *Router) tellNeighbors(m *wire.Spare) {
 }
 
 // collectors counts a range's query, and returns how many collectors the ranges need, which is none while they are few.
-// A range opens at two of its members and then calls them all, so an Open stands for a call to half of those that it names.
+// A range opens at two of its ids, dead or alive, and then calls all the living. So an Open stands for half as many ranges as there are ids.
 func (r *Router) collectors(q *wire.Query, named int) uint8 {
 	weight, now := 1, r.Self.Now/rangeMemories
 	if q.Purpose == wire.Open {
-		weight = min(named, maxNear) / 2
+		weight = min(max(named, r.listed(q.Range)), maxNear) / 2
 	}
 	r.demand.ranges.Add(now, float64(weight))
 	if r.squeezed() {
@@ -105,4 +105,14 @@ func (r *Router) collectors(q *wire.Query, named int) uint8 {
 		return 0
 	}
 	return uint8(min(1+r.demand.ranges.Share(now, collectEvery)/rangeMemories, maxCollectors))
+}
+
+// listed counts the roster's ids in a range, up to maxNear.
+func (r *Router) listed(ids skipplus.Range) (count int) {
+	for range r.Roster.Within(ids) {
+		if count++; count == maxNear {
+			break
+		}
+	}
+	return count
 }
