@@ -45,7 +45,11 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 		// It is on its way to a verdict, and cannot wait its turn among the callers.
 		reply := c.NewSync(m.Nonce)
 		reply.At, reply.Wanted = from.Address, c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID))
-		c.pacer.Post(pacer.Chores, from.Address, &reply)
+		lane := pacer.Chores
+		if c.pacer.Shared() {
+			lane = pacer.Notices // the ceiling does not hold those
+		}
+		c.pacer.Post(lane, from.Address, &reply)
 	}
 	owed := caller
 	if m.Joined && !c.table.Anchored() && c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID)) {

@@ -53,12 +53,20 @@ func (p *Pacer) followChannel(took, quickest base.Time) {
 		j.queued = min(j.queued, queuedEchoes) + 1
 	}
 	switch {
+	case !p.Narrow() && p.takesAfterNeighbors():
+		j.impose(p.self.Now, largestPart)
 	case !p.Shared():
 	case prompt && j.ceiling < largestPart:
 		j.ceiling *= partRise
 	case !prompt && j.queued > 1 && j.amongFragile() && !p.Gauge().idle(): // or it is weather
 		j.ceiling = max(min(j.ceiling, largestPart)*partFall, leastCeiling)
 	}
+}
+
+// takesAfterNeighbors reports whether the ceilings of others are reason enough for one here, before anything is lost.
+func (p *Pacer) takesAfterNeighbors() bool {
+	returning := !p.self.Joined && p.capacity.known() && p.mayBeShared()
+	return !p.capacity.slow() && p.jam.amongFragile() && (p.ChannelFull() || returning)
 }
 
 // hearTry counts the tries that a neighbor has sent in vain before this one. A channel that is offered
@@ -95,6 +103,6 @@ func (p *Pacer) reviewCeiling() {
 		c.keep(MaxRate)
 		p.self.Notice(base.Event{Kind: base.EventRateChanged})
 	case j.ceiling == 0 || j.ceiling > narrowestLink:
-		j.ceiling, j.cutAt, j.roseAt = narrowestLink, now-jamLasts, now
+		j.impose(now, narrowestLink)
 	}
 }

@@ -93,6 +93,11 @@ func (j *jam) drain(now base.Time, in float64) {
 	j.points, j.cutAt, j.roseAt = jamPoints/2, now, now
 }
 
+// impose sets a ceiling on a link that is not full.
+func (j *jam) impose(now base.Time, ceiling float64) {
+	j.ceiling, j.cutAt, j.roseAt, j.at = ceiling, now-jamLasts, now, now
+}
+
 // hear notes whether a neighbor says that it is fragile.
 func (j *jam) hear(now base.Time, m *wire.Sync) {
 	if !(j.fragilePeers >= 0 && j.fragilePeers <= 1) {

@@ -269,9 +269,6 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 // BetterPlaced returns a neighbor that seems to need far less time than this gateway to call a feeder, or nil.
 func (r *Router) BetterPlaced() *overlay.Neighbor {
 	n, cost := r.Table.Quickest(), r.Pacer.Cost()
-	if n != nil && r.squeezed() && n.Slack() == 0 && !n.Suspect(r.Self.Now) && !n.Joining {
-		return n // its calls need not cross this channel
-	}
 	// A range takes about three rounds of calls, and a neighbor adds a round trip.
 	if n == nil || n.Suspect(r.Self.Now) || cost < 2*base.UsualCost || 3*n.Cost()+n.EchoTakes() > 5*cost/2 {
 		return nil

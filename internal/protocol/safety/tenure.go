@@ -14,6 +14,8 @@ const (
 	RelayedRepair = 2 * repair
 	// ShatteredRepair is how much longer it takes where many have gone. Some survivors then have hardly a neighbor, and need two rounds of it.
 	ShatteredRepair = repair
+	// JammedRepair is the least that repair takes among jammed channels, where the other end of each exchange needs about 2 s.
+	JammedRepair = repair + repairExchanges*2*time.Second
 	// UnlistedVeto covers an id that has left the last view. Views drop a suspect early, so it may be a verdict's length from dead.
 	UnlistedVeto = Verdict
 	// SteadyUnlistedVeto is the same among steady gateways.

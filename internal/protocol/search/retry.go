@@ -63,11 +63,16 @@ func (a *asker) planRetry(s *search) (handedOver bool) {
 	}
 	s.earlier = last.attempts
 	names, q := max(s.earlier.crowd, retryNames), a.query(s, wire.List, wire.ByKin)
+	if a.Pacer.Gauge().AmongJams() {
+		names = max(s.earlier.crowd, 1) // the same one may be asked by two ways
+	}
 	q.Limit, q.Careful, q.Copy = uint16(s.limit), false, 2*(s.earlier.failed-1) // each retry leaves by another first hop
 	s.earlier.name = cmp.Or(s.earlier.name, uint8(s.number)) + retryCollectors
 	for turn := range uint32(retryCollectors) {
 		q.Subject = s.collectorName(skipplus.ID((uint32(s.earlier.name) + turn) % uint32(names)))
-		a.Launch(q)
+		if a.Launch(q); names == 1 {
+			q.Copy += 2
+		}
 	}
 	if s.earlier.crowd == 0 || s.earlier.failed%aloneEvery == 0 {
 		return false
