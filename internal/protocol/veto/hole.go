@@ -24,6 +24,9 @@ type hole struct {
 // Covers reports whether a gateway that was lost at a time may only be behind a block that a bridge crosses.
 // One that has echoed directly since that began is on this side.
 func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
+	if v.stranded && len(v.crossings) > 0 && directAt < v.crossings[0].since {
+		return true
+	}
 	return slices.ContainsFunc(v.holes, func(h hole) bool {
 		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-min(safety.YoungHole+v.Self.Now-h.since, 2*safety.VetoLasts) && directAt < h.walledAt
 	})
@@ -32,10 +35,14 @@ func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 // spreadBeyond vetoes the holes around the gateways of a bridge's veto that lie on the other side. One does,
 // if it has been presumed dead here. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
 func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
-	word := wire.Veto{Bridged: true, Beyond: true, Age: m.Age, Hops: m.Hops + 1}
+	// A single blocked gateway misses everybody. It takes a second to show a side.
+	if m.Hops == 1 && !v.stranded && !slices.ContainsFunc(m.Named, func(named wire.Named) bool { return v.hasLost(named.ID) }) {
+		return
+	}
+	word := wire.Veto{Beyond: true, Age: m.Age, Hops: m.Hops + 1}
 	for _, named := range m.Named {
 		heardAt, until := v.spanOf(m, named)
-		if named.ID == v.Self.ID || until <= v.Self.Now || !v.isNews(named.ID, heardAt) || !m.Beyond && !v.misses(named.ID) {
+		if named.ID == v.Self.ID || until <= v.Self.Now || !v.isNews(named.ID, heardAt) {
 			continue
 		}
 		around := v.holeAround(named.ID)
@@ -55,10 +62,10 @@ func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus
 	}
 }
 
-// misses reports whether this gateway has itself tried another in vain.
-func (v *Vetoes) misses(id skipplus.ID) bool {
+// hasLost reports whether this gateway has itself tried another in vain.
+func (v *Vetoes) hasLost(id skipplus.ID) bool {
 	l := v.find(id)
-	return l != nil && l.unexplained
+	return l != nil && l.missedAt != base.LongAgo
 }
 
 // holeAround returns the stretch around an id up to the nearest gateways that answer this one directly, or up to this one.
