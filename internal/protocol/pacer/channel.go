@@ -96,7 +96,7 @@ func (p *Pacer) hearTry(e *Edge, nonce uint32) {
 func (p *Pacer) reviewCeiling() {
 	now, j, c := p.self.Now, &p.jam, &p.capacity
 	switch j.age(now); {
-	case c.slow() && j.ceiling > c.rate():
+	case c.slow() && j.ceiling > c.rate() && !p.Gauge().AmongJams():
 		j.ceiling = 0 // the rate alone paces it
 	case c.slow() || c.measured != sharedRate:
 	case p.self.Random.IntN(sharedReviews) == 0:

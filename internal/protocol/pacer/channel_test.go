@@ -19,12 +19,12 @@ func onFastLink(remembered int, trips ...base.Time) *Pacer {
 	return p
 }
 
-// hearEchoes has fragile neighbors echo ten times a second, while so many bytes a second are sent.
+// hearEchoes has neighbors echo ten times a second, while so many bytes a second are sent. They are fragile if this gateway is narrow.
 func (p *Pacer) hearEchoes(count int, load float64, trips ...base.Time) {
 	for i := range count {
 		p.self.Now += 100 * ms
 		p.sent.Add(p.self.Now, load/10)
-		p.ReadSync(new(Edge), &wire.Sync{Neighbor: true, Fragile: true})
+		p.ReadSync(new(Edge), &wire.Sync{Neighbor: true, Fragile: p.Narrow()})
 		p.ObserveEcho(&base.Challenge{FirstAt: p.self.Now}, 0, trips[i%len(trips)], fieldTrip)
 	}
 }
@@ -78,6 +78,16 @@ func TestASharedChannelIsRememberedThroughCalmAndRestart(t *testing.T) {
 	for name, p := range map[string]*Pacer{"hours later": p, "in its next run": onFastLink(p.Gauge().Measured(), fieldTrip)} {
 		if !p.Shared() || p.Link().Rate > 1.1*narrowestLink {
 			t.Errorf("%s: %+v", name, p.Link())
+		}
+	}
+}
+
+func TestAFullQueueAloneBringsACeilingOnlyAmongFragileNeighbors(t *testing.T) {
+	for _, share := range []float64{0, 1} {
+		p := onFastLink(MaxRate, fieldTrip+5*ms)
+		p.jam.fragilePeers = share
+		if p.hearEchoes(queuedEchoes, 3000, 600*ms); p.Shared() != (share > 0) {
+			t.Errorf("%+v", p.jam)
 		}
 	}
 }
