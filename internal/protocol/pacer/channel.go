@@ -64,9 +64,9 @@ func (p *Pacer) followChannel(took, quickest base.Time) {
 }
 
 // takesAfterNeighbors reports whether the ceilings of others are reason enough for one here, before anything is lost.
+// Only a link that has been steady takes that on delay alone, or ceilings would spread through all who are in weather.
 func (p *Pacer) takesAfterNeighbors() bool {
-	returning := !p.self.Joined && p.capacity.known() && p.mayBeShared()
-	return !p.capacity.slow() && p.jam.amongFragile() && (p.ChannelFull() || returning)
+	return !p.capacity.slow() && p.jam.amongFragile() && p.ChannelFull() && p.jam.scatter < steadyWithin
 }
 
 // hearTry counts the tries that a neighbor has sent in vain before this one. A channel that is offered
