@@ -19,6 +19,8 @@ const (
 	sharedRate, sharedReviews = MaxRate - 1, 1 << 18
 	// An echo on an idle link counts for one part in scatterWeight. One that is steadyWithin the quickest halves the scatter.
 	scatterWeight, steadyWithin = 16, 15 * time.Millisecond
+	// manySharing is a share of the neighbors.
+	manySharing = 0.4
 	// cutShows is how long the neighbors' tries take to show a cut.
 	cutShows = 500 * time.Millisecond
 )
@@ -64,9 +66,9 @@ func (p *Pacer) followChannel(took, quickest base.Time) {
 }
 
 // takesAfterNeighbors reports whether the ceilings of others are reason enough for one here, before anything is lost.
-// Only a link that has been steady takes that on delay alone, or ceilings would spread through all who are in weather.
+// They must be many, and this link steady, or ceilings would spread through all who are in weather.
 func (p *Pacer) takesAfterNeighbors() bool {
-	return !p.capacity.slow() && p.jam.amongFragile() && p.ChannelFull() && p.jam.scatter < steadyWithin
+	return !p.capacity.slow() && p.jam.sharingPeers > manySharing && p.ChannelFull() && p.jam.scatter < steadyWithin
 }
 
 // hearTry counts the tries that a neighbor has sent in vain before this one. A channel that is offered
@@ -96,7 +98,7 @@ func (p *Pacer) hearTry(e *Edge, nonce uint32) {
 func (p *Pacer) reviewCeiling() {
 	now, j, c := p.self.Now, &p.jam, &p.capacity
 	switch j.age(now); {
-	case c.slow() && j.ceiling > c.rate() && !p.Gauge().AmongJams():
+	case c.slow() && j.ceiling > c.rate():
 		j.ceiling = 0 // the rate alone paces it
 	case c.slow() || c.measured != sharedRate:
 	case p.self.Random.IntN(sharedReviews) == 0:

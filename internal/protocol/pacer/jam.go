@@ -33,8 +33,8 @@ const (
 // The ceiling outlasts the jam, since the channel is free only until all who share it have the same news again.
 type jam struct {
 	points float64
-	// fragilePeers is the share of the last Syncs whose senders were fragile.
-	fragilePeers float64
+	// fragilePeers is the share of the last Syncs whose senders were fragile, and sharingPeers that whose senders had a ceiling on a fast link.
+	fragilePeers, sharingPeers float64
 	// squeezedAt is when one of those last said that it needs over a second to answer all its neighbors.
 	squeezedAt base.Time
 	// queued counts the echoes in a row that have met a full queue, and quickest is a round trip without any.
@@ -100,15 +100,21 @@ func (j *jam) impose(now base.Time, ceiling float64) {
 
 // hear notes whether a neighbor says that it is fragile.
 func (j *jam) hear(now base.Time, m *wire.Sync) {
-	if !(j.fragilePeers >= 0 && j.fragilePeers <= 1) {
-		j.fragilePeers = 0
-	}
-	j.fragilePeers -= j.fragilePeers / 16
-	if m.Fragile {
-		j.fragilePeers += 1.0 / 16
-	}
+	countIn(&j.fragilePeers, m.Fragile)
+	countIn(&j.sharingPeers, m.Fragile && m.Slowed && m.Cost == 0)
 	if m.Fragile && base.Time(m.Slack)*wire.SlackUnit > time.Second {
 		j.squeezedAt = now
+	}
+}
+
+// countIn updates a share of the last few Syncs, and drops junk in it.
+func countIn(share *float64, counts bool) {
+	const weight = 1.0 / 16
+	if !(*share >= 0 && *share <= 1) {
+		*share = 0
+	}
+	if *share -= *share * weight; counts {
+		*share += weight
 	}
 }
 
