@@ -56,7 +56,7 @@ func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus
 		}
 	}
 	for _, n := range v.Table.Neighbors {
-		if len(word.Named) > 0 && n.ID != from && !n.Doubted() && !n.Slowed {
+		if len(word.Named) > 0 && n.ID != from && !n.Doubted() && !n.Slowed && !v.Port.Relays(n.Address) {
 			v.post(n.Address, &word)
 		}
 	}
@@ -98,7 +98,7 @@ func (v *Vetoes) renewHole(around skipplus.Range, walledAt, until base.Time) *ho
 	} else if i < 0 {
 		i, v.holes = len(v.holes), append(v.holes, fresh)
 		if fresh.since == now {
-			v.Detector.RaiseAlarm() // those who answer it are on this side
+			v.Detector.Alarm.Raise() // those who answer it are on this side
 		}
 	}
 	h := &v.holes[i]
