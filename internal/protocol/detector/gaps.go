@@ -27,7 +27,7 @@ func (o *Own) linkGap(n *overlay.Neighbor) (gap base.Time) {
 	if n.Slowed && !n.Doubted() {
 		gap = narrowGap
 	}
-	if o.pacer.ChannelFull() && (!n.Doubted() || n.HeardAt() > n.Challenge().FirstAt) {
+	if o.pacer.Shared() && o.pacer.ChannelFull() && (!n.Doubted() || n.HeardAt() > n.Challenge().FirstAt) {
 		gap = 2 * narrowGap // its echo is likely in the queue
 	}
 	if !o.pacer.Slowed() {

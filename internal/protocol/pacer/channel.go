@@ -13,16 +13,14 @@ const (
 	partRise, partFall, largestPart = 1.08, 0.9, 6000
 	// sharedLookupRate is what lookups may use there, in bytes a second. It calls a feeder in a third of a second.
 	sharedLookupRate = 2 * narrowestLink
-	// Each try that failed to arrive adds missedPoints to a jam, which so mounts once two in five do. Weather takes one in four.
-	missedPoints = 1.5
+	// Each try that failed to arrive adds missedPoints to a jam, which so mounts once over half do. Weather at both ends takes two in five.
+	missedPoints = 0.8
 	// sharedRate stands for a fast link that has proved shared. That is forgotten at one audit in sharedReviews, so after about a month.
 	sharedRate, sharedReviews = MaxRate - 1, 1 << 18
 	// An echo on an idle link counts for one part in scatterWeight. One that is steadyWithin the quickest halves the scatter.
 	scatterWeight, steadyWithin = 16, 15 * time.Millisecond
-	// manySharing is a share of the neighbors.
-	manySharing = 0.4
-	// cutShows is how long the neighbors' tries take to show a cut.
-	cutShows = 500 * time.Millisecond
+	// These are shares of the neighbors.
+	someSharing, manySharing = 0.2, 0.4
 )
 
 // Shared reports whether the link is fast and has jammed all the same, so that others must be using it too.
@@ -30,10 +28,11 @@ const (
 func (p *Pacer) Shared() bool { return p.Narrow() && p.mayBeShared() }
 
 // mayBeShared leaves out a small fleet, whose links may be slow without having been measured.
-// A train that is sent into a jam finds a shared link slow, so that counts for little among jams.
-func (p *Pacer) mayBeShared() bool {
-	c := &p.capacity
-	return p.self.Listed > 2*feederSize && (!c.slow() || p.jam.amongFragile() && !c.lastFilled(p.self.Now))
+func (p *Pacer) mayBeShared() bool { return !p.capacity.slow() && p.self.Listed > 2*feederSize }
+
+// AmongChannels reports whether the jams around this gateway are those of shared channels.
+func (p *Pacer) AmongChannels() bool {
+	return p.Gauge().AmongJams() && p.jam.sharingPeers > someSharing
 }
 
 // ChannelFull reports whether the last echoes have all waited, on a link that this gateway could not fill.
@@ -60,7 +59,7 @@ func (p *Pacer) followChannel(took, quickest base.Time) {
 	case !p.Shared():
 	case prompt && j.ceiling < largestPart:
 		j.ceiling *= partRise
-	case !prompt && j.queued > 1 && j.amongFragile() && !p.Gauge().idle(): // or it is weather
+	case !prompt && j.queued > 1 && j.sharingPeers > someSharing && !p.Gauge().idle(): // or it is weather
 		j.ceiling = max(min(j.ceiling, largestPart)*partFall, leastCeiling)
 	}
 }
@@ -68,7 +67,7 @@ func (p *Pacer) followChannel(took, quickest base.Time) {
 // takesAfterNeighbors reports whether the ceilings of others are reason enough for one here, before anything is lost.
 // They must be many, and this link steady, or ceilings would spread through all who are in weather.
 func (p *Pacer) takesAfterNeighbors() bool {
-	return !p.capacity.slow() && p.jam.sharingPeers > manySharing && p.ChannelFull() && p.jam.scatter < steadyWithin
+	return p.jam.sharingPeers > manySharing && p.ChannelFull() && p.jam.scatter < steadyWithin
 }
 
 // hearTry counts the tries that a neighbor has sent in vain before this one. A channel that is offered
@@ -76,17 +75,17 @@ func (p *Pacer) takesAfterNeighbors() bool {
 func (p *Pacer) hearTry(e *Edge, nonce uint32) {
 	now, missed := p.self.Now, int(nonce&base.TryMask)
 	if nonce&^base.TryMask == e.lastTry&^base.TryMask {
-		missed = max(missed-int(e.lastTry&base.TryMask)-1, -1) // one that was overtaken is given back
+		missed -= int(e.lastTry&base.TryMask) + 1
 	}
-	if missed >= 0 {
-		e.lastTry = nonce
+	if missed < -1 {
+		p.jam.queued = 0 // it was overtaken, and a queue keeps its order
+		return
 	}
-	narrow := p.Narrow()
-	if !p.ChannelFull() || narrow && (missed <= 0 || now-p.jam.cutAt < cutShows) {
+	if e.lastTry = nonce; p.Narrow() || !p.ChannelFull() {
 		return
 	}
 	p.jam.echoed(now, missedPoints*float64(min(missed, jamTries)), true, load(&p.sent, now), load(&p.received, now))
-	if !narrow && p.Narrow() && p.self.Joined && p.capacity.measured > 0 && !p.capacity.slow() {
+	if p.Narrow() && p.self.Joined && p.capacity.measured > 0 {
 		p.capacity.keep(sharedRate)
 		p.capacity.gap = now - p.capacity.train.leftAt + p.self.Jitter(jamMemory/2) // a link that has narrowed looks the same
 		p.self.Notice(base.Event{Kind: base.EventRateChanged})

@@ -24,7 +24,7 @@ func (p *Pacer) hearEchoes(count int, load float64, trips ...base.Time) {
 	for i := range count {
 		p.self.Now += 100 * ms
 		p.sent.Add(p.self.Now, load/10)
-		p.ReadSync(new(Edge), &wire.Sync{Neighbor: true, Fragile: p.Narrow()})
+		p.ReadSync(new(Edge), &wire.Sync{Neighbor: true, Fragile: p.Narrow(), Slowed: p.Narrow()})
 		p.ObserveEcho(&base.Challenge{FirstAt: p.self.Now}, 0, trips[i%len(trips)], fieldTrip)
 	}
 }

@@ -139,9 +139,9 @@ func (p *Pacer) ObserveEcho(c *base.Challenge, try uint8, roundTrip, quickest ba
 		p.queue.timed(now, roundTrip, false)
 	}
 	// Tries lie about evenly between the first and the last.
-	took := cmp.Or(roundTrip, now-c.FirstAt-(c.LastAt-c.FirstAt)*base.Time(try)/base.Time(max(c.Tries, 2)-1))
+	p.followChannel(cmp.Or(roundTrip, now-c.FirstAt-(c.LastAt-c.FirstAt)*base.Time(try)/base.Time(max(c.Tries, 2)-1)), quickest)
+	took := cmp.Or(roundTrip, p.RoundTrip())
 	prompt := took < quickest+promptBy
-	p.followChannel(took, quickest)
 	since := func(at base.Time) bool { return c.FirstAt < at && at <= now }
 	if since(p.jam.cutAt) || try > 0 && (since(p.capacity.train.leftAt+queueDepth) || prompt && since(p.fadedAt)) {
 		return // its tries are accounted for

@@ -62,7 +62,7 @@ func (p *Pacer) rate() float64 {
 // lookupRate is what lookups may use.
 func (p *Pacer) lookupRate() float64 {
 	if p.Shared() {
-		return max(p.rate(), min(sharedLookupRate, usedShare*p.capacity.rate()))
+		return max(p.rate(), sharedLookupRate)
 	}
 	return p.rate()
 }

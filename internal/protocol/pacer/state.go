@@ -74,7 +74,7 @@ func (p *Pacer) Afford(datagrams int) bool {
 // Cost is how long this gateway would take to ask each member of a feeder for its word. That one figure
 // covers a long path, a narrow link, a small budget and a busy processor, and decides who does a range's work.
 func (p *Pacer) Cost() base.Time {
-	if p.Shared() && !p.capacity.slow() {
+	if p.Shared() {
 		return p.jam.quickest + p.self.Lag // its neighbors wait in the same queue, so nothing is gained by going through them
 	}
 	sending := p.Takes(feederSize) + p.Backlog()

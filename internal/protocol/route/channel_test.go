@@ -17,7 +17,7 @@ func TestAMemberOfAFullChannelIntroducesItselfUnlessItIsDeaf(t *testing.T) {
 	r.Self.Listed = 1000
 	r.Pacer.MeterInbound(1000)
 	for range 40 {
-		r.Pacer.ReadSync(new(pacer.Edge), &wire.Sync{Fragile: true})
+		r.Pacer.ReadSync(new(pacer.Edge), &wire.Sync{Fragile: true, Slowed: true})
 		r.Pacer.ObserveEcho(&base.Challenge{FirstAt: r.Self.Now}, 0, 600*time.Millisecond, 90*time.Millisecond)
 	}
 	r.Detector.OnSync(r.Neighbor(990), &wire.Sync{Neighbor: true, Wanted: true, Joined: true})

@@ -162,7 +162,7 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 // they all be. The nearest acknowledged neighbor on either side of the id may then have it from before they came.
 func (r *Router) mayDeny(id skipplus.ID) []wire.Pointer {
 	others := r.known.LikelyNeighbors(r.known.Subject(id))
-	if r.Self.Joined && r.Pacer.Gauge().AmongJams() && len(others) > 1 {
+	if r.Self.Joined && r.Pacer.AmongChannels() && len(others) > 1 {
 		i := r.Self.Random.IntN(len(others))
 		return others[i : i+1] // each retry draws another
 	}

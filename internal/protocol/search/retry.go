@@ -63,7 +63,7 @@ func (a *asker) planRetry(s *search) (handedOver bool) {
 	}
 	s.earlier = last.attempts
 	names, q := max(s.earlier.crowd, retryNames), a.query(s, wire.List, wire.ByKin)
-	if a.Pacer.Gauge().AmongJams() {
+	if a.Pacer.AmongChannels() {
 		names = max(s.earlier.crowd, 1) // the same one may be asked by two ways
 	}
 	q.Limit, q.Careful, q.Copy = uint16(s.limit), false, 2*(s.earlier.failed-1) // each retry leaves by another first hop

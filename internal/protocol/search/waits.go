@@ -78,7 +78,7 @@ func (w waits) beforeRecall(id skipplus.ID) base.Time {
 // betweenRounds is the least time from one round of calls to the next. The calls take a third of the link,
 // or up to two thirds if a waiter would otherwise run out of time, as it then would at each attempt.
 func (w waits) betweenRounds(s *search) base.Time {
-	if s.dark && w.Pacer.Gauge().AmongJams() {
+	if s.dark && w.Pacer.AmongChannels() {
 		if slices.ContainsFunc(s.within(s.want), func(e entry) bool { return e.tries >= base.BriefTries && w.Self.Now-e.askedAt > jammedRest }) {
 			return 2 * jammedRest // no round can end before the verdicts, which its calls would hold up
 		}

@@ -15,7 +15,7 @@ func TestGainedTenureWaitsLongerAmongJams(t *testing.T) {
 	for slack, want := range map[uint8]tenure.Standing{0: tenure.Absent, 60: tenure.Outside} {
 		r := tenured(t, near, edge)
 		for range 16 {
-			r.Pacer.ReadSync(new(pacer.Edge), &wire.Sync{Fragile: true, Slack: slack})
+			r.Pacer.ReadSync(new(pacer.Edge), &wire.Sync{Fragile: true, Slowed: true, Slack: slack})
 		}
 		r.Lose(edge, overlay.Departed)
 		r.Pass(safety.JammedRepair * 2 / 3)
