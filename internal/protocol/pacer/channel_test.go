@@ -31,7 +31,7 @@ func (p *Pacer) hearEchoes(count int, load float64, trips ...base.Time) {
 
 // hearTries has one try in so many arrive from a neighbor, behind a full queue.
 func (p *Pacer) hearTries(oneIn uint32) {
-	for challenge := range uint32(10) {
+	for challenge := range uint32(30) {
 		var edge Edge
 		for try := oneIn - 1; try < 9; try += oneIn {
 			p.hearEchoes(1, 20_000, 600*ms)
@@ -82,10 +82,10 @@ func TestASharedChannelIsRememberedThroughCalmAndRestart(t *testing.T) {
 	}
 }
 
-func TestAFullQueueAloneBringsACeilingOnlyAmongFragileNeighbors(t *testing.T) {
+func TestAFullQueueAloneBringsACeilingOnlyAmongNeighborsThatHaveOne(t *testing.T) {
 	for _, share := range []float64{0, 1} {
 		p := onFastLink(MaxRate, fieldTrip+5*ms)
-		p.jam.fragilePeers = share
+		p.jam.sharingPeers = share
 		if p.hearEchoes(queuedEchoes, 3000, 600*ms); p.Shared() != (share > 0) {
 			t.Errorf("%+v", p.jam)
 		}

@@ -16,9 +16,13 @@ func TestAMemberOfAFullChannelIntroducesItselfUnlessItIsDeaf(t *testing.T) {
 	r := routetest.InFleet(1000, fleet)
 	r.Self.Listed = 1000
 	r.Pacer.MeterInbound(1000)
-	for range 40 {
+	for echo := range 50 {
+		took := 600 * time.Millisecond
+		if echo < 10 {
+			took = 95 * time.Millisecond
+		}
 		r.Pacer.ReadSync(new(pacer.Edge), &wire.Sync{Fragile: true, Slowed: true})
-		r.Pacer.ObserveEcho(&base.Challenge{FirstAt: r.Self.Now}, 0, 600*time.Millisecond, 90*time.Millisecond)
+		r.Pacer.ObserveEcho(&base.Challenge{FirstAt: r.Self.Now}, 0, took, 90*time.Millisecond)
 	}
 	r.Detector.OnSync(r.Neighbor(990), &wire.Sync{Neighbor: true, Wanted: true, Joined: true})
 	introduces := func() bool {
