@@ -257,7 +257,7 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 	r.count(q)
 	n := r.BetterPlaced()
 	if n == nil && !r.Self.Joined {
-		n = r.Table.Quickest()
+		n = r.Table.QuickestToSearch()
 	}
 	if n == nil || failures > 0 {
 		r.keep(q)
@@ -268,7 +268,7 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 
 // BetterPlaced returns a neighbor that seems to need far less time than this gateway to call a feeder, or nil.
 func (r *Router) BetterPlaced() *overlay.Neighbor {
-	n, cost := r.Table.Quickest(), r.Pacer.Cost()
+	n, cost := r.Table.QuickestToSearch(), r.Pacer.Cost()
 	if n != nil && r.squeezed() && n.Slack() == 0 && !n.Suspect(r.Self.Now) && !n.Joining {
 		return n // its calls need not cross this channel
 	}
