@@ -2,7 +2,6 @@ package peer
 
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -11,7 +10,7 @@ import (
 func (t Trial) Adopt(waited wire.Span) {
 	w := t.w
 	w.Report()
-	needs := safety.Witness(w.Fade(), w.Slowest())
+	needs := w.WordTakes()
 	if waited == 0 {
 		waited = wire.SpanOf(needs) // an ordinary trial of the last release
 	}

@@ -54,6 +54,13 @@ func (a *said) Slack() base.Time { return period(a.slack) }
 // Slowest is the slack of the slowest of its other neighbors, as far as the promises cover that.
 func (a *said) Slowest() base.Time { return min(period(a.slowest), safety.LongestRoundTrip) }
 
+// WordTakes is how long word of it may take through that neighbor. A very long call has no fade's time to spare,
+// so it also allows for a narrow link, whose first answers are lost among those to all its accusers.
+func (a *said) WordTakes() base.Time {
+	crowded := min(period(a.cost), safety.LongestFade)
+	return max(safety.Witness(a.Fade(), a.Slowest()), safety.Call(a.Slowest())+crowded)
+}
+
 // Cost is how long it says that it would take to call a feeder.
 func (a *said) Cost() base.Time { return max(period(a.cost), base.UsualCost) }
 

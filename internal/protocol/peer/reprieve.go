@@ -10,7 +10,7 @@ import (
 func (w *Watch) Reprieve(now base.Time, witness *Watch) bool {
 	q, silence := w.evidence, now-witness.SilentSince()
 	lasts := safety.Reprieve(witness.EchoTakes())
-	dueAt := q.firstCallAt + safety.Witness(w.Fade(), w.Slowest())
+	dueAt := q.firstCallAt + w.WordTakes()
 	missedCall := silence >= safety.LongestFade/2 && witness.heardAt < q.firstCallAt+safety.LongestFade/2+witness.EchoTakes()
 	late := now >= q.firstCallAt+safety.LongestFade*2/3 && now+lasts > dueAt
 	if q.reprieved || !missedCall || !late {

@@ -74,3 +74,14 @@ func TestLightLossChokesOnlyAFullLink(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyADistantWitnessGetsMoreTimeForANarrowSuspect(t *testing.T) {
+	for slowest, more := range map[uint8]base.Time{0: 0, 19: 0, 55: time.Second} {
+		wide, narrow := field(always, never), field(always, never)
+		wide.watch.said, narrow.watch.said = said{slowest: slowest}, said{slowest: slowest, cost: 20}
+		_, sooner := wide.run()
+		if _, later := narrow.run(); later-sooner != more {
+			t.Errorf("with a witness at %v it gets %v more, want %v", period(slowest), later-sooner, more)
+		}
+	}
+}

@@ -49,11 +49,13 @@ func Detour(roundTrip time.Duration) time.Duration {
 	return callTrips*min(roundTrip, UsualRoundTrip) + Fade + callTrips*roundTrip
 }
 
+// Call is how long one call through a gateway with this round trip takes, with a half over for queues.
+func Call(roundTrip time.Duration) time.Duration { return callTrips*roundTrip + roundTrip/2 }
+
 // Witness is how long word may take through a suspect's slowest neighbor, when many others are trying it too.
-// That is one call, with a half over for queues, and it may follow a fade.
+// That is one Call, and it may follow a fade.
 func Witness(fade, roundTrip time.Duration) time.Duration {
-	call := func(roundTrip time.Duration) time.Duration { return callTrips*roundTrip + roundTrip/2 }
-	return max(call(roundTrip), fade+passingOn+call(min(roundTrip, UsualRoundTrip)))
+	return max(Call(roundTrip), fade+passingOn+Call(min(roundTrip, UsualRoundTrip)))
 }
 
 // Reprieve is how long a witness gets after its fade: for a call, and a few lost tries.
