@@ -160,15 +160,13 @@ func (h *Helpers) RefuteTwice(share pacer.Share) {
 
 // Refute sends that answer. It goes before all else, since echoes that do not arrive may fill the budget.
 func (h *Helpers) Refute(share pacer.Share) {
-	if h.busy() {
-		h.messenger = netip.AddrPort{} // its echoes will be in time, and the messenger may share its core
-	}
 	if !base.Usable(h.messenger) || !h.pacer.MaySend(h.self.Now, share) {
 		return
 	}
 	var told []wire.Pointer
+	waits := h.waitsForEcho()
 	for _, n := range h.table.Neighbors {
-		if n.Address != h.messenger && (h.self.Now-n.HeardAt() > peer.CallGap || n.Probing() || n.Echo != 0) {
+		if n.Address != h.messenger && !waits(n) && (h.self.Now-n.HeardAt() > peer.CallGap || n.Probing() || n.Echo != 0) {
 			told = append(told, n.Pointer)
 		}
 	}

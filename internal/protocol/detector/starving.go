@@ -41,6 +41,19 @@ func (p parts) busy() bool {
 	return p.self.Lagging() && s.Lag < safety.LongestFade && !s.Kept()
 }
 
+// waitsForEcho returns a test for the neighbors that will get this gateway's echo in time, though its lag has it missed.
+// Word through others would only be more work for cores that may be as full.
+func (p parts) waitsForEcho() func(*overlay.Neighbor) bool {
+	owed := 0
+	for _, n := range p.table.Neighbors {
+		if n.Echo != 0 {
+			owed++
+		}
+	}
+	copes, busy := p.self.Lagging() && owed <= p.self.Budget/2, p.busy()
+	return func(n *overlay.Neighbor) bool { return copes && (busy || n.Lagging() || n.ToldCaveats&lagWord != 0) }
+}
+
 // describeLag goes on saying that this gateway starves until its lag has gone altogether, or one that hovered would be told again and again.
 func (o *Own) describeLag(m *wire.Sync) {
 	s := o.shortage()

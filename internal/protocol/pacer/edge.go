@@ -33,6 +33,9 @@ func (e *Edge) Timed(roundTrip base.Time) {
 	e.usual = roundTrip
 }
 
+// SentAt is when the neighbor was last sent a Sync.
+func (e *Edge) SentAt() base.Time { return e.sentAt }
+
 // Recent reports whether the neighbor has been sent a Sync within a period.
 func (e *Edge) Recent(now, period base.Time) bool { return (now - e.sentAt).Abs() < period }
 

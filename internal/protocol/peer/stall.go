@@ -84,5 +84,5 @@ func (t Trial) stall() base.Time {
 
 // stalledGap is the time between tries while silence does not count. The allowance may shrink meanwhile.
 func (t Trial) stalledGap(left base.Time) base.Time {
-	return max(left-t.stall(), min(left, safety.LoneStall/2))
+	return max(left-max(t.stall(), t.c.OwnStall), min(left, safety.LoneStall/2))
 }
