@@ -54,6 +54,16 @@ func (p parts) waitsForEcho() func(*overlay.Neighbor) bool {
 	return func(n *overlay.Neighbor) bool { return copes && (busy || n.Lagging() || n.ToldCaveats&lagWord != 0) }
 }
 
+// TimeToWork is how much of its timeout a request may use. In a process that is kept from running,
+// it has waited to be read, and its answer will wait for a turn and then to be written.
+func (o *Own) TimeToWork(timeout base.Time) base.Time {
+	const waits = 3
+	if o.self.Lag == 0 || o.self.Calm() || o.busy() {
+		return timeout
+	}
+	return timeout - min(waits*o.self.Lag, timeout/3)
+}
+
 // describeLag goes on saying that this gateway starves until its lag has gone altogether, or one that hovered would be told again and again.
 func (o *Own) describeLag(m *wire.Sync) {
 	s := o.shortage()
