@@ -29,14 +29,9 @@ func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 	if h.Ways().indirect(n) {
 		h.pacer.Post(pacer.Chores, accuser, &wire.Suspect{Indirect: []skipplus.ID{n.ID}}) // its next echo may be long in coming
 	}
-	age := h.self.Now - n.EchoedAt()
-	if age < peer.CallGap {
+	if h.self.Now-n.EchoedAt() < peer.CallGap {
 		h.answerAccusers(n)
 		return
-	}
-	if roundTrip := h.pacer.RoundTrip(); roundTrip >= slowLink && age < roundTrip/2 {
-		// That echo came while the accusation was on its way. If the next is lost, another would come too late.
-		h.passWord(accuser, &wire.Sought{By: n.Pointer, Answering: true})
 	}
 	if n.Lagging() && h.self.Now-n.HeardAt() < safety.LongestFade && !h.self.Lagging() {
 		h.passWord(accuser, &wire.Sought{By: n.Pointer, Answering: true}) // its turn had no room for all, and the next may come after the verdict

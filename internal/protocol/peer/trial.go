@@ -181,7 +181,7 @@ func (t Trial) Try(self *base.Self, linkGap base.Time) uint32 {
 	case w.Doubted():
 		gap = max(gap, t.suspectGap())
 	case t.eager():
-		gap = max(gap, min(t.openingGap(), max(CallGap, t.wait()/4))) // a fade must not leave the accusers waiting for the next
+		gap = max(gap, min(t.openingGap(), t.eagerGap())) // a fade must not leave the accusers waiting for the next
 	default:
 		gap = max(gap, t.openingGap())
 	}
@@ -198,6 +198,8 @@ func (t Trial) Try(self *base.Self, linkGap base.Time) uint32 {
 
 // eager reports whether accusers wait for this gateway's word, and its slow link leaves no time for long gaps.
 func (t Trial) eager() bool { return t.w.sought && t.c.Typical >= longestGap }
+
+func (t Trial) eagerGap() base.Time { return min(max(CallGap, t.wait()/4), longestGap) }
 
 // openingGap gives the first try its round trip, since nearly all are answered. The rest follow closely, as any one's echo will do.
 func (t Trial) openingGap() base.Time {
