@@ -54,12 +54,15 @@ func (p parts) waitsForEcho() func(*overlay.Neighbor) bool {
 	return func(n *overlay.Neighbor) bool { return copes && (busy || n.Lagging() || n.ToldCaveats&lagWord != 0) }
 }
 
-// TimeToWork is how much of its timeout a request may use. In a process that is kept from running,
-// it has waited to be read, and its answer will wait for a turn and then to be written.
+// TimeToWork is how much of its timeout a request may use. While lag recurs, the turn in which it ends may be late.
+// In a process that is kept from running, it has also waited to be read, and its answer will wait to be written.
 func (o *Own) TimeToWork(timeout base.Time) base.Time {
-	const waits = 3
-	if o.self.Lag == 0 || o.self.Calm() || o.busy() {
+	if o.self.Calm() {
 		return timeout
+	}
+	waits := base.Time(1)
+	if o.shortage().Kept() {
+		waits += 2
 	}
 	return timeout - min(waits*o.self.Lag, timeout/3)
 }
