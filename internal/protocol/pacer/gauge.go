@@ -25,7 +25,8 @@ func (g Gauge) SetRate(stated, remembered int) {
 	g.capacity.stated = float64(stated)
 	g.capacity.start(g.self.Now, float64(remembered))
 	if remembered > 0 {
-		g.capacity.gap = longestGap
+		g.capacity.gap, g.pacer.jam.points = longestGap, 0
+		g.pacer.reviewCeiling()
 	}
 }
 
@@ -49,14 +50,16 @@ func (g Gauge) wantsTrain() bool {
 	case strained:
 		return since >= min(c.gap, heldGap)
 	}
-	return since >= c.gap && (c.measured == 0 || g.pacer.queue.unmeasured || c.slow() && g.idle())
+	return since >= c.gap && (c.measured == 0 || g.pacer.queue.unmeasured || (c.slow() || c.measured == sharedRate) && g.idle())
 }
 
 // trainWouldJam reports whether a further train must wait a while.
-// All who share a channel are in trouble at once, so their trains would fill it, and each would find it fast.
+// All who share a channel are in trouble at once, so their trains would fill it, and each would find it fast. A join needs all of a narrow link.
 func (g Gauge) trainWouldJam() bool {
 	c := g.capacity
-	return c.measured > 0 && !c.slow() && g.AmongJams() && (g.self.Now-c.easyAt).Abs() < troubleGap
+	crowded := !c.slow() && g.pacer.jam.amongFragile()
+	joining := !g.self.Joined && g.self.Listed > 2*feederSize
+	return c.measured > 0 && (crowded || joining) && (g.self.Now-c.easyAt).Abs() < troubleGap
 }
 
 // ObserveTries counts a challenge whose echo names this try.
@@ -69,8 +72,10 @@ func (g Gauge) troubled() bool {
 	return g.pacer.Lossy() || g.self.Lag > 0 && g.pacer.retried >= weatherLoss || g.pacer.RoundTrip() > g.capacity.roundTrip+queueDepth/2
 }
 
-// AmongJams reports whether many neighbors have been jammed, so that each datagram to them may cost another its place.
-func (g Gauge) AmongJams() bool { return g.pacer.jam.amongFragile() }
+// AmongJams reports whether many neighbors have been jammed, and some of late, so that each datagram to them may cost another its place.
+func (g Gauge) AmongJams() bool {
+	return g.pacer.jam.amongFragile() && (g.self.Now-g.pacer.jam.squeezedAt).Abs() < troubleGap
+}
 
 // narrowAndBusy reports whether as much arrives as a narrow link of one's own can bring. A part of a jammed channel brings less.
 func (g Gauge) narrowAndBusy() bool {
@@ -95,7 +100,7 @@ func (g Gauge) BeginTrain() bool {
 	if now < c.leavesAt {
 		return false
 	}
-	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now, routine: c.measured > 0 && g.idle(), lag: g.self.Lag}
+	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now, routine: c.measured > 0 && c.measured != sharedRate && g.idle(), lag: g.self.Lag}
 	c.leavesAt, c.gap = base.Never, min(gapGrowth*c.gap, longestGap)
 	if c.measured > 0 && c.gap > troubleGap {
 		c.gap = longestGap
@@ -184,7 +189,10 @@ func (g Gauge) readTrain() {
 		c.keep(0) // a whole train has met no limit on a long path, so that had passed for a queue
 	}
 	ok = ok && c.train.lag < base.LongPause && c.borneOut(reading)
-	if ok && c.adopt(reading) {
+	if first := c.measured == 0; ok && c.adopt(reading) {
+		if first && c.slow() && !g.AmongJams() {
+			g.pacer.jam.ceiling, g.pacer.jam.points = 0, 0 // the rate explains the loss
+		}
 		g.self.Notice(base.Event{Kind: base.EventRateChanged})
 	}
 	if q := &g.pacer.queue; ok && q.unmeasured && q.stoodAt < c.train.leftAt {
