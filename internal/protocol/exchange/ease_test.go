@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -28,5 +29,26 @@ func TestOnlyAJoinerThatLagsHoldsBackItsFirstExchanges(t *testing.T) {
 		if sent := len(repairtest.Only[*wire.Sync](r.Take())); sent != c.want {
 			t.Errorf("%+v: it probes %d", c, sent)
 		}
+	}
+}
+
+func TestAGatewayThatLagsAnswersItsNeighborsInTurn(t *testing.T) {
+	all := repairtest.Span(10, 400, 10)
+	r, answered := repairtest.NewRig(1, all...), map[skipplus.ID]bool{}
+	r.Take()
+	for range 2 {
+		r.Self.Now += time.Second
+		r.Self.NoteLag(time.Second)
+		for _, n := range r.Table.Neighbors {
+			n.Synced(r.Self.Now, new(wire.Sync))
+			n.Echo = 1
+		}
+		r.Exchange.SendEchoes(pacer.Echoes)
+		for _, id := range repairtest.Receivers(repairtest.Only[*wire.Sync](r.Take())) {
+			answered[id] = true
+		}
+	}
+	if len(answered) != len(all) {
+		t.Errorf("two turns answer %d of %d", len(answered), len(all))
 	}
 }

@@ -19,14 +19,15 @@ const (
 // mend takes a step of mending, unless the gateway is resting from the last. Those who call it are answered all the same.
 func (g *Gateway) mend(take step, share pacer.Share) {
 	now, lag, before := g.self.Now, g.self.SteadyLag(), g.self.Counters.SentDatagrams
-	if g.restUntil = min(g.restUntil, now+restedTurns*lag); now < g.restUntil && now != g.mendedAt {
+	latest := now + restedTurns*lag
+	if g.restUntil = min(g.restUntil, latest); now < g.restUntil && now != g.mendedAt {
 		g.self.RepairBy(g.restUntil)
 		g.contacts.AnswerCallers(share)
 		return
 	}
 	take(g, share)
 	sent := base.Time(g.self.Counters.SentDatagrams - before)
-	g.mendedAt, g.restUntil = now, max(g.restUntil, now)+sent*max(lag-restFrom, 0)/restedDatagrams
+	g.mendedAt, g.restUntil = now, min(max(g.restUntil, now)+sent*max(lag-restFrom, 0)/restedDatagrams, latest)
 }
 
 // echoShare lets a gateway that lags answer all who wait. Those that the pace held back would wait for another late turn.

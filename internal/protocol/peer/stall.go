@@ -44,13 +44,14 @@ func (s Shortage) Starving() Shortage {
 // Shortage returns what it last said of its processor.
 func (w *Watch) Shortage() Shortage { return ShortageOf(w.said.lag, w.said.stall) }
 
-// Lags are the two longest among a gateway and its neighbors, the longer first.
-type Lags [2]base.Time
+// Shortages holds the two longest lags, and the two longest stalls, among a gateway and its neighbors. The longer come first.
+type Shortages [2]Shortage
 
 // Hear takes in a neighbor's. Its word lapses, or the dead would grant each other time.
-func (l *Lags) Hear(now base.Time, w *Watch) {
-	if s := w.Shortage(); s.Lag > l[1] && now-w.heardAt < min(lagLasts+s.Stall, safety.LongestStall) {
-		*l = Lags{max(l[0], s.Lag), min(l[0], s.Lag)}
+func (worst *Shortages) Hear(now base.Time, w *Watch) {
+	if s := w.Shortage(); s.Lag > 0 && now-w.heardAt < min(lagLasts+s.Stall, safety.LongestStall) {
+		worst[1] = Shortage{max(worst[1].Lag, min(worst[0].Lag, s.Lag)), max(worst[1].Stall, min(worst[0].Stall, s.Stall))}
+		worst[0] = Shortage{max(worst[0].Lag, s.Lag), max(worst[0].Stall, s.Stall)}
 	}
 }
 
@@ -68,15 +69,13 @@ func (t Trial) lag() base.Time { return t.c.Lag + min(period(t.w.said.lag), base
 
 // stall is how long it may fail to answer for want of a processor: what it has stated, or what others show of a machine that it may share with them.
 func (t Trial) stall() base.Time {
-	longest := safety.LoneStall
-	if t.c.Lags[1] >= NotableLag {
-		longest = safety.LongestStall
-	}
-	shared := 2*t.c.Lags[1] - safety.LongestFade
+	// What it stated may be long over, unless another expects as much.
+	longest := min(max(t.c.Shortages[1].Stall, safety.LoneStall), safety.LongestStall)
+	shared := 2*t.c.Shortages[1].Lag - safety.LongestFade
 	if t.w.challenge.FirstAt < t.c.StarvingUntil {
 		shared = max(shared, t.c.SharedStall)
 	}
-	if t.c.Lags[0] < NotableLag {
+	if t.c.Shortages[0].Lag < NotableLag {
 		shared = min(shared, safety.LoneStall) // they have all recovered
 	}
 	return max(min(t.w.Shortage().Stall, longest), min(shared, safety.SharedStall))

@@ -18,8 +18,8 @@ type Conditions struct {
 	// Typical is the mean round trip of late, and Usual how long it waits for an echo from a peer that it knows nothing of.
 	Typical, Usual base.Time
 	// Lag is how long its work waits for the processor.
-	Lag  base.Time
-	Lags Lags
+	Lag       base.Time
+	Shortages Shortages
 	// Several neighbors began to starve shortly before StarvingUntil, and expect a SharedStall.
 	StarvingUntil, SharedStall base.Time
 	// OwnStall is what it expects itself, if it starves badly. It may share its machine with a suspect, which tells none that lag.
