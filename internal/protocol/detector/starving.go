@@ -8,23 +8,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// starving is what shows that several gateways share a machine that keeps them from running.
-type starving struct {
-	// One last began to starve at starvedAt, and expected lastStall. If another had just before, both expected sharedStall, and starvingUntil lies ahead.
-	starvedAt, starvingUntil, lastStall, sharedStall base.Time
-}
-
-// noteStarving takes in that a neighbor has begun to starve.
-func (s *starving) noteStarving(now, stall base.Time) {
-	if now > s.starvingUntil+safety.SharedStall {
-		s.sharedStall = safety.FirstStall
-	}
-	if s.starvingUntil = now + safety.Starving; now-s.starvedAt < safety.Starving {
-		s.sharedStall = max(s.sharedStall, min(stall, s.lastStall))
-	}
-	s.starvedAt, s.lastStall = now, stall
-}
-
 // shortage counts a single pause for half, and for no more than covers one more like it. It may be the first of many.
 // One that has outlasted a fade counts in full.
 func (p parts) shortage() peer.Shortage {
@@ -86,6 +69,9 @@ func (o *Own) TellLag() (urgent bool) {
 	worse := s.Lag >= 3*told || s.Lag >= 2*base.LongPause && told < 3*base.LongPause/2 || s.Starves() && !o.toldLag.Starves()
 	switch {
 	case worse && s.Grave():
+		if s.Starves() && !o.toldLag.Starves() {
+			o.starvingUntil = o.self.Now + safety.Starving
+		}
 		o.toldLag = s
 		o.tell(o.self.Now, func(n *overlay.Neighbor) bool { return !n.Lagging() }) // those allow for lag already
 		return o.self.Starved() && !o.busy()

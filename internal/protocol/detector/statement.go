@@ -13,7 +13,7 @@ import (
 // other neighbors are asked to spare it too. They know it from this gateway's view, and all who do are too many for it to tell.
 func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	d.reprieveFor(n, m)
-	starved := n.Shortage().Starves()
+	starved := n.Shortage().Starves() || n.HeardAt() == 0 // a new neighbor may have for long
 	lagged, took, slowest, steady := n.Lagging(), asWitness(n), n.Slowest(), !unsteady(n)
 	if n.Synced(d.self.Now, m); n.Slowest() > slowest*5/4 {
 		n.SlowestNewsAt = d.self.Now
@@ -34,8 +34,8 @@ func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	if n.Lagging() && !lagged {
 		d.Helpers.answerAccusers(n) // it may not have read its tries yet
 	}
-	if s := n.Shortage(); s.Starves() && !starved {
-		d.noteStarving(d.self.Now, s.Stall)
+	if n.Shortage().Starves() && !starved {
+		d.Own.starvingUntil = d.self.Now + safety.Starving
 	}
 	if !m.Flooded && !m.Busy || n.Slack() < d.pacer.RoundTrip()+slowLink/2 || d.pacer.Narrow() {
 		return

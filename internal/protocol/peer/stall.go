@@ -11,6 +11,8 @@ import (
 const (
 	// NotableLag is one that queries go round.
 	NotableLag = 250 * time.Millisecond
+	// manyStarving neighbors show a machine so crowded that some on it get no turn in which to say so.
+	manyStarving = 4
 	// Word of a shortage that is not grave holds for lagLasts. That of a busy process holds for busyLasts, since to doubt it would add to its work.
 	lagLasts, busyLasts = 4 * time.Second, 16 * time.Second
 )
@@ -44,20 +46,35 @@ func (s Shortage) Starving() Shortage {
 // Shortage returns what it last said of its processor.
 func (w *Watch) Shortage() Shortage { return ShortageOf(w.said.lag, w.said.stall) }
 
-// Shortages holds the two longest lags, and the two longest stalls, among a gateway and its neighbors. The longer come first.
-type Shortages [2]Shortage
+// Shortages sums up those of a gateway and its neighbors.
+type Shortages struct {
+	// worst has the longest lag and the longest stall, and next the second longest.
+	worst, next Shortage
+	starving    int
+}
+
+// Add takes in one of them.
+func (all *Shortages) Add(s Shortage) {
+	all.next = Shortage{max(all.next.Lag, min(all.worst.Lag, s.Lag)), max(all.next.Stall, min(all.worst.Stall, s.Stall))}
+	all.worst = Shortage{max(all.worst.Lag, s.Lag), max(all.worst.Stall, s.Stall)}
+	if s.Starves() {
+		all.starving++
+	}
+}
 
 // Hear takes in a neighbor's. Its word lapses, or the dead would grant each other time.
-func (worst *Shortages) Hear(now base.Time, w *Watch) {
+func (all *Shortages) Hear(now base.Time, w *Watch) {
 	if s := w.Shortage(); s.Lag > 0 && now-w.heardAt < min(lagLasts+s.Stall, safety.LongestStall) {
-		worst[1] = Shortage{max(worst[1].Lag, min(worst[0].Lag, s.Lag)), max(worst[1].Stall, min(worst[0].Stall, s.Stall))}
-		worst[0] = Shortage{max(worst[0].Lag, s.Lag), max(worst[0].Stall, s.Stall)}
+		all.Add(s)
 	}
 }
 
 // forgetLag lets word of a lag lapse, since a far neighbor's next word may be minutes away.
 func (w *Watch) forgetLag(now base.Time) {
 	s, age := w.Shortage(), now-w.heardAt
+	if s.Grave() && age > safety.LongestStall && !w.Probing() {
+		w.ProbeBy(now) // it may have died, which alarms do not ask of it
+	}
 	if s.Lag > 0 && !s.Grave() && !w.Probing() && (age > busyLasts || age > lagLasts && s.Kept()) {
 		w.said.lag, w.said.stall = 0, 0
 		w.saidCheck = w.said.check()
@@ -70,18 +87,19 @@ func (t Trial) lag() base.Time { return t.c.Lag + min(period(t.w.said.lag), base
 // stall is how long it may fail to answer for want of a processor: what it has stated, or what others show of a machine that it may share with them.
 func (t Trial) stall() base.Time {
 	// What it stated may be long over, unless another expects as much.
-	longest := min(max(t.c.Shortages[1].Stall, safety.LoneStall), safety.LongestStall)
-	shared := 2*t.c.Shortages[1].Lag - safety.LongestFade
+	several := t.c.Shortages.next
+	stated := min(t.w.Shortage().Stall, max(several.Stall, safety.LoneStall))
+	shared := 2*several.Lag - safety.LongestFade
 	if t.w.challenge.FirstAt < t.c.StarvingUntil {
-		shared = max(shared, t.c.SharedStall)
+		shared = max(shared, several.Stall, safety.FirstStall)
 	}
-	if t.c.Shortages[0].Lag < NotableLag {
-		shared = min(shared, safety.LoneStall) // they have all recovered
+	if t.c.Shortages.starving < manyStarving {
+		shared = min(shared, safety.SharedStall)
 	}
-	return max(min(t.w.Shortage().Stall, longest), min(shared, safety.SharedStall))
+	return min(max(stated, shared), safety.LongestStall)
 }
 
 // stalledGap is the time between tries while silence does not count. The allowance may shrink meanwhile.
 func (t Trial) stalledGap(left base.Time) base.Time {
-	return max(left-max(t.stall(), t.c.OwnStall), min(left, safety.LoneStall/2))
+	return max(left-t.stall(), min(left, safety.LoneStall/2))
 }

@@ -20,10 +20,8 @@ type Conditions struct {
 	// Lag is how long its work waits for the processor.
 	Lag       base.Time
 	Shortages Shortages
-	// Several neighbors began to starve shortly before StarvingUntil, and expect a SharedStall.
-	StarvingUntil, SharedStall base.Time
-	// OwnStall is what it expects itself, if it starves badly. It may share its machine with a suspect, which tells none that lag.
-	OwnStall base.Time
+	// A neighbor began to starve shortly before StarvingUntil.
+	StarvingUntil base.Time
 	// Suspects is how many it has.
 	Suspects int
 	// Flooded: its link is full. Storm: many have failed together. Hemmed: only one or two still answer, so it may be behind a block itself.
@@ -148,7 +146,7 @@ func (t Trial) seen() evidence {
 
 // silentSince is when its silence begins to count.
 func (t Trial) silentSince() base.Time {
-	return max(t.w.challenge.FirstAt+max(t.stall(), t.c.OwnStall), t.w.excusedUntil)
+	return max(t.w.challenge.FirstAt+t.stall(), t.w.excusedUntil)
 }
 
 // ClosesAt is the earliest time for the closing tries. The last comes a whole fade after the first call, since

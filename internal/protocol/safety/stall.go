@@ -11,9 +11,9 @@ const (
 	LoneStall = 2 * LongestFade
 	// LongestStall is the same where others lag too. A machine that many share has been seen to keep one waiting that long.
 	LongestStall = 20 * time.Second
-	// SharedStall is the most for one that has said nothing, and may share a machine with those that have.
+	// SharedStall is the most for one that has said nothing, and may share a machine with a few that have.
 	SharedStall = 8 * time.Second
-	// Starving is how close together two neighbors must begin to starve, and for how long all others are then taken to share their machine.
+	// Starving is for how long after a neighbor has begun to starve any that falls silent is taken to share its machine.
 	Starving = 4 * time.Second
 	// longestJob is the most CPU time that a process may need between two turns, as for a collection of garbage.
 	longestJob = 50 * time.Millisecond
