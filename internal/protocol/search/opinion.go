@@ -42,7 +42,7 @@ func (h hearer) believes(s *search, m *wire.Report) bool {
 		return false
 	case !m.CutOff:
 		return true
-	case h.Tenure.Vetoes.Lodging() && !h.View.CutOff():
+	case h.Tenure.Vetoes.SeesBlock() && !h.View.CutOff():
 		return false // its sender may be behind the block that this gateway sees across
 	case s.role != origin:
 		o.takenAt = now
