@@ -70,7 +70,7 @@ func (o *Own) TellLag() (urgent bool) {
 	switch {
 	case worse && s.Grave():
 		if s.Starves() && !o.toldLag.Starves() {
-			o.starvingUntil = o.self.Now + safety.Starving
+			o.onsets.Note(o.self.Now)
 		}
 		o.toldLag = s
 		o.tell(o.self.Now, func(n *overlay.Neighbor) bool { return !n.Lagging() }) // those allow for lag already

@@ -69,6 +69,17 @@ func (all *Shortages) Hear(now base.Time, w *Watch) {
 	}
 }
 
+// Onsets are times that lie ahead if one, or two, among a gateway and its neighbors have just begun to starve.
+type Onsets struct{ One, Two base.Time }
+
+// Note takes in another.
+func (o *Onsets) Note(now base.Time) {
+	if now < o.One {
+		o.Two = now + safety.Starving
+	}
+	o.One = now + safety.Starving
+}
+
 // forgetLag lets word of a lag lapse, since a far neighbor's next word may be minutes away.
 func (w *Watch) forgetLag(now base.Time) {
 	s, age := w.Shortage(), now-w.heardAt
@@ -90,8 +101,11 @@ func (t Trial) stall() base.Time {
 	several := t.c.Shortages.next
 	stated := min(t.w.Shortage().Stall, max(several.Stall, safety.LoneStall))
 	shared := 2*several.Lag - safety.LongestFade
-	if t.w.challenge.FirstAt < t.c.StarvingUntil {
-		shared = max(shared, several.Stall, safety.FirstStall)
+	if t.w.challenge.FirstAt < t.c.Onsets.One {
+		shared = max(shared, safety.FirstStall)
+	}
+	if t.w.challenge.FirstAt < t.c.Onsets.Two {
+		shared = max(shared, several.Stall)
 	}
 	if t.c.Shortages.starving < manyStarving {
 		shared = min(shared, safety.SharedStall)

@@ -20,8 +20,7 @@ type Conditions struct {
 	// Lag is how long its work waits for the processor.
 	Lag       base.Time
 	Shortages Shortages
-	// A neighbor began to starve shortly before StarvingUntil.
-	StarvingUntil base.Time
+	Onsets    Onsets
 	// Suspects is how many it has.
 	Suspects int
 	// Flooded: its link is full. Storm: many have failed together. Hemmed: only one or two still answer, so it may be behind a block itself.
