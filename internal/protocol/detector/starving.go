@@ -63,14 +63,14 @@ func (o *Own) describeLag(m *wire.Sync) {
 
 // TellLag tells all neighbors of a grave shortage, while it still can, again if that gets far worse, and when it is over.
 // News of a lesser one would only be more work for all. It reports whether there is news that cannot wait its turn.
-func (o *Own) TellLag() (urgent bool) {
-	s := o.shortage()
+func (d *Detector) TellLag() (urgent bool) {
+	o, s := &d.Own, d.shortage()
 	told := o.toldLag.Lag
 	worse := s.Lag >= 3*told || s.Lag >= 2*base.LongPause && told < 3*base.LongPause/2 || s.Starves() && !o.toldLag.Starves()
 	switch {
 	case worse && s.Grave():
 		if s.Starves() && !o.toldLag.Starves() {
-			o.onsets.Note(o.self.Now)
+			d.Alarm.onsets.Note(o.self.Now)
 		}
 		o.toldLag = s
 		o.tell(o.self.Now, func(n *overlay.Neighbor) bool { return !n.Lagging() }) // those allow for lag already
