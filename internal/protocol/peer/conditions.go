@@ -11,10 +11,9 @@ type Conditions struct {
 	// Typical is the mean round trip of late, and Usual how long it waits for an echo from a peer that it knows nothing of.
 	Typical, Usual base.Time
 	// Lag is how long its work waits for the processor.
-	Lag  base.Time
-	Lags Lags
-	// Several neighbors began to starve shortly before StarvingUntil, and expect a SharedStall.
-	StarvingUntil, SharedStall base.Time
+	Lag       base.Time
+	Shortages Shortages
+	Onsets    Onsets
 	// Suspects is how many it has.
 	Suspects int
 	// Flooded: its link is full. Storm: many have failed together. Hemmed: only one or two still answer, so it may be behind a block itself.
