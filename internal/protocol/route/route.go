@@ -257,7 +257,7 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 	r.count(q)
 	n := r.BetterPlaced()
 	if n == nil && !r.Self.Joined {
-		n = r.Table.Quickest()
+		n = r.Table.QuickestToSearch()
 	}
 	if n == nil || failures > 0 {
 		r.keep(q)
@@ -268,7 +268,7 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 
 // BetterPlaced returns a neighbor that seems to need far less time than this gateway to call a feeder, or nil.
 func (r *Router) BetterPlaced() *overlay.Neighbor {
-	n, cost := r.Table.Quickest(), r.Pacer.Cost()
+	n, cost := r.Table.QuickestToSearch(), r.Pacer.Cost()
 	// A range takes about three rounds of calls, and a neighbor adds a round trip.
 	if n == nil || n.Suspect(r.Self.Now) || cost < 2*base.UsualCost || 3*n.Cost()+n.EchoTakes() > 5*cost/2 {
 		return nil
