@@ -29,14 +29,9 @@ func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 	if h.Ways().indirect(n) {
 		h.pacer.Post(pacer.Chores, accuser, &wire.Suspect{Indirect: []skipplus.ID{n.ID}}) // its next echo may be long in coming
 	}
-	age := h.self.Now - n.EchoedAt()
-	if age < peer.CallGap {
+	if h.self.Now-n.EchoedAt() < peer.CallGap {
 		h.answerAccusers(n)
 		return
-	}
-	if roundTrip := h.pacer.RoundTrip(); roundTrip >= slowLink && age < roundTrip/2 {
-		// That echo came while the accusation was on its way. If the next is lost, another would come too late.
-		h.passWord(accuser, &wire.Sought{By: n.Pointer, Answering: true})
 	}
 	if n.Lagging() && h.self.Now-n.HeardAt() < safety.LongestFade && !h.self.Lagging() {
 		h.passWord(accuser, &wire.Sought{By: n.Pointer, Answering: true}) // its turn had no room for all, and the next may come after the verdict
@@ -160,15 +155,13 @@ func (h *Helpers) RefuteTwice(share pacer.Share) {
 
 // Refute sends that answer. It goes before all else, since echoes that do not arrive may fill the budget.
 func (h *Helpers) Refute(share pacer.Share) {
-	if h.busy() {
-		h.messenger = netip.AddrPort{} // its echoes will be in time, and the messenger may share its core
-	}
 	if !base.Usable(h.messenger) || !h.pacer.MaySend(h.self.Now, share) {
 		return
 	}
 	var told []wire.Pointer
+	waits := h.waitsForEcho()
 	for _, n := range h.table.Neighbors {
-		if n.Address != h.messenger && (h.self.Now-n.HeardAt() > peer.CallGap || n.Probing() || n.Echo != 0) {
+		if n.Address != h.messenger && !waits(n) && (h.self.Now-n.HeardAt() > peer.CallGap || n.Probing() || n.Echo != 0) {
 			told = append(told, n.Pointer)
 		}
 	}
