@@ -147,14 +147,18 @@ func TestAStormThatAnAgentSeesIsStoredAndReplayed(t *testing.T) {
 	center.sh("ip addr add %v/24 dev wan; ip route add default via 192.168.0.1", centerAddress.Addr())
 	fleet := startLiveFleet(t, host)
 	awaitDark := func(count int) {
-		within(t, 2*time.Minute, "a complete picture", func() bool {
-			return strings.Contains(center.get("/metrics"), fmt.Sprintf("\nfernmoor_dark_gateways %d\n", count))
-		})
+		began := fleet.do(func() {})
+		for !strings.Contains(center.get("/metrics"), fmt.Sprintf("\nfernmoor_dark_gateways %d\n", count)) {
+			if time.Sleep(100 * time.Millisecond); fleet.do(func() {})-began > 2*time.Minute {
+				t.Fatalf("the picture does not become complete with %d dark", count)
+			}
+		}
+		t.Logf("the picture is complete after %v by the fleet's clock", fleet.do(func() {})-began)
+		center.agent.checkPeakMemory(t)
 	}
 	center.start(1, sim.FleetKey, "--seed", fleet.Address(0).String(), "--picture", "0/0", "--budget", *centerBudget)
 	calm, _ := center.awaitStored("", "up", *liveGateways+1)
 	awaitDark(0)
-	center.agent.checkPeakMemory(t)
 
 	struck := time.Now()
 	struckAt := fleet.do(func() {

@@ -155,7 +155,12 @@ func (k *Keyring) Keys() (keys []wire.Key) {
 	return keys
 }
 
-func (k *Keyring) tellPort() { k.Port.SetKeys(k.Keys()) }
+// tellPort leaves the port its keys if junk has taken all of the ring's. The audit makes another.
+func (k *Keyring) tellPort() {
+	if keys := k.Keys(); len(keys) > 0 {
+		k.Port.SetKeys(keys)
+	}
+}
 
 func (k *Keyring) changed() { k.Self.Notice(base.Event{Kind: base.EventRegisterChanged}) }
 

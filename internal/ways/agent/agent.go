@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"fernmoor.example/fernmoor"
@@ -28,7 +29,9 @@ type agent struct {
 	inventory string
 	// scale is how many ordinary gateways' worth of requests the doors take.
 	scale int
-	doors doors
+	// mostMemory is the soft limit that the process began with.
+	mostMemory int64
+	doors      doors
 }
 
 // Run runs the gateways until ctx ends, then stops them cleanly. It logs to logOutput.
@@ -45,13 +48,13 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 	if err != nil {
 		return err
 	}
-	a := &agent{log: logqueue.Wrap(log), inventory: settings.Inventory, doors: doors{closed: make(chan struct{})}}
+	a := &agent{log: logqueue.Wrap(log), mostMemory: debug.SetMemoryLimit(-1), inventory: settings.Inventory, doors: doors{closed: make(chan struct{})}}
 	defer logqueue.Flush(a.log)
 	if err = a.start(settings); err != nil {
 		return err
 	}
 	a.logStart(settings)
-	go a.shareMemory(os.Getenv("GOGC") == "" && scaleOf(settings, 1) > 1)
+	go a.shareMemory()
 	go a.awaitPowerFailures(ctx, powerFailures)
 	a.supervise(ctx, hangups)
 	a.log.Info("stopping")

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -18,8 +19,6 @@ const (
 	recheckEvery = 10 * time.Second
 	// Clients are charged before they use memory. So unless they are idle, the gateway's part is taken to shrink only slowly.
 	idleClients, shrinkPerSecond = 2 << 20, 256 << 10
-	// An agent with a raised budget leaves busyGarbage times its live memory uncollected, so that it collects seldom.
-	busyGarbage = 4
 )
 
 // ownMemory estimates what the gateway holds apart from its clients: a wide watch, its record and its roster.
@@ -43,7 +42,7 @@ func (a *agent) leftForClients(own ownMemory) int64 {
 	if slices.ContainsFunc(a.members, func(m *member) bool { return m.node.Recalling() }) {
 		return 0
 	}
-	return debug.SetMemoryLimit(-1) - collectorsRoom - own.bytes - max(own.bytes-usualOwn, 0)
+	return a.mostMemory - collectorsRoom - own.bytes - max(own.bytes-usualOwn, 0)
 }
 
 // atMostOwn is for the time before the first look. It includes garbage.
@@ -53,15 +52,14 @@ func atMostOwn() ownMemory {
 	return ownMemory{bytes: int64(samples[0].Value.Uint64())}
 }
 
-// garbagePercent is for an agent with a raised budget. Only its clients may take it beyond an ordinary one's limit, and not a wide watch.
-func garbagePercent(used, own int64, gateways int) int {
-	own = min(own, used)
-	room := max((softLimitBytes-collectorsRoom)*int64(gateways)-own, own/4)
-	return int(100 * (busyGarbage*(used-own) + min(busyGarbage*own, room)) / max(used, 1))
+// collectBy is the soft limit of an agent with a raised budget. It is an ordinary one's until the clients need more, or a wide watch would be mostly garbage.
+func collectBy(used, own, most int64) int64 {
+	return min(max(softLimitBytes, used+collectorsRoom+max(used-own, 0)*busyGarbagePercent/100), most)
 }
 
 // shareMemory gives the clients what the gateway leaves. Memory grows only between collections, so it looks after each.
-func (a *agent) shareMemory(busy bool) {
+func (a *agent) shareMemory() {
+	busy := a.scale > 1 && a.mostMemory < math.MaxInt64 && len(a.members) == 1 && os.Getenv("GOMEMLIMIT") == ""
 	debug.FreeOSMemory() // The last collection may have come before the record was read.
 	var own ownMemory
 	collected := make(chan struct{}, 1)
@@ -72,7 +70,7 @@ func (a *agent) shareMemory(busy bool) {
 			metrics.Read(samples)
 			used := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
 			if own.update(time.Now(), used, server.Held()); busy {
-				debug.SetGCPercent(garbagePercent(used, own.bytes, len(a.members)))
+				debug.SetMemoryLimit(collectBy(used, own.bytes, a.mostMemory))
 			}
 			if watches := server.Allow(a.leftForClients(own)); watches < math.MaxInt {
 				for _, m := range a.members {

@@ -18,10 +18,10 @@ func TestAChargeThatIsNotUsedYetHidesNoneOfTheGatewaysMemory(t *testing.T) {
 	}
 }
 
-func TestAWideWatchLeavesABusyAgentLittleGarbage(t *testing.T) {
-	for _, c := range []struct{ used, own, least, most int64 }{{3, 3, 15, 15}, {12, 12, 30, 38}, {30, 30, 35, 38}, {23, 3, 115, 115}} {
-		if heap := c.used + c.used*int64(garbagePercent(c.used<<20, c.own<<20, 1))/100; heap < c.least || heap > c.most {
-			t.Errorf("%+v: the heap grows to %d MiB", c, heap)
+func TestOnlyClientsRaiseABusyAgentsLimit(t *testing.T) {
+	for _, c := range []struct{ used, own, want int64 }{{3, 3, 42}, {15, 12, 42}, {30, 30, 42}, {23, 3, 114}, {200, 3, 336}} {
+		if got := collectBy(c.used<<20, c.own<<20, maxScale*softLimitBytes) >> 20; got != c.want {
+			t.Errorf("%+v: got %d MiB", c, got)
 		}
 	}
 }

@@ -15,6 +15,8 @@ const (
 	maxScale       = 8
 	// furtherBytes is for each further gateway, with the roster of a full fleet.
 	furtherBytes = 2 << 20
+	// busyGarbagePercent has an agent with a raised budget collect a quarter as often, for about 12 MiB more.
+	busyGarbagePercent = 400
 )
 
 // scaleOf returns how many ordinary gateways' worth of requests the budgets are meant for.
@@ -28,6 +30,9 @@ func FitProcess(settings *config.Settings) {
 	// The core runs under one mutex anyway, and each idle thread that Go wakes costs CPU time.
 	if os.Getenv("GOMAXPROCS") == "" && settings.Budget <= gateway.DefaultBudget {
 		runtime.GOMAXPROCS(1)
+	}
+	if os.Getenv("GOGC") == "" && scaleOf(settings, 1) > 1 {
+		debug.SetGCPercent(busyGarbagePercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(softLimitBytes * int64(scaleOf(settings, 1)))
