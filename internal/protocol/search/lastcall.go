@@ -53,18 +53,21 @@ func (a *asker) callSilent(s *search) base.Time {
 		return until
 	}
 	silent := s.unheard(s.waiters[0].since)
+	// A slow origin's retry is given other addresses, and would never get past them.
+	retried := s.earlier.failed > 0 && !a.Tenure.Vetoes.Unreliable() && slices.ContainsFunc(silent, func(p wire.Pointer) bool { return a.hasCalled(s, p.ID) })
 	for i, gateway := range silent[:min(len(silent), mostLastCalls)] {
-		if gateway.ID == a.Self.ID || !base.Usable(gateway.Address) || a.Roster.Lacks(gateway.ID) {
+		if gateway.ID == a.Self.ID || !base.Usable(gateway.Address) || a.Roster.Lacks(gateway.ID) || retried && !a.hasCalled(s, gateway.ID) {
 			continue
 		}
-		if call, made := a.lastCalls[gateway.ID]; made && !a.outdated(s, call) && s.awaitsTrial(gateway.ID) {
-			until = max(until, call.endsAt) // it may only be jammed, and one call ahead of the verdict is enough
+		if a.hasCalled(s, gateway.ID) && s.awaitsTrial(gateway.ID) {
+			until = max(until, a.lastCalls[gateway.ID].endsAt) // it may only be jammed, and one call ahead of the verdict is enough
 			continue
 		}
 		endsAt := a.awaitCall(s, gateway.ID)
 		if now < endsAt && (i >= s.opinion.called || endsAt > s.opinion.calledUntil) {
 			q := a.query(s, min(s.purpose, wire.Call), wire.ByKin)
 			q.Subject, q.Twice = gateway.ID, len(silent) <= fewMembers
+			a.Port.DropSilentPath(gateway.Address, safety.LongestFade) // its relay may be gone
 			a.Call(q, gateway, true)
 		}
 		until = max(until, endsAt)
@@ -84,19 +87,20 @@ func (a *asker) awaitCall(s *search, id skipplus.ID) base.Time {
 		a.lastCalls = lastCalls{}
 	}
 	switch {
-	case !made || a.outdated(s, call):
+	case !a.hasCalled(s, id):
 		call = lastCall{endsAt: now + takes, doubtedUntil: now + slowRetry, heardUntil: now}
 	case now < call.endsAt:
-	case a.Tenure.Vetoes.Bridging(), call.endsAt < call.heardUntil, call.endsAt < call.doubtedUntil && a.Tenure.Vetoes.Unreliable():
+	case a.Tenure.Vetoes.Bridging(), call.endsAt < call.heardUntil, call.endsAt < call.doubtedUntil && (s.opinion.healing || a.Tenure.Vetoes.Unreliable()):
 		call.endsAt = now + takes
 	}
 	a.lastCalls[id] = call
 	return call.endsAt
 }
 
-// outdated reports whether a call is too old for a search, or junk.
-func (a *asker) outdated(s *search, call lastCall) bool {
-	return call.endsAt < s.waiters[0].since-retryWithin || max(call.endsAt, call.doubtedUntil, call.heardUntil) > a.Self.Now+safety.Patience
+// hasCalled reports whether a gateway has had a last call that is new enough for a search, and no junk.
+func (a *asker) hasCalled(s *search, id skipplus.ID) bool {
+	call, made := a.lastCalls[id]
+	return made && call.endsAt >= s.waiters[0].since-retryWithin && max(call.endsAt, call.doubtedUntil, call.heardUntil) <= a.Self.Now+safety.Patience
 }
 
 // awaitsTrial reports whether a gateway is still being asked about, and nothing has ruled it out.

@@ -50,7 +50,7 @@ func TestAFullLinkCallsAgainBeforeItDenies(t *testing.T) {
 	id := stranger()
 	a := lookingUp(t, id)
 	a.Pacer.NoteFlood()
-	a.Tenure.Vetoes.Review(pacer.ReservedRepair, a.Mark.CutOff)
+	a.Tenure.Vetoes.Review(pacer.ReservedRepair)
 	a.hear(600, silentReport(wire.Result, id))
 	a.f.mustWait(askerID, time.Second/2)
 	if a.f.run(2 * time.Second); len(a.answers) != 1 || a.answers[0].Outcome != search.NotFound {

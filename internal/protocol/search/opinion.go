@@ -28,6 +28,8 @@ type opinion struct {
 	// So many of the silent have had a last call, whose answers are awaited until a time.
 	called      int
 	calledUntil base.Time
+	// healing: this gateway has long been cut off, and has had a denial from one that is not.
+	healing bool
 }
 
 // believes reports whether to take a report's word that gateways are absent. That is only as good as its sender's view.
@@ -41,6 +43,7 @@ func (h hearer) believes(s *search, m *wire.Report) bool {
 	case h.Tenure.Vetoes.Bridging() && h.View.LeavesOut(m), h.Tenure.Vetoes.Contradicts(m):
 		return false
 	case !m.CutOff:
+		o.healing = o.healing || time.Duration(m.SilentMs)*time.Millisecond > safety.VetoLasts && len(m.Silent) > 0 && h.View.CutOff()
 		return true
 	case h.Tenure.Vetoes.SeesBlock() && !h.View.CutOff():
 		return false // its sender may be behind the block that this gateway sees across

@@ -49,7 +49,7 @@ func TestABridgeTakesNoDenialOfAGatewayThatItsRosterExpects(t *testing.T) {
 		for i, n := range a.Table.Neighbors[:3] {
 			a.Tenure.Vetoes.OnPlea(repairtest.From(skipplus.ID(1<<20+i)), &wire.Plea{Proved: true, Missed: []skipplus.ID{n.ID}})
 		}
-		a.Tenure.Vetoes.Review(pacer.ReservedRepair, a.Mark.CutOff)
+		a.Tenure.Vetoes.Review(pacer.ReservedRepair)
 		a.hearDenied(id)
 		if a.f.run(time.Second); (len(a.answers) > 0) != taken {
 			t.Errorf("the denial of %d gave %+v", id, a.answers)

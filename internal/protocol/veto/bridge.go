@@ -25,8 +25,8 @@ type complaint struct {
 	since, at base.Time
 	// answeredAt is when the neighbor was next heard here, or never.
 	answeredAt base.Time
-	// pleaded: that gateway has asked for testimony. proved: it has found a block to be the cause.
-	pleaded, proved bool
+	// asked: that gateway wants testimony. pleaded: it, or another on its behalf. proved: it has found a block to be the cause.
+	asked, pleaded, proved bool
 }
 
 // repeated reports whether it has outlasted word from the neighbor by more than the end of a fade explains.
@@ -52,7 +52,7 @@ func (v *Vetoes) OnPlea(from *session.Sender, m *wire.Plea) {
 	}
 	for _, id := range m.Missed[:min(len(m.Missed), fewMissed)] {
 		c := v.complain(id, from.Pointer)
-		c.pleaded, c.proved = true, m.Proved && v.holds(id)
+		c.asked, c.pleaded, c.proved = true, true, m.Proved && v.holds(id)
 		if v.weak() && v.holds(id) && (c.proved || v.SeesBlock()) {
 			v.complain(from.ID, v.Table.Neighbors.Find(id).Pointer).pleaded = true // the other side needs vetoes too
 		}
@@ -100,10 +100,11 @@ func (v *Vetoes) reviewComplaints() {
 		}
 	}
 	proved := v.pairs(func(c *complaint) bool { return c.proved })
-	if proved > 0 {
+	// Where all links are poor, each proof takes long. So many pleas together count as one.
+	if proved > 0 || v.pairs(func(c *complaint) bool { return c.asked && c.answeredAt != base.Never }) >= splitPairs {
 		v.blockedAt = now
 	}
-	v.hasty = v.Detector.Own.Delay() >= distant && v.pairs(v.untried) >= splitPairs
+	v.hasty = v.Detector.Own.Delay() >= distant && v.count(v.untried) >= splitPairs
 	// The last release sends no pleas.
 	walled := v.Table.BesideOlder() && v.pairs((*complaint).repeated) >= splitPairs
 	if walled {
@@ -115,10 +116,10 @@ func (v *Vetoes) reviewComplaints() {
 	}
 }
 
-// untried reports whether the first try of a complaint's neighbor is still on its way there.
-func (v *Vetoes) untried(c *complaint) bool {
-	n := v.Table.Neighbors.Find(c.id)
-	return n != nil && n.Probing() && v.Self.Now-n.Challenge().FirstAt < v.Detector.Own.Delay()/2
+// untried reports whether the first try of an accused neighbor is still on its way there.
+func (v *Vetoes) untried(n *overlay.Neighbor) bool {
+	accuses := func(c complaint) bool { return c.id == n.ID }
+	return n.Probing() && v.Self.Now-n.Challenge().FirstAt < v.Detector.Own.Delay()/2 && slices.ContainsFunc(v.complaints, accuses)
 }
 
 // pairs counts the complaints that pass a test, with no gateway in two.

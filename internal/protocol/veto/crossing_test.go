@@ -142,7 +142,7 @@ func TestAnotherPleadsOnceTheRenewalsStop(t *testing.T) {
 func TestWordFromAcrossACutCoversAllThatWereLost(t *testing.T) {
 	for _, cutOff := range []bool{false, true} {
 		r := bereft(right[0])
-		r.cutOff = cutOff
+		r.CutOff = func() bool { return cutOff }
 		r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address)
 		r.pass(3*step, idle)
 		if now := r.Stack.Self.Now; r.Covers(left[0]+1, now-time.Minute, base.LongAgo) != cutOff || r.Covers(left[0]+1, now, now) {

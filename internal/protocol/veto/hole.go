@@ -36,7 +36,7 @@ func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 // if it has been presumed dead here. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
 func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
 	// A single blocked gateway misses everybody. It takes a second to show a side.
-	if m.Hops == 1 && !v.stranded && !slices.ContainsFunc(m.Named, func(named wire.Named) bool { return v.hasLost(named.ID) }) {
+	if m.Hops == 1 && !slices.ContainsFunc(m.Named, func(named wire.Named) bool { return v.hasLost(named.ID) }) && !v.CutOff() {
 		return
 	}
 	word := wire.Veto{Beyond: true, Age: m.Age, Hops: m.Hops + 1}

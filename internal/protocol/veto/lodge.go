@@ -31,7 +31,7 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 	}
 	for i := range v.crossings {
 		if c := &v.crossings[i]; c.id == from.ID && len(m.Heard) == 0 {
-			c.answered = true
+			c.answered, v.mendedAt = true, v.Self.Now
 		}
 	}
 	if len(m.Heard) == 0 {
@@ -90,10 +90,13 @@ func (v *Vetoes) lodgeHoles() {
 			word.Age, word.Named = max(word.Age, wire.SpanOf(now-c.since)), append(word.Named, wire.Named{ID: c.id, Ago: wire.SpanOf(now - c.at)})
 		}
 	}
-	if len(word.Named) >= wallCrossings || v.stranded {
+	if len(word.Named) >= wallCrossings && !v.mending() || v.stranded {
 		v.spreadBeyond(&word, v.Self.ID, nil)
 	}
 }
+
+// mending reports whether a lost gateway has just answered directly. The others are then likely only busy with the same heal.
+func (v *Vetoes) mending() bool { return v.Self.Now-v.mendedAt < safety.VetoLasts }
 
 // holds is how much silence is put down to a bridge's weakness. That grows with the block's age, so a false one costs little.
 func (t *testimony) holds() base.Time {

@@ -41,6 +41,8 @@ type Parts struct {
 // Vetoes are those that have been lodged with this gateway, and those that it has cause to lodge.
 type Vetoes struct {
 	Parts
+	// CutOff reports whether this gateway reaches under half of its fleet. A layer above sets it.
+	CutOff func() bool
 	leases []lease
 	holes  []hole
 	// As one that misses others, it has crossings, and the testimonies that it has pleaded for.
@@ -48,6 +50,8 @@ type Vetoes struct {
 	testimonies []testimony
 	// stranded: it is cut off, and yet has a crossing. All that it has lost may then be behind one block.
 	stranded bool
+	// mendedAt is when a crossing last ended in an answer.
+	mendedAt base.Time
 	// As one that hears them, it has complaints, the oldest first. Those who made them have been told, or are untold and next.
 	complaints []complaint
 	told       []telling
@@ -66,14 +70,15 @@ type Vetoes struct {
 // New returns no vetoes.
 func New(parts Parts) Vetoes {
 	return Vetoes{
-		Parts:     parts,
-		load:      load{swampedUntil: base.LongAgo, drownedUntil: base.LongAgo, drowningSince: base.Never},
-		blockedAt: base.LongAgo, bridgedAt: base.LongAgo, bridgingUntil: base.LongAgo, reviewedAt: base.LongAgo, pleadedAt: base.LongAgo, maydayAt: base.LongAgo,
+		Parts:    parts,
+		CutOff:   func() bool { return false },
+		load:     load{swampedUntil: base.LongAgo, drownedUntil: base.LongAgo, drowningSince: base.Never},
+		mendedAt: base.LongAgo, blockedAt: base.LongAgo, bridgedAt: base.LongAgo, bridgingUntil: base.LongAgo, reviewedAt: base.LongAgo, pleadedAt: base.LongAgo, maydayAt: base.LongAgo,
 	}
 }
 
 // Review does what is due. It goes before all other repair, since the accusations may fill the link.
-func (v *Vetoes) Review(share pacer.Share, cutOff func() bool) {
+func (v *Vetoes) Review(share pacer.Share) {
 	now := v.Self.Now
 	v.testify()
 	v.mayday()
@@ -84,7 +89,7 @@ func (v *Vetoes) Review(share pacer.Share, cutOff func() bool) {
 	v.reviewedAt = now
 	v.Self.RepairBy(now + reviewEvery)
 	v.reviewCrossings()
-	v.stranded = slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.unanswered() }) && cutOff()
+	v.stranded = !v.mending() && slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.unanswered() }) && v.CutOff()
 	v.lodge()
 	v.lodgeHoles()
 	v.reviewComplaints()
@@ -106,7 +111,7 @@ func (v *Vetoes) Audit() {
 	v.crossings = append([]crossing(nil), slices.DeleteFunc(v.crossings, func(c crossing) bool { return max(c.since, c.at, c.heardAt, c.servedAt) > now })...)
 	v.testimonies = append([]testimony(nil), slices.DeleteFunc(v.testimonies, func(t testimony) bool { return t.at > now || t.at < now-safety.LongestVeto })...)
 	v.told = append([]telling(nil), slices.DeleteFunc(v.told, func(t telling) bool { return t.at > now || t.at < now-safety.LongestVeto })...)
-	for _, at := range []*base.Time{&v.blockedAt, &v.bridgedAt, &v.reviewedAt} {
+	for _, at := range []*base.Time{&v.blockedAt, &v.bridgedAt, &v.mendedAt, &v.reviewedAt} {
 		if *at > now {
 			*at = base.LongAgo
 		}

@@ -29,7 +29,6 @@ var (
 type rig struct {
 	*repairtest.Rig
 	veto.Vetoes
-	cutOff bool
 }
 
 func newRig() *rig {
@@ -44,7 +43,7 @@ func newRig() *rig {
 	return r
 }
 
-func (r *rig) review() { r.Review(pacer.ReservedRepair, func() bool { return r.cutOff }) }
+func (r *rig) review() { r.Review(pacer.ReservedRepair) }
 
 // speak has a neighbor answer, with a view of all the others but some.
 func (r *rig) speak(id skipplus.ID, lacks ...skipplus.ID) {
