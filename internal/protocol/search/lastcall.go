@@ -3,6 +3,7 @@ package search
 import (
 	"maps"
 	"net/netip"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/route"
@@ -90,7 +91,7 @@ func (a *asker) awaitCall(s *search, id skipplus.ID) base.Time {
 	case !a.hasCalled(s, id):
 		call = lastCall{endsAt: now + takes, doubtedUntil: now + slowRetry, heardUntil: now}
 	case now < call.endsAt:
-	case a.Tenure.Vetoes.Bridging(), call.endsAt < call.heardUntil, call.endsAt < call.doubtedUntil && (s.opinion.healing || a.Tenure.Vetoes.Unreliable()):
+	case a.Tenure.Vetoes.MayBeBridge(), call.endsAt < call.heardUntil, call.endsAt < call.doubtedUntil && (s.opinion.healing || a.Tenure.Vetoes.Unreliable()):
 		call.endsAt = now + takes
 	}
 	a.lastCalls[id] = call

@@ -47,6 +47,11 @@ type crossing struct {
 // unanswered reports whether the first direct tries have had their time.
 func (c *crossing) unanswered() bool { return c.tries > briefTries && !c.answered }
 
+// persists reports whether word has gone on coming meanwhile. A single one may date from just before a death.
+func (c *crossing) persists() bool {
+	return c.unanswered() && (c.at-c.since >= reviewEvery || c.proves())
+}
+
 // proves reports whether a block is the cause. The end of a fade looks the same until the next try, and a poor link until the next few.
 func (c *crossing) proves() bool {
 	if c.firstHeardAt == base.Never || !c.unanswered() {

@@ -143,8 +143,7 @@ func TestWordFromAcrossACutCoversAllThatWereLost(t *testing.T) {
 	for _, cutOff := range []bool{false, true} {
 		r := bereft(right[0])
 		r.CutOff = func() bool { return cutOff }
-		r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address)
-		r.pass(3*step, idle)
+		r.pass(4*step, func() { r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address) })
 		if now := r.Stack.Self.Now; r.Covers(left[0]+1, now-time.Minute, base.LongAgo) != cutOff || r.Covers(left[0]+1, now, now) {
 			t.Errorf("cut off %v: it should cover just those that have not answered since", cutOff)
 		}

@@ -35,8 +35,9 @@ func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 // spreadBeyond vetoes the holes around the gateways of a bridge's veto that lie on the other side. One does,
 // if it has been presumed dead here. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
 func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
+	cutOff := !v.mending() && v.CutOff()
 	// A single blocked gateway misses everybody. It takes a second to show a side.
-	if m.Hops == 1 && !slices.ContainsFunc(m.Named, func(named wire.Named) bool { return v.hasLost(named.ID) }) && !v.CutOff() {
+	if m.Hops == 1 && !slices.ContainsFunc(m.Named, func(named wire.Named) bool { return v.hasLost(named.ID) }) && !cutOff {
 		return
 	}
 	word := wire.Veto{Beyond: true, Age: m.Age, Hops: m.Hops + 1}
@@ -45,7 +46,10 @@ func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus
 		if named.ID == v.Self.ID || until <= v.Self.Now || !v.isNews(named.ID, heardAt) {
 			continue
 		}
-		around := v.holeAround(named.ID)
+		around := skipplus.WholeLine
+		if !cutOff {
+			around = v.holeAround(named.ID)
+		}
 		if m.Beyond && !lost(around) {
 			continue
 		}

@@ -1,6 +1,7 @@
 package veto
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -32,7 +33,16 @@ func (v *Vetoes) swamped() bool { return v.Self.Now < max(v.swampedUntil, v.drow
 
 // Unreliable reports whether a try of this gateway's shows little, since its link is full or it is near a block.
 func (v *Vetoes) Unreliable() bool {
-	return v.swamped() || (v.Self.Now-v.bridgedAt).Abs() < safety.LongestVeto
+	return v.swamped() || v.nearBlock()
+}
+
+// MayBeBridge reports whether no number of tries shows anything, since a block may be what fills the link.
+func (v *Vetoes) MayBeBridge() bool {
+	return v.Bridging() || v.swamped() && (v.nearBlock() || slices.ContainsFunc(v.complaints, func(c complaint) bool { return c.asked }))
+}
+
+func (v *Vetoes) nearBlock() bool {
+	return (v.Self.Now - max(v.bridgedAt, v.blockedAt)).Abs() < safety.LongestVeto
 }
 
 // unpaced reports whether this gateway sends more than its link carries, as it does until it has learned the rate.

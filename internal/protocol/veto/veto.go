@@ -89,7 +89,7 @@ func (v *Vetoes) Review(share pacer.Share) {
 	v.reviewedAt = now
 	v.Self.RepairBy(now + reviewEvery)
 	v.reviewCrossings()
-	v.stranded = !v.mending() && slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.unanswered() }) && v.CutOff()
+	v.stranded = !v.mending() && slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.persists() }) && v.CutOff()
 	v.lodge()
 	v.lodgeHoles()
 	v.reviewComplaints()
