@@ -104,7 +104,7 @@ func (v *Vetoes) reviewComplaints() {
 	if proved > 0 || v.pairs(func(c *complaint) bool { return c.asked && c.answeredAt != base.Never }) >= splitPairs {
 		v.blockedAt = now
 	}
-	v.hasty = v.Detector.Own.Delay() >= distant && v.count(v.untried) >= splitPairs
+	v.hasty = v.unpaced() || v.Detector.Own.Delay() >= distant && v.count(v.untried) >= splitPairs
 	// The last release sends no pleas.
 	walled := v.Table.BesideOlder() && v.pairs((*complaint).repeated) >= splitPairs
 	if walled {

@@ -46,7 +46,7 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 			continue
 		}
 		if c := v.cross(named.ID, from.Address); c != nil {
-			if c.firstHeardAt == base.Never && c.unexplained {
+			if c.firstHeardAt == base.Never {
 				v.OnVouched(c.id) // its verdict would not wait for the proof
 			}
 			c.firstHeardAt, c.heardAt = min(c.firstHeardAt, heardAt), max(c.heardAt, heardAt)
