@@ -8,23 +8,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// starving is what shows that several gateways share a machine that keeps them from running.
-type starving struct {
-	// One last began to starve at starvedAt, and expected lastStall. If another had just before, both expected sharedStall, and starvingUntil lies ahead.
-	starvedAt, starvingUntil, lastStall, sharedStall base.Time
-}
-
-// noteStarving takes in that a neighbor has begun to starve.
-func (s *starving) noteStarving(now, stall base.Time) {
-	if now > s.starvingUntil+safety.SharedStall {
-		s.sharedStall = safety.FirstStall
-	}
-	if s.starvingUntil = now + safety.Starving; now-s.starvedAt < safety.Starving {
-		s.sharedStall = max(s.sharedStall, min(stall, s.lastStall))
-	}
-	s.starvedAt, s.lastStall = now, stall
-}
-
 // shortage counts a single pause for half, and for no more than covers one more like it. It may be the first of many.
 // One that has outlasted a fade counts in full.
 func (p parts) shortage() peer.Shortage {
@@ -41,6 +24,32 @@ func (p parts) busy() bool {
 	return p.self.Lagging() && s.Lag < safety.LongestFade && !s.Kept()
 }
 
+// waitsForEcho returns a test for the neighbors that will get this gateway's echo in time, though its lag has it missed.
+// Word through others would only be more work for cores that may be as full.
+func (p parts) waitsForEcho() func(*overlay.Neighbor) bool {
+	owed := 0
+	for _, n := range p.table.Neighbors {
+		if n.Echo != 0 {
+			owed++
+		}
+	}
+	copes, busy := p.self.Lagging() && owed <= p.self.Budget/2, p.busy()
+	return func(n *overlay.Neighbor) bool { return copes && (busy || n.Lagging() || n.ToldCaveats&lagWord != 0) }
+}
+
+// TimeToWork is how much of its timeout a request may use. While lag recurs, the turn in which it ends may be late.
+// In a process that is kept from running, it has also waited to be read, and its answer will wait to be written.
+func (o *Own) TimeToWork(timeout base.Time) base.Time {
+	if o.self.Calm() {
+		return timeout
+	}
+	waits := base.Time(1)
+	if o.shortage().Kept() {
+		waits += 2
+	}
+	return timeout - min(waits*o.self.Lag, timeout/3)
+}
+
 // describeLag goes on saying that this gateway starves until its lag has gone altogether, or one that hovered would be told again and again.
 func (o *Own) describeLag(m *wire.Sync) {
 	s := o.shortage()
@@ -54,12 +63,15 @@ func (o *Own) describeLag(m *wire.Sync) {
 
 // TellLag tells all neighbors of a grave shortage, while it still can, again if that gets far worse, and when it is over.
 // News of a lesser one would only be more work for all. It reports whether there is news that cannot wait its turn.
-func (o *Own) TellLag() (urgent bool) {
-	s := o.shortage()
+func (d *Detector) TellLag() (urgent bool) {
+	o, s := &d.Own, d.shortage()
 	told := o.toldLag.Lag
 	worse := s.Lag >= 3*told || s.Lag >= 2*base.LongPause && told < 3*base.LongPause/2 || s.Starves() && !o.toldLag.Starves()
 	switch {
 	case worse && s.Grave():
+		if s.Starves() && !o.toldLag.Starves() {
+			d.Alarm.onsets.Note(o.self.Now)
+		}
 		o.toldLag = s
 		o.tell(o.self.Now, func(n *overlay.Neighbor) bool { return !n.Lagging() }) // those allow for lag already
 		return o.self.Starved() && !o.busy()
