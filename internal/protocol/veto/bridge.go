@@ -81,6 +81,12 @@ func (v *Vetoes) HeardFrom(id skipplus.ID) {
 	if n := v.Table.Neighbors.Find(id); n != nil {
 		n.SentAt = v.Self.Now
 	}
+	if !v.swamped() {
+		return
+	}
+	if l := v.find(id); l != nil {
+		l.sentAt = v.Self.Now
+	}
 }
 
 func heardAt(n *overlay.Neighbor) base.Time { return max(n.HeardAt(), n.SentAt) }
@@ -104,7 +110,7 @@ func (v *Vetoes) reviewComplaints() {
 	if proved > 0 || v.pairs(func(c *complaint) bool { return c.asked && c.answeredAt != base.Never }) >= splitPairs {
 		v.blockedAt = now
 	}
-	v.hasty = v.unpaced() || v.Detector.Own.Delay() >= distant && v.count(v.untried) >= splitPairs
+	v.hasty = v.Detector.Own.Delay() >= distant && v.count(v.untried) >= splitPairs
 	// The last release sends no pleas.
 	walled := v.Table.BesideOlder() && v.pairs((*complaint).repeated) >= splitPairs
 	if walled {

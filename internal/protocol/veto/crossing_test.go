@@ -77,7 +77,7 @@ func TestAPoorLinkIsTakenForABlockOnlyOnceThatHasLasted(t *testing.T) {
 	}
 	r.wait(time.Second)
 	heard := func() { r.testimony(wire.Testimony{}, 0, right[:2]...) }
-	if named := r.pass(safety.VetoEvery-step, heard); len(named) > 0 {
+	if named := r.pass(safety.VetoEvery-step, heard); slices.Contains(named, stranger) {
 		t.Errorf("it named %d at once", named)
 	}
 	if named := r.pass(safety.VetoEvery, heard); !slices.Contains(named, stranger) || r.Covers(right[0]+1, r.Stack.Self.Now, base.LongAgo) {

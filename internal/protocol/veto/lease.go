@@ -21,6 +21,8 @@ type lease struct {
 	// missedAt is the first try that it left unanswered here, if it has been presumed dead since. Otherwise it is long ago.
 	missedAt base.Time
 	address  netip.AddrPort
+	// sentAt is when a datagram of its last came, while this gateway was swamped.
+	sentAt base.Time
 	// unexplained: no narrow link or lag accounts for that.
 	unexplained bool
 	// apartSince is when another first heard it, while it should have been a neighbor here and did not answer. Otherwise it is never.
@@ -81,7 +83,7 @@ func (v *Vetoes) renew(id skipplus.ID, until base.Time) *lease {
 		if len(v.leases) >= maxLeases {
 			v.Lift(slices.MinFunc(v.leases, func(a, b lease) int { return cmp.Compare(a.until, b.until) }).id)
 		}
-		v.leases = append(v.leases, lease{id: id, until: until, passedUntil: base.LongAgo, missedAt: base.LongAgo, apartSince: base.Never})
+		v.leases = append(v.leases, lease{id: id, until: until, passedUntil: base.LongAgo, missedAt: base.LongAgo, sentAt: base.LongAgo, apartSince: base.Never})
 		l = &v.leases[len(v.leases)-1]
 	}
 	if l.until <= v.Self.Now {

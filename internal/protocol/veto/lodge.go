@@ -52,6 +52,8 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 			c.firstHeardAt, c.heardAt = min(c.firstHeardAt, heardAt), max(c.heardAt, heardAt)
 		}
 	}
+	// No verdict waits for a link that nobody knows to be narrow, so there is no time for a proof.
+	taken.Proved = m.Proved || m.Unpaced && !v.unpaced() && !v.Pacer.Lossy() && slices.ContainsFunc(taken.Heard, v.belies)
 	if i := slices.IndexFunc(v.testimonies, func(t testimony) bool { return t.from == from.Pointer }); i >= 0 {
 		taken.since, taken.lodgedAt = v.testimonies[i].since, v.testimonies[i].lodgedAt
 		v.testimonies = slices.Delete(v.testimonies, i, i+1)
@@ -76,6 +78,12 @@ func (v *Vetoes) lodge() {
 		t.since, t.lodgedAt = min(t.since, now), now
 		v.spread(&word, v.Self.ID)
 	}
+}
+
+// belies reports whether another has just heard a gateway that this one has lost for no known reason.
+func (v *Vetoes) belies(named wire.Named) bool {
+	l := v.find(named.ID)
+	return l != nil && l.unexplained && named.Ago.Duration() < safety.LongestFade
 }
 
 func (v *Vetoes) proved(named wire.Named) bool {

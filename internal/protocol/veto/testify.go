@@ -121,16 +121,28 @@ func (v *Vetoes) sendDirectly(to netip.AddrPort, m wire.Message) {
 	v.Pacer.Send(to, pacer.Echoes)
 }
 
+// excuses reports whether a full link may explain a silence that began at a time.
+func (v *Vetoes) excuses(since base.Time) bool {
+	silence := v.Self.Now - since
+	return silence < safety.VetoLasts || silence < 2*safety.VetoLasts && v.nearBlock()
+}
+
 // testimonyFor dates each neighbor's last word back by this gateway's round trip, which that and the testimony spend on its link.
 func (v *Vetoes) testimonyFor(to netip.AddrPort) wire.Message {
-	m := &wire.Testimony{Weak: v.swamped(), Proved: v.hasty || v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
+	m := &wire.Testimony{Weak: v.swamped(), Unpaced: v.unpaced(), Proved: v.hasty || v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
 	for _, n := range v.Table.Neighbors {
 		if v.SeesBlock() {
 			v.refresh(n)
 		}
 		ago := v.Self.Now - heardAt(n) + v.Pacer.RoundTrip() + v.Self.Lag
-		if len(m.Heard) < maxNamed && (!n.Doubted() || v.swamped() && (!n.PresumedDead() || v.Self.Now-max(heardAt(n), n.Challenge().FirstAt) < safety.VetoLasts)) {
+		if len(m.Heard) < maxNamed && (!n.Doubted() || v.swamped() && (!n.PresumedDead() || v.excuses(max(heardAt(n), n.Challenge().FirstAt)))) {
 			m.Heard = append(m.Heard, wire.Named{ID: n.ID, Ago: wire.SpanOf(ago)})
+		}
+	}
+	// A full link may even have given some up.
+	for i := 0; i < len(v.leases) && len(m.Heard) < maxNamed && v.swamped() && v.nearBlock(); i++ {
+		if l := &v.leases[i]; l.missedAt != base.LongAgo && v.Table.Neighbors.Find(l.id) == nil && v.excuses(max(l.missedAt, l.sentAt)) {
+			m.Heard = append(m.Heard, wire.Named{ID: l.id, Ago: wire.SpanOf(safety.LongestVeto)})
 		}
 	}
 	if older, is := v.wordFor(to, &wire.Veto{Named: m.Heard}).(*wire.Suspect); is {

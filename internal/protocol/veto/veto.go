@@ -100,7 +100,7 @@ func (v *Vetoes) Review(share pacer.Share) {
 func (v *Vetoes) Audit() {
 	now := v.Self.Now
 	v.leases = append([]lease(nil), slices.DeleteFunc(v.leases, func(l lease) bool {
-		end := max(l.until, l.passedUntil, l.missedAt+safety.LongestVeto)
+		end := max(l.until, l.passedUntil, max(l.missedAt, l.sentAt)+safety.LongestVeto)
 		return end <= now || end > now+safety.LongestVeto
 	})...)
 	for _, n := range v.Table.Neighbors {

@@ -64,6 +64,8 @@ func (m *Plea) fields(c *codec) {
 type Testimony struct {
 	// Weak: their silence there shows little, and the next Testimony may be late.
 	Weak bool
+	// Unpaced: its link has filled before it has learned the rate.
+	Unpaced bool
 	// Proved: the receiver is to lodge it without a proof of its own. Another has one, or none could come in time.
 	Proved bool
 	// Every is how often the sender can give a few.
@@ -72,7 +74,7 @@ type Testimony struct {
 }
 
 func (m *Testimony) fields(c *codec) {
-	c.flags(&m.Weak, &m.Proved)
+	c.flags(&m.Weak, &m.Proved, &m.Unpaced)
 	integer(c, &m.Every, 1)
 	c.named(&m.Heard)
 }
