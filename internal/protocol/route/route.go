@@ -162,7 +162,7 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 // they all be. The nearest acknowledged neighbor on either side of the id may then have it from before they came.
 func (r *Router) mayDeny(id skipplus.ID) []wire.Pointer {
 	others := r.known.LikelyNeighbors(r.known.Subject(id))
-	if r.Self.Joined && r.Pacer.Gauge().AmongJams() && len(others) > 1 {
+	if r.Self.Joined && r.Pacer.AmongChannels() && len(others) > 1 {
 		i := r.Self.Random.IntN(len(others))
 		return others[i : i+1] // each retry draws another
 	}
@@ -257,7 +257,7 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 	r.count(q)
 	n := r.BetterPlaced()
 	if n == nil && !r.Self.Joined {
-		n = r.Table.Quickest()
+		n = r.Table.QuickestToSearch()
 	}
 	if n == nil || failures > 0 {
 		r.keep(q)
@@ -268,10 +268,7 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 
 // BetterPlaced returns a neighbor that seems to need far less time than this gateway to call a feeder, or nil.
 func (r *Router) BetterPlaced() *overlay.Neighbor {
-	n, cost := r.Table.Quickest(), r.Pacer.Cost()
-	if n != nil && r.squeezed() && n.Slack() == 0 && !n.Suspect(r.Self.Now) && !n.Joining {
-		return n // its calls need not cross this channel
-	}
+	n, cost := r.Table.QuickestToSearch(), r.Pacer.Cost()
 	// A range takes about three rounds of calls, and a neighbor adds a round trip.
 	if n == nil || n.Suspect(r.Self.Now) || cost < 2*base.UsualCost || 3*n.Cost()+n.EchoTakes() > 5*cost/2 {
 		return nil
