@@ -153,3 +153,15 @@ func TestADenialIsContradictedOnlyByAViewThatItsSenderMayNotSee(t *testing.T) {
 		t.Error("it takes the denial of one that a neighbor behind a block still lists")
 	}
 }
+
+func TestASwampedBridgeTestifiesToOneThatItHasGivenUpAndStillHears(t *testing.T) {
+	r, heard, dead := bereft(right[2:]...), right[2], right[3]
+	sent := r.testifies(safety.LongestVeto, func() {
+		r.Stack.Pacer.NoteFlood()
+		r.plea(stranger, right[0], true)
+		r.HeardFrom(heard)
+	})
+	if last := sent[len(sent)-1].Message; !lists(last, heard) || lists(last, dead) {
+		t.Errorf("it ends with %+v", last)
+	}
+}

@@ -149,3 +149,31 @@ func TestWordFromAcrossACutCoversAllThatWereLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAWallsVetoOpensAHoleWhereverANamedGatewayWasLost(t *testing.T) {
+	for _, walled := range []bool{false, true} {
+		r := bereft(right[0])
+		if r.told(right[0], 0, wire.Veto{Bridged: true, Walled: walled}); r.Covers(right[0]+1, r.Stack.Self.Now, base.LongAgo) != walled {
+			t.Errorf("walled %v, a hole: %v", walled, !walled)
+		}
+	}
+}
+
+func TestAHealOpensNoHole(t *testing.T) {
+	r := bereft(right[:3]...)
+	r.CutOff = func() bool { return true }
+	r.testimony(wire.Testimony{}, 0, right[:3]...)
+	r.OnTestimony(repairtest.From(right[0]), &wire.Testimony{})
+	if r.pass(time.Second, idle); r.Covers(right[1]+1, r.Stack.Self.Now, base.LongAgo) {
+		t.Error("those that have yet to answer pass for a wall")
+	}
+}
+
+func TestNoVerdictIsLeftToOutrunTheProof(t *testing.T) {
+	for _, unpaced := range []bool{false, true} {
+		r := bereft(right[0])
+		if r.testimony(wire.Testimony{Weak: true, Unpaced: unpaced}, 0, right[0]); !r.Names(right[0]) || r.Names(stranger) != unpaced {
+			t.Errorf("unpaced %v: it names %d at once", unpaced, slices.Collect(r.All()))
+		}
+	}
+}

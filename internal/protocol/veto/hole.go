@@ -37,10 +37,10 @@ func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
 	cutOff := !v.mending() && v.CutOff()
 	// A single blocked gateway misses everybody. It takes a second to show a side.
-	if m.Hops == 1 && !slices.ContainsFunc(m.Named, func(named wire.Named) bool { return v.hasLost(named.ID) }) && !cutOff {
+	if m.Hops == 1 && !m.Walled && !slices.ContainsFunc(m.Named, func(named wire.Named) bool { return v.hasLost(named.ID) }) && !cutOff {
 		return
 	}
-	word := wire.Veto{Beyond: true, Age: m.Age, Hops: m.Hops + 1}
+	word := wire.Veto{Beyond: true, Walled: m.Walled, Age: m.Age, Hops: m.Hops + 1}
 	for _, named := range m.Named {
 		heardAt, until := v.spanOf(m, named)
 		if named.ID == v.Self.ID || until <= v.Self.Now || !v.isNews(named.ID, heardAt) {
@@ -63,6 +63,22 @@ func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus
 		if len(word.Named) > 0 && n.ID != from && !n.Doubted() && !n.Slowed && !v.Port.Relays(n.Address) {
 			v.post(n.Address, &word)
 		}
+	}
+}
+
+// onWalled opens the holes around those of a wall's veto that this gateway has lost. Their verdicts would not wait for a proof of its own.
+func (v *Vetoes) onWalled(m *wire.Veto) {
+	if !m.Walled || v.mending() {
+		return
+	}
+	word := wire.Veto{Lasts: m.Lasts, Walled: true}
+	for _, named := range m.Named {
+		if l := v.find(named.ID); l != nil && l.unexplained {
+			word.Age, word.Named = max(word.Age, wire.SpanOf(v.Self.Now-l.missedAt)), append(word.Named, named)
+		}
+	}
+	if len(word.Named) > 0 {
+		v.spreadBeyond(&word, v.Self.ID, nil)
 	}
 }
 

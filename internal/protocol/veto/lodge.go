@@ -55,7 +55,9 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 	// No verdict waits for a link that nobody knows to be narrow, so there is no time for a proof.
 	taken.Proved = m.Proved || m.Unpaced && !v.unpaced() && !v.Pacer.Lossy() && slices.ContainsFunc(taken.Heard, v.belies)
 	if i := slices.IndexFunc(v.testimonies, func(t testimony) bool { return t.from == from.Pointer }); i >= 0 {
-		taken.since, taken.lodgedAt = v.testimonies[i].since, v.testimonies[i].lodgedAt
+		if taken.since = v.testimonies[i].since; v.testimonies[i].Walled || !m.Walled {
+			taken.lodgedAt = v.testimonies[i].lodgedAt
+		}
 		v.testimonies = slices.Delete(v.testimonies, i, i+1)
 	}
 	v.testimonies = append(v.testimonies[max(len(v.testimonies)+1-maxTestimonies, 0):], taken)
@@ -71,12 +73,13 @@ func (v *Vetoes) lodge() {
 		if (now-t.lodgedAt).Abs() < renewEvery || !t.Proved && !slices.ContainsFunc(t.Heard, v.proved) {
 			continue
 		}
-		word := wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Bridge: t.from.Address, Age: wire.SpanOf(now - t.at), Named: []wire.Named{{ID: t.from.ID}}}
+		word := wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Walled: t.Walled, Bridge: t.from.Address, Age: wire.SpanOf(now - t.at), Named: []wire.Named{{ID: t.from.ID}}}
 		for _, named := range t.Heard {
 			word.Named = append(word.Named, wire.Named{ID: named.ID})
 		}
 		t.since, t.lodgedAt = min(t.since, now), now
 		v.spread(&word, v.Self.ID)
+		v.onWalled(&word)
 	}
 }
 

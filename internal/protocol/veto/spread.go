@@ -29,6 +29,8 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.R
 	}
 	if m.Beyond {
 		v.spreadBeyond(m, from.ID, lost)
+	} else {
+		v.onWalled(m)
 	}
 	v.spread(m, from.ID)
 }

@@ -17,6 +17,8 @@ type Veto struct {
 	// Bridged: the gateway that lodged it has proof of a block, which a bridge crosses.
 	// Beyond: the gateways lie on the other side from the sender, and so may those that it has lost around them.
 	Bridged, Beyond bool
+	// Walled: the bridge has seen many on both sides.
+	Walled bool
 	// Age is how long the block has been known, if Beyond, and how old the testimony is, if Bridged.
 	Age Span
 	// Bridge, if Bridged, has given the testimony.
@@ -34,7 +36,7 @@ type Named struct {
 
 func (m *Veto) fields(c *codec) {
 	integer(c, &m.Lasts, 1)
-	c.flags(&m.Awaited, &m.Bridged, &m.Beyond, &m.Untried)
+	c.flags(&m.Awaited, &m.Bridged, &m.Beyond, &m.Untried, &m.Walled)
 	integer(c, &m.Age, 1)
 	integer(c, &m.Hops, 1)
 	c.named(&m.Named)
@@ -66,6 +68,8 @@ type Testimony struct {
 	Weak bool
 	// Unpaced: its link has filled before it has learned the rate.
 	Unpaced bool
+	// Walled: several that it hears are missed by several others.
+	Walled bool
 	// Proved: the receiver is to lodge it without a proof of its own. Another has one, or none could come in time.
 	Proved bool
 	// Every is how often the sender can give a few.
@@ -74,7 +78,7 @@ type Testimony struct {
 }
 
 func (m *Testimony) fields(c *codec) {
-	c.flags(&m.Weak, &m.Proved, &m.Unpaced)
+	c.flags(&m.Weak, &m.Proved, &m.Unpaced, &m.Walled)
 	integer(c, &m.Every, 1)
 	c.named(&m.Heard)
 }
