@@ -83,9 +83,6 @@ func (o *Onsets) Note(now base.Time) {
 // forgetLag lets word of a lag lapse, since a far neighbor's next word may be minutes away.
 func (w *Watch) forgetLag(now base.Time) {
 	s, age := w.Shortage(), now-w.heardAt
-	if s.Grave() && age > safety.LongestStall && !w.Probing() {
-		w.ProbeBy(now) // it may have died, which alarms do not ask of it
-	}
 	if s.Lag > 0 && !s.Grave() && !w.Probing() && (age > busyLasts || age > lagLasts && s.Kept()) {
 		w.said.lag, w.said.stall = 0, 0
 		w.saidCheck = w.said.check()
@@ -115,5 +112,5 @@ func (t Trial) stall() base.Time {
 
 // stalledGap is the time between tries while silence does not count. The allowance may shrink meanwhile.
 func (t Trial) stalledGap(left base.Time) base.Time {
-	return max(left-t.stall(), min(left, safety.LoneStall/2))
+	return max(left-t.stall(), min(left, safety.LoneStall/2+t.lag()))
 }

@@ -88,6 +88,9 @@ func (v *Vetoes) cross(id skipplus.ID, way netip.AddrPort) *crossing {
 		if n == nil && !v.hasLost(id) {
 			return nil // it may not have been tried yet
 		}
+		if v.Self.Lagging() || n != nil && n.Lagging() {
+			return nil // that explains it, and tries and pleas would add to it
+		}
 		var address netip.AddrPort
 		if n != nil {
 			address = n.Address
