@@ -37,17 +37,13 @@ func (p parts) waitsForEcho() func(*overlay.Neighbor) bool {
 	return func(n *overlay.Neighbor) bool { return copes && (busy || n.Lagging() || n.ToldCaveats&lagWord != 0) }
 }
 
-// TimeToWork is how much of its timeout a request may use. While lag recurs, the turn in which it ends may be late.
-// In a process that is kept from running, it has also waited to be read, and its answer will wait to be written.
+// TimeToWork is how much of its timeout a request may use. A busy process that is far behind may be late even for a deadline.
+// Any other gives it all, since shorter attempts mean more of them, which would keep a crowded machine full.
 func (o *Own) TimeToWork(timeout base.Time) base.Time {
-	if o.self.Calm() {
-		return timeout
+	if over := o.self.SteadyLag() - base.LongPause; over > 0 && !o.shortage().Kept() {
+		return timeout - min(over, timeout/3)
 	}
-	waits := base.Time(1)
-	if o.shortage().Kept() {
-		waits += 2
-	}
-	return timeout - min(waits*o.self.Lag, timeout/3)
+	return timeout
 }
 
 // describeLag goes on saying that this gateway starves until its lag has gone altogether, or one that hovered would be told again and again.

@@ -35,16 +35,15 @@ func TestMendingRestsOnlyUnderALongLagAndNotForGood(t *testing.T) {
 	}
 }
 
-func TestARequestEndsEarlyOnlyWhileLagRecurs(t *testing.T) {
-	const timeout, lag = 3 * time.Second, 200 * time.Millisecond
-	w := newWired(t)
-	if w.own.Lagged(w.now, lag); w.own.TimeToWork(timeout) != timeout {
-		t.Error("one pause shortens it")
-	}
-	if w.lagAgain(lag); w.own.TimeToWork(timeout) != timeout-3*lag {
-		t.Errorf("kept from running, it has %v", w.own.TimeToWork(timeout))
-	}
-	if w.own.Ran(w.now, w.now); w.own.TimeToWork(timeout) != timeout-lag {
-		t.Errorf("in a busy process, it has %v", w.own.TimeToWork(timeout))
+func TestARequestEndsEarlyOnlyInABusyProcessThatIsFarBehind(t *testing.T) {
+	const timeout, over = 3 * time.Second, 200 * time.Millisecond
+	for lag, want := range map[base.Time]base.Time{base.LongPause: timeout, base.LongPause + over: timeout - over} {
+		w := newWired(t)
+		if w.lagAgain(lag); w.own.TimeToWork(timeout) != timeout {
+			t.Errorf("kept from running for %v, it has %v", lag, w.own.TimeToWork(timeout))
+		}
+		if w.own.Ran(w.now, w.now); w.own.TimeToWork(timeout) != want {
+			t.Errorf("busy for %v, it has %v", lag, w.own.TimeToWork(timeout))
+		}
 	}
 }
