@@ -1,6 +1,8 @@
 package pacer
 
 import (
+	"time"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -12,6 +14,8 @@ const (
 	slightStrain = 0.05
 	// A gateway is busy once a report would wait for one part in busyParts of a round.
 	busyParts = 4
+	// So it is beyond busyLag, or the retries of those with CPU to spare would keep its core full.
+	busyLag = 400 * time.Millisecond
 )
 
 // strain counts the reports that this gateway has lately heard, and those of them whose senders were busy.
@@ -21,9 +25,9 @@ type strain struct {
 	lastBusy skipplus.ID
 }
 
-// Busy reports whether what is posted now would have to wait for the budget.
+// Busy reports whether what is posted now would have to wait for the budget, or has waited for the processor.
 func (p *Pacer) Busy() bool {
-	return p.Waiting(Notices)+p.Waiting(Queries) > p.Room()+p.Budget()/busyParts
+	return p.Waiting(Notices)+p.Waiting(Queries) > p.Room()+p.Budget()/busyParts || p.self.SteadyLag() > busyLag
 }
 
 // HearReport counts a report or a relayed datagram, which says whether its sender was Busy.
@@ -36,7 +40,7 @@ func (p *Pacer) HearReport(about skipplus.ID, busy bool) {
 	}
 }
 
-// Strain is the share of those who answer this gateway that are short of budget, from 0 to 1.
+// Strain is the share of those who answer this gateway that are short of budget or CPU, from 0 to 1.
 func (p *Pacer) Strain() float64 {
 	now := p.self.Now / strainMemories
 	busy := p.strain.busy.LevelAt(now)

@@ -32,3 +32,13 @@ func TestOneBusyGatewayIsNoStrain(t *testing.T) {
 		t.Errorf("the strain is %.2f", p.Strain())
 	}
 }
+
+func TestALongLagCountsAsBusyOnceItRecurs(t *testing.T) {
+	p := newPacer(1, func(netip.AddrPort, []byte) {})
+	for _, want := range []bool{false, true} {
+		p.self.SetClock(p.self.Now + time.Second)
+		if p.self.NoteLag(2 * busyLag); p.Busy() != want {
+			t.Errorf("busy is %t", !want)
+		}
+	}
+}
