@@ -94,7 +94,7 @@ func (n *Node) admit(arrivals []arrival) {
 			a.done(search.Answer{Outcome: search.Retry, Reason: search.ReasonBusy, Tag: a.tag})
 		default:
 			timeout := n.timeToWork(max(a.deadline-n.now, time.Microsecond))
-			n.waiting.admit(a.tag, client{a.done, n.now + timeout})
+			n.waiting.admit(a.tag, client{a.done, n.now + n.core.TimeToWork(timeout)})
 			a.start(a.tag, timeout)
 		}
 	}
