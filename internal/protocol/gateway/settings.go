@@ -12,7 +12,8 @@ import (
 )
 
 // Workspace is the scratch memory that a gateway needs only during a call.
-// Gateways that are never called at the same time may share one, which keeps it in the processor's cache.
+// Gateways that are never called at the same time may share one, which keeps it in the processor's cache,
+// and lets them share the work on their rosters.
 type Workspace struct {
 	port   session.Workspace
 	table  overlay.Workspace
