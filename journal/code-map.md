@@ -68,8 +68,8 @@ This feeder has [just lost four of its seven members](../internal/protocol/searc
 
 | Step | Code |
 |---|---|
-| The origin picks a few ids from its roster, and asks their kin for them | `search/range.go` `planRange` |
-| A survivor gives its word, the stretch around it that its tenure shows empty, and the others' addresses. Those are called | `route/speak.go` `speak`, `search/report.go` `hearWord`, `search/ask.go` `pursue` |
+| The origin picks a few ids from its roster, and asks their kin for them | `search/range.go` `planRange`, `search/opening.go` `drawOpeners` |
+| A survivor gives its word, the stretch around it that its tenure shows empty, and the others' addresses. Those are called, by it or by the origin | `route/speak.go` `speak`, `route/fanout.go` `callFor`, `search/report.go` `hearWord`, `search/ask.go` `pursue` |
 | Nobody has tenure for all of the *hole* that is left, so other rosters are asked who could be in it | `search/range.go` `askAboutHoles`, `route/speak.go` `tellRoster`, `search/report.go` `hearRoster` |
 | Each of those is looked up, and denied as above | `askAbout` |
 | Meanwhile a stream is told who has answered, and who is waited for | `search/stream.go` `stream`, then `listing.go` in the root package |
@@ -104,6 +104,7 @@ Besides the terms that [How it works](../docs/design.md) sets in italics, the co
 | Hub | A gateway with more callers or candidates than it can answer |
 | Knock | A slow try of a seed or lost peer |
 | Lavish | Said of a search that may send copies and ask for receipts |
+| Opener | A member that a range's search asks first, and for the others' addresses |
 | Referral | A pointer that a stranger is told to try next |
 | Rumor, hearsay | A candidate from the view of a neighbor that is gone; one from a living view or a referral |
 | Shattered | Said of a gateway with a quarter of its neighbors silent |

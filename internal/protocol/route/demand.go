@@ -29,6 +29,8 @@ type demand struct {
 	queries  base.Rate
 	sparedAt base.Time
 	ranges   base.Rate
+	// calledForAt is when this gateway last called members for an origin.
+	calledForAt base.Time
 }
 
 // count notes a query that ends here. If its subject draws too many, the neighbors are told to share them out.
@@ -85,11 +87,11 @@ func (r *Router) tellNeighbors(m *wire.Spare) {
 }
 
 // collectors counts a range's query, and returns how many collectors the ranges need, which is none while they are few.
-// A range opens at two of its members and then calls them all, so an Open stands for a call to half of those that it names.
+// A range opens at a few of its members and then calls them all, so an Open stands for a call to its share of those that it names.
 func (r *Router) collectors(q *wire.Query, named int) uint8 {
 	weight, now := 1, r.Self.Now/rangeMemories
 	if q.Purpose == wire.Open {
-		weight = min(named, maxNear) / 2
+		weight = min(named, maxNear) / Openers(named, q.Calls != skipplus.Range{})
 	}
 	r.demand.ranges.Add(now, float64(weight))
 	if r.squeezed() {

@@ -85,6 +85,7 @@ func (a *asker) pursue(s *search) base.Time {
 	if hopeful && s.role != origin {
 		next = min(next, since+a.waits.routeTakes(s))
 	}
+	var doubtful []*entry
 	for e, settled := range s.pageAndBeyond(a.Self.ID, hopeful) {
 		if count++; count == s.limit {
 			end = e.ID
@@ -96,14 +97,18 @@ func (a *asker) pursue(s *search) base.Time {
 			next = min(next, s.rosterAt)
 		case !e.due(now):
 			next = min(next, e.dueAt)
-		case room <= 0:
-			s.behind, s.behindAt, a.behindAt = true, now, now
-			next = min(next, a.roomAt(s))
+		case now < e.calledUntil:
+			next = min(next, e.calledUntil)
+		case s.purpose == wire.List && (e.tries > 0 || !e.likely() && !e.opens):
+			doubtful = append(doubtful, e)
+			continue
 		default:
-			room -= a.askAbout(s, e)
-			next = min(next, e.dueAt)
+			next = min(next, a.askWithin(&room, s, e))
 		}
 		waiting = waiting || e.tries <= 1 && (e.likely() || now < s.rosterAt)
+	}
+	for _, e := range doubtful { // the dead must not keep the living waiting for room
+		next = min(next, a.askWithin(&room, s, e))
 	}
 	if count < s.limit && a.planMore(s) > 0 {
 		a.awaitOpeners(s)
@@ -113,6 +118,16 @@ func (a *asker) pursue(s *search) base.Time {
 		next = min(next, a.askAboutHoles(s, end, since))
 	}
 	return next
+}
+
+// askWithin makes a try if there is room for one, and returns when to look again.
+func (a *asker) askWithin(room *int, s *search, e *entry) base.Time {
+	if now := a.Self.Now; *room <= 0 {
+		s.behind, s.behindAt, a.behindAt = true, now, now
+		return a.roomAt(s)
+	}
+	*room -= a.askAbout(s, e)
+	return e.dueAt
 }
 
 // room is how many queries a search may send now. It may always send a little, or others' queries could shut it out.
@@ -161,7 +176,9 @@ func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
 		purpose = wire.Open
 	}
 	q := a.query(s, purpose, wire.ByKin)
-	q.Subject, q.Copy = e.ID, e.tries
+	if q.Subject, q.Copy = e.ID, e.tries; a.Self.Now == s.began {
+		q.Calls = e.calls
+	}
 	if a.callBooked(s, e, q) {
 		return 1
 	}

@@ -25,7 +25,7 @@ type book map[skipplus.ID]netip.AddrPort
 // noteWord takes in a gateway's own word, and whom that came from.
 func (a *asker) noteWord(from wire.Pointer, m *wire.Report) {
 	speaker := m.Living[0]
-	if !m.Welcome || from.ID != speaker.ID || !a.Center() {
+	if !m.Welcome || m.Collectors > 0 || from.ID != speaker.ID || !a.Center() {
 		delete(a.book, speaker.ID)
 		return
 	}
@@ -58,6 +58,26 @@ func (a *asker) callBooked(s *search, e *entry, q *wire.Query) bool {
 	}
 	a.waits.tried(&e.ask, takes)
 	return true
+}
+
+// callBookedMembers calls a feeder at once, beside its openers. Each address leaves the book until its word returns,
+// so a crowd of ranges calls a member no more than once a round trip.
+func (a *asker) callBookedMembers(s *search) {
+	if len(a.book) == 0 || !s.short() || !a.Pacer.Afford(len(s.entries)) {
+		return
+	}
+	q := a.query(s, wire.Call, wire.ByKin)
+	for i := range min(len(s.entries), s.limit) {
+		e := &s.entries[i]
+		address := a.book[e.ID]
+		if delete(a.book, e.ID); base.Usable(address) && !a.Table.Shielded(e.ID) {
+			q.Subject = e.ID
+			a.Call(q, wire.Pointer{ID: e.ID, Address: address}, true)
+			if !e.opens {
+				e.calledUntil = a.Self.Now + a.waits.callTakes(s)
+			}
+		}
+	}
 }
 
 // restOf is the least time between a search's rounds. Lookups of a nearby gateway that welcomes calls need not gather for long.

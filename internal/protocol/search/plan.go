@@ -21,9 +21,7 @@ func (a *asker) planMore(s *search) int {
 	for _, id := range ids {
 		s.enter(id)
 	}
-	for stretch := range slices.Chunk(ids, min(max((min(len(ids), s.limit)+1)/2, 1), openEvery)) {
-		s.enter(stretch[a.Self.Random.IntN(len(stretch))]).opens = true
-	}
+	a.drawOpeners(s, ids)
 	if len(ids) > longStretch && len(s.waiters) > 0 {
 		a.askAlongLine(s, ids[0]) // if they begin in a dead district, its flank rules all of that out
 	}

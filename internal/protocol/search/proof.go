@@ -38,6 +38,10 @@ type entry struct {
 	denier wire.Pointer
 	// opens: it is asked at once, and for the addresses of the others.
 	opens bool
+	// calls are the members that it is then asked to call.
+	calls skipplus.Range
+	// Until calledUntil, word is expected from a call that is none of its tries: an opener's, or one to its booked address.
+	calledUntil base.Time
 	// unexpected: it was entered only to note its denial, and no other roster has it.
 	unexpected bool
 	ask
@@ -64,7 +68,7 @@ func (p *proof) search(id skipplus.ID) (int, bool) {
 func (p *proof) enter(id skipplus.ID) *entry {
 	i, found := p.search(id)
 	if !found {
-		p.entries = slices.Insert(p.entries, i, entry{Pointer: wire.Pointer{ID: id}, aliveAt: base.LongAgo, absentAt: base.LongAgo, namedAt: base.LongAgo})
+		p.entries = slices.Insert(p.entries, i, entry{Pointer: wire.Pointer{ID: id}, aliveAt: base.LongAgo, absentAt: base.LongAgo, namedAt: base.LongAgo, calledUntil: base.LongAgo})
 	}
 	return &p.entries[i]
 }

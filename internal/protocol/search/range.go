@@ -38,7 +38,9 @@ func (a *asker) planRange(s *search) {
 	}
 	if count > fewMembers && s.collectable() && a.BetterPlaced() != nil {
 		s.delegate.on(neighborIsQuicker)
+		return
 	}
+	a.callBookedMembers(s)
 }
 
 // askAboutHoles asks about the stretches up to end for which nobody has vouched, and returns when to do so again.

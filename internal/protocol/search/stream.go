@@ -27,6 +27,8 @@ type progress struct {
 	early, hasNews bool
 	sent           int
 	newsAt         base.Time
+	// unanswered: it has itself asked some members in vain.
+	unanswered bool
 }
 
 // streamer passes on what is known of a range before all of it is accounted for.
@@ -137,7 +139,7 @@ func (s *search) lastSeen(e *entry) wire.Pointer {
 // While no dead are in sight it also waits for the answer itself.
 func (st streamer) toGateway(s *search, w *waiter) base.Time {
 	now, relaying := st.Self.Now, len(s.early.entries) > 0
-	if at := w.since + slowRetry; !s.dark && !relaying && now < at {
+	if at := w.since + slowRetry; !s.dark && !w.unanswered && !relaying && now < at {
 		return at
 	}
 	count, awaited := len(s.early.living(s.want, s.limit, w.since)), false

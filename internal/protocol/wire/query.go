@@ -101,6 +101,8 @@ type Query struct {
 	Path  []skipplus.ID
 	// Detailed asks for each member's Detail, and Early for the living of a List ahead of its Result. A hop of release 0.5.0 drops both.
 	Detailed, Early bool
+	// Calls, unless zero, asks the subject of an Open to call the members of that stretch for the origin. A hop of release 0.5.0 drops it.
+	Calls skipplus.Range
 }
 
 func (m *Query) fields(c *codec) {
@@ -134,6 +136,8 @@ func (m *Query) fields(c *codec) {
 	if !m.handsOver() {
 		optional(c, ageLast, &m.Age, 1, 0) // a hop of release 0.5.0 drops it, and so asks for newer word
 	}
+	c.id(&m.Calls.From)
+	c.id(&m.Calls.To)
 }
 
 func (m *Query) handsOver() bool { return m.Purpose == List || m.Way == Help }

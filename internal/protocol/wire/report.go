@@ -49,6 +49,8 @@ type Report struct {
 	Busy bool
 	// Welcome, with OwnWord: the sender is neither popular nor on a slow link, so it may be called directly. 0.5.0 never says so.
 	Welcome bool
+	// Called, with its own word: it has called the members that the query asked it to.
+	Called bool
 	// Collectors, unless zero, says that many ranges call the sender, and among how many collectors they had better be shared.
 	Collectors uint8
 	Profile    []byte
@@ -66,7 +68,7 @@ func (m *Report) fields(c *codec) {
 	integer(c, &m.Finding, 1)
 	integer(c, &m.Hops, 1)
 	integer(c, &m.RoundTrip, 1)
-	c.flags(&m.Recent, &m.CutOff, &m.Heeds, &m.Busy, &m.Welcome)
+	c.flags(&m.Recent, &m.CutOff, &m.Heeds, &m.Busy, &m.Welcome, &m.Called)
 	last := c.pointerList(&m.Living, beforeFirst)
 	c.rangeNear(&m.Range, skipplus.ID(last.id))
 	c.failed = c.failed || m.Finding >= findings || m.Finding == OwnWord && len(m.Living) != 1
