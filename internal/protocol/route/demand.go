@@ -87,11 +87,11 @@ func (r *Router) tellNeighbors(m *wire.Spare) {
 }
 
 // collectors counts a range's query, and returns how many collectors the ranges need, which is none while they are few.
-// A range opens at a few of its members and then calls them all, so an Open stands for a call to its share of those that it names.
+// A range opens at two of its members and then calls them all, so an Open stands for a call to half of those that it names.
 func (r *Router) collectors(q *wire.Query, named int) uint8 {
 	weight, now := 1, r.Self.Now/rangeMemories
 	if q.Purpose == wire.Open {
-		weight = min(named, maxNear) / Openers(named, q.Calls != skipplus.Range{})
+		weight = min(named, maxNear) / 2
 	}
 	r.demand.ranges.Add(now, float64(weight))
 	if r.squeezed() {

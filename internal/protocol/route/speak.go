@@ -53,7 +53,6 @@ func (r *Router) speak(q *wire.Query) {
 		m.Due = wire.SpanOf(r.Pacer.Takes(maxCollectors)) // so that its link carries the calls of as many as there can be
 	}
 	m.Called = m.Collectors == 0 && r.callFor(q, m.Near)
-	r.keepToStretch(q, &m)
 	r.Replier.Reply(r.View.Qualify(&m), reply.AskerOf(q))
 }
 

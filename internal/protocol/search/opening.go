@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/route"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -13,9 +12,8 @@ import (
 // For a lightly loaded client, a feeder's openers also call their stretches.
 func (a *asker) drawOpeners(s *search, ids []skipplus.ID) {
 	now := a.Self.Now
-	calling := s.role == origin && s.lavish && s.began == now && len(ids) > fewMembers && len(ids) <= min(s.limit, route.MostCalledFor) && !a.Center()
-	openers := route.Openers(len(ids), calling)
-	for stretch := range slices.Chunk(ids, min(max((min(len(ids), s.limit)+openers-1)/openers, 1), openEvery)) {
+	calling := s.role == origin && s.lavish && s.began == now && len(ids) > fewMembers && len(ids) <= min(s.limit, 2*openEvery) && !a.Center()
+	for stretch := range slices.Chunk(ids, min(max((min(len(ids), s.limit)+1)/2, 1), openEvery)) {
 		e := s.enter(stretch[a.Self.Random.IntN(len(stretch))])
 		if e.opens = true; calling {
 			e.calls = skipplus.Range{From: stretch[0], To: stretch[len(stretch)-1]}
