@@ -99,7 +99,7 @@ func (a *asker) pursue(s *search) base.Time {
 			next = min(next, e.dueAt)
 		case now < e.calledUntil:
 			next = min(next, e.calledUntil)
-		case s.purpose == wire.List && (e.tries > 0 || !e.likely() && !e.opens):
+		case s.mayBeDead(e):
 			doubtful = append(doubtful, e)
 			continue
 		default:
@@ -118,6 +118,11 @@ func (a *asker) pursue(s *search) base.Time {
 		next = min(next, a.askAboutHoles(s, end, since))
 	}
 	return next
+}
+
+// mayBeDead reports whether a member of a range has missed a try, or only a roster names it.
+func (s *search) mayBeDead(e *entry) bool {
+	return s.purpose == wire.List && (e.tries > 0 || !e.likely() && !e.opens)
 }
 
 // askWithin makes a try if there is room for one, and returns when to look again.
