@@ -89,3 +89,7 @@ It does. Both runs are of f0982d05, and cost 72 core-hours.
 | `partition` 53103 | 30.0, and one machine later | 20 of 1,601,000 | 4.6 | 7.0; 3.2 | 1.4 | 0 | 6.8 | One target |
 
 The late answers were all at one returning machine. Two targets were missed because about ten gateways went on getting temporary pointers, and one because a join took 19 s.
+
+## All five scenarios
+
+7. With cheaper repair, vetoes by testimony and the fixes for those two runs, do `storm`, `rejoin`, `partition`, `loops` and `garbage` keep every promise? The rig is the same.
