@@ -133,7 +133,7 @@ func (m *tenureModel) joins(s *world, g int, try try) {
 	held := t.holds&^t.heldBy|(t.hints()|t.referred)&m.ranges[g][t.view()]&^t.holds == 0 || !m.with(WaitForPlace)
 	sure := t.anchors != 0 && held && !t.unsure && !t.lapsed && (!t.bereaved || !m.with(WaitAfterOwnLoss))
 	switch {
-	case !s.placed.has(g) && t.heldBy != 0 && (held || t.unsure || s.waited.has(g)):
+	case !s.placed.has(g) && t.heldBy != 0: // the code asks more: that each in range has held it at some time
 		try(step{text: "X is placed", x: g}, func(s *world) {
 			s.placed.put(g, true)
 			s.waited.put(g, s.waited.has(g) && !m.WaitsInPlace)

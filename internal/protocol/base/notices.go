@@ -33,6 +33,9 @@ func (s *Notices) Renew(id skipplus.ID, at Time, most int) {
 	*s = append((*s)[max(len(*s)+1-most, 0):], notice{id, at})
 }
 
+// Has reports whether an id is there.
+func (s *Notices) Has(id skipplus.ID) bool { return s.index(id) >= 0 }
+
 func (s *Notices) index(id skipplus.ID) int {
 	return slices.IndexFunc(*s, func(n notice) bool { return n.id == id })
 }

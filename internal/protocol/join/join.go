@@ -5,6 +5,8 @@
 package join
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
@@ -57,7 +59,8 @@ func New(parts Parts) Join {
 
 // Added follows a new neighbor.
 func (j *Join) Added(n *overlay.Neighbor) {
-	if !j.Table.Anchored() {
+	heldByMember := func(other *overlay.Neighbor) bool { return other.StillHolds() && !other.Joining }
+	if !j.Self.Joined && !slices.ContainsFunc(j.Table.Neighbors, heldByMember) {
 		j.stir(n)
 	}
 }

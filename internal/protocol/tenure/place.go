@@ -17,7 +17,10 @@ type Place struct {
 	// obstacles are the gateways in range that did not hold this one at the last review.
 	obstacles []obstacle
 	// holders held this gateway when it was placed.
-	holders  []skipplus.ID
+	holders []skipplus.ID
+	// settled are those that a joiner has once found in order, or joining. Trouble with them is as if it had come after the place was found,
+	// and only rules out a quick join. Beside a few that keep restarting, no moment might be free of it.
+	settled  base.Notices
 	reviewAt base.Time
 	// clearIn is the edition of the table in which the rule last picked only neighbors.
 	clearIn uint64
@@ -65,7 +68,7 @@ func (p *Place) presentHolders() (ids []skipplus.ID) {
 // lastHolder returns the one last heard of those that have held a joiner since it was placed, or nil.
 func (p *Place) lastHolder() (last *overlay.Neighbor) {
 	for _, id := range p.holders {
-		if n := p.Table.Neighbors.Find(id); n != nil && n.InOrder() && (last == nil || n.HeardAt() > last.HeardAt()) {
+		if n := p.Table.Neighbors.Find(id); n != nil && n.StillHolds() && (last == nil || n.HeardAt() > last.HeardAt()) {
 			last = n
 		}
 	}
@@ -76,7 +79,7 @@ func (p *Place) lastHolder() (last *overlay.Neighbor) {
 func (p *Place) followHolders() {
 	switch last := p.lastHolder(); {
 	case last == nil && len(p.holders) > 0:
-		p.since, p.holders = base.Never, nil
+		p.since, p.holders, p.settled = base.Never, nil, nil
 	case last != nil && p.Self.Now-last.HeardAt() > p.Link().Consent()*2/3:
 		p.Detector.ProbeNow(last)
 	}
@@ -102,11 +105,13 @@ func (p *Place) held() bool {
 		if i := slices.IndexFunc(before, func(o obstacle) bool { return o.id == id }); i >= 0 {
 			o.since = min(before[i].since, now)
 		}
-		p.obstacles, blocked = append(p.obstacles, o), blocked || now-o.since < 3*p.Link().Repair()
+		p.obstacles, blocked = append(p.obstacles, o), blocked || !p.settled.Has(id) && now-o.since < 3*p.Link().Repair()
 	}
 	for _, n := range p.Table.Neighbors {
 		if !n.InOrder() && !n.Joining { // one that is joining denies nobody, and has this gateway wait in any case
 			note(n.ID)
+		} else if !p.Self.Joined && p.Table.Anchored() {
+			p.settled.Add(n.ID, now, maxFormer)
 		}
 	}
 	p.eachUnheld(note)
@@ -135,7 +140,7 @@ func (p *Place) eachUnheld(note func(skipplus.ID)) {
 func (p *Place) Since() base.Time { return p.since }
 
 // GiveUp says that the place found so far does not count.
-func (p *Place) GiveUp() { p.since = base.Never }
+func (p *Place) GiveUp() { p.since, p.settled = base.Never, nil }
 
 // Obstructed reports whether some gateway in range did not hold this one at the last review.
 func (p *Place) Obstructed() bool { return len(p.obstacles) > 0 }
