@@ -1,6 +1,6 @@
 # Requests near a slow gateway are refused for over 10 s
 
-Status: open. Two causes are fixed.
+Status: open. Four causes are fixed.
 
 **Found by** the fault search, `--mode clean --shapes faults --vary links`. A model traced it.
 
@@ -10,11 +10,15 @@ Status: open. Two causes are fixed.
 |---|---|
 | With under seven neighbors a link is never measured. Loss from its own queue then doubled every datagram, which kept it full. Even the origin's own id was refused | Fixed: no copies on a busy, lossy link that has no known rate. Seeds 58, 240, 346 and 492 pass |
 | The best kin of an absent id and its likely neighbors had all just restarted, so the query never reached the one gateway that still had tenure | Fixed: a best kin that is joining also asks the nearest acknowledged neighbor on each side. In 60 replays of seed 18, 18 failed before and 12 after, and the request that failed first in 11 of them no longer does. Seed 103 fails 33 and 32 |
+| A run that all other neighbors held was still on probation at one, and so gave no word | Fixed: probation ends once most views list it. Seed 18 failed 57 of 150 replays before, and 34 after |
+| A joiner was placed only at a moment when all in its range held it, and lost its place whenever a holder's view was on its way. Beside a few crash loops it never gained tenure | Fixed: each must have held it once, and it then takes the full wait. The model check passes with a rule that is laxer still. Seed 18 failed 31 of 150 replays before, and 24 of 300 after |
 | Those who could deny an absent id have no tenure for it, since they have just joined, paused or lost neighbors. That is six of the seven, judging by their requests and faults. The seventh is a range beside gateways that are joining | Open. A denial rests on that wait |
 | [A pause beside a storm](k23-starved-machines-hold-up-answers.md) put off all verdicts | Fixed |
 
 **Cost.** In real bad weather, a fleet too small for trains sends no copies under load.
 
-**Tried in vain.** Ranking slow kin where no other is known gave 10 failing runs in 500, against 8.
+**Tried in vain.** Ranking slow kin where no other is known gave 10 failing runs in 500, against 8. Better guesses at a first round trip took seed 18 from 24 of 300 to 21.
+
+**Not tried.** The one acknowledged gateway could deny an id that its own roster lacks. But one roster may be behind, which is why a range needs two.
 
 **Test.** `TestNoCopiesOnABusyLossyLinkThatWasNeverMeasured`. `TestNothingIsRefusedForLongNearASlowGateway` is expected to fail.
