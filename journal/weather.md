@@ -11,7 +11,7 @@ Each suspect cost calls, answers and vetoes. Those filled the radios, a full rad
 
 ## Each change
 
-Each row adds to those above. The middle rows were measured with vetoes off, since those were [being rebuilt](pleas.md).
+Each row adds to those above. The middle rows were measured with vetoes off, since those were being rebuilt.
 
 | Gave up | `mixed-storm` | `storm-weather` | Also |
 |---|---|---|---|
@@ -43,7 +43,7 @@ Most seeds collapse somewhere, and nearly all give-ups are for one or two popula
 | Vetoes on the falsely doubted were half of all bytes | The first row above, and vetoes off | 691153, first 40 s: 36,421 to 29,113 |
 | A popular id on a satellite never asked to be spared, since one view called it narrow. Its keepers had one call in flight | Nearly all views must say so. Keepers call once a rest | First 27 s: its link went from 374% to 159%, but give-ups only from 8,033 to 7,527 |
 | Beside a jam, each accuser needed 31 tries, 300 ms apart | Two accusers share them | Seed 3 at 300: 2,610 to 1,605. Seed 6: 475 to 539 |
-| Gateways that restarted in weather took it for a jam | [The pacer's](jams.md) | Seed 11 at 300: 1,185 to 29 |
+| Gateways that restarted in weather took it for a jam | A known rate among sound neighbors rules that out | Seed 11 at 300: 1,185 to 29 |
 
 Two causes are open. A lookup through a keeper of a satellite in a squall takes longer than one attempt. And feeders on 64 kbit/s that lose members under a crowd stay full for as long as that lasts, over a third of it with queries.
 
