@@ -24,3 +24,10 @@ func TestNeighborsThatRestartInTurnCostAJoinerOnlyTheFullWait(t *testing.T) {
 		t.Errorf("acknowledged: %v, after %v", r.Self.Joined, took)
 	}
 }
+
+func TestAJoinersWaitDoesNotBeginWhileOneInRangeHasNeverHeldIt(t *testing.T) {
+	r := newRig(t, false, near, edge)
+	r.Show(near, inside)
+	r.Pass(2 * r.Tenure.Repair())
+	r.mustBeJoined("after twice the wait", false)
+}
