@@ -102,11 +102,51 @@ Real agents, 60 on two cores of a machine that was otherwise overloaded, in turn
 | `storm`: CPU, s | 15.6, 16.0, 16.3 | 21.0, 21.6, 20.6 |
 | A warm center's CPU for an answer by HTTP; in a batch; by DNS, µs | 166; 61; 79 | 146 and 158; 68 and 62; 82 and 81 |
 
-So the aims of 5% for storm p99 and 25% for CPU are **missed** there. The slow run was not traced. Neither `make bench` at its own size nor a center's 20,000 lookups a second has been run.
+So the aims of 5% for storm p99 and 25% for CPU were **missed** there. The slow run was not traced.
+
+### On real sockets among 1,000
+
+`go test ./cmd/fernmoor -v -run RevocationsAreTimed -revoke-among 1000`, once, on two cores. The gateways share one process, with real data folders, imitated field links and field load. None of 52,343 requests about others failed.
+
+| | In force everywhere | The old keys are useless |
+|---|---|---|
+| One revocation | 2.7 s | 43 s |
+| At gateways that return with an old and an empty folder, from their start | 4.6 s | 4.7 s |
+| One on each side of a cut of 75 s, from the heal | 2.6 s | 44 s |
+
+Until the keys had changed after the heal, gateways asked only about their own side. The sides cannot read each other for the first 12 s or so.
+
+### CPU
+
+In that run, checking signatures took 19% of all CPU, signing 2%, putting certificates together and parsing them 4%, and decoding each datagram twice more about 2%.
+
+| Change | Its own gain |
+|---|---|
+| A short certificate is filled into a form, and not parsed | It now costs one signature's check, 90 µs. It was 1.4 times that |
+| The guard decodes only the kinds that concern it, and signs its address anew only once an audit | Not timed. That was up to 5,600 of 38,000 signatures in `mixed-storm` |
+| Lost: leaving a neighbor's further proofs unchecked | 16,135 checks became 16,156 |
+| Not built: one cache of certificates for a whole process | It would help the benchmark's embedded fleets, and no gateway on a pole |
+
+`fernlab bench --gateways 150 --seed 691152` was run once each on two cores, after only the first change. Storm p99 was 2.65 s with a key and 2.56 s with certificates. CPU was 168 and 210 s, which is **25.6% more, and a miss**.
+Its lookups are nearly all an origin's first of that gateway, so those for a CPU-second fell from 4,680 to 2,235.
+
+### A center
+
+On a quiet machine, `fernlab cost --center --gateways 600` gave 20,000 and 25,000 uneven lookups a second with a key, and **12,700 and 12,500** with certificates, with the center partly idle.
+No proof was the cause. 60% of the members were shielded before any load, so their lookups went through keepers. Their first start, with all its signatures in one process, had left them round trips of up to a second.
+By reading, neighbors then mark them as narrow until the next sweep, and the lab measures 3 s after the join.
+
+| On two busy cores, a second | Uneven | Pipelined | Batch |
+|---|---|---|---|
+| Key | 5,400 | 13,200 | 22,500 |
+| Certificates, three runs | 3,300 to 5,700 | 630 to 830 | 2,400 to 4,600 |
+| Certificates, 170 s after the join | 8,100 | 8,000 | 15,100 |
+
+Untried: a gateway that finds itself marked, and is quick again, could tell those who mark it at once.
 
 ## Left open
 
-- The exchange of keys uses no relay. A gateway with no key must reach some member directly.
+- No relay passes the exchange of keys on. A gateway behind a block asks its relay itself.
 - A gateway that has checked 60,000 others keeps an estimated 10 MB for that, which was not measured.
 - [Retirements are unsigned](bugs/n-retirements-need-no-proof.md), so a member can retire a dark gateway or undo that.
 - A model that did not write it has tried it on real agents. Another has [reviewed the design](identity-review.md).
