@@ -37,6 +37,21 @@ The agent and the Go client shared two cores. The time is from when the list was
 | 330,000 | 48,000 | 6.8 s | 53 MiB |
 | 390,000 | 48,000 | 5.4 s | 56 MiB |
 
+### A storm that the agent sees
+
+Three cores could not start more than about 5,000 real gateways. So in `TestAStormThatAnAgentSeesIsStoredAndReplayed` a real agent watches a simulated fleet through a socket. Then 12,000 that lie side by side lose power.
+
+| Fleet; the agent's budget | Each death was served within | Replaying all 37,000 or 38,000 events | The agent's peak |
+|---|---|---|---|
+| 26,000; 1,024 | 1.8 s of the agent's knowing | 1.5 s | **Over 103 MiB** |
+| 25,000; 128, with less garbage allowed for the watch, twice | 1.0 s | 0.8 and 0.9 s | **64 and 73 MiB** |
+| The same, with the ordinary soft limit until clients need more | 1.8 s | 1.1 s | 55 MiB |
+
+It found that a raised budget let the heap grow to five times a wide watch. The history added up to 12,000 dark in each run.
+
+It does not time the verdicts. Two cores simulate that storm six to ten times slower than it happens, so the agent had all after three to five minutes, which were 20 to 47 s by the fleet's clock.
+With nearly half of the fleet dead the agent also counts as cut off, so the test's last step, a complete picture, was not reached at that size. It has not been run among 60,000.
+
 `outage --history` holds its outages, to print them in the order of their start. For 195,000 it took 276 MB, and 166 MB without their ports.
 
 ## The forwarder
@@ -69,4 +84,4 @@ Labels had been quoted as Go quotes them, which was harmless while none held a u
 
 The image is written by go-containerregistry. No engine was at hand, so skopeo reads it back, and the test starts the agent in its files, as its user.
 The bill of materials comes from what the linker recorded in the programs, and so needs no network. The programs for Windows and macOS have been built and never run, and no Grafana has drawn the dashboard.
-`go install` of a URL cannot work, since the module's path names no host.
+`go install` of a URL cannot work, since the module's path names no host. The manual's commands clone first, and were tried against a git daemon.
