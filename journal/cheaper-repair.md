@@ -34,7 +34,7 @@ Probing only beside suspects pays in a clean storm. In others it cost answers: a
 | 0.5.0 | 1,329 | 1,325 | 105 | 245 |
 | Now | 1,155 | 885 | 144 | 197 |
 
-So a death misses its target of 950. Upkeep is what is sent under load outside the 15 s after a fault. Its rise was not traced.
+So a death misses its target of 950. Upkeep is what is sent under load outside the 15 s after a fault. [Both were taken up later](gathered-views.md).
 Idle traffic was not worked on: the probes of the two adjacent neighbors alone take 60 bytes a second, and rarer ones would delay every quiet verdict.
 
 ## CPU

@@ -7,7 +7,7 @@ Status: open. It is shown at 32,000.
 **How it shows.** `rejoin` and `black-start` have never been simulated to their end at 60,000, and one run of `black-start` at 16,000 broke P9.
 
 **Cause.** Their traffic [grew faster than n log n](../simulator.md#mass-joins-and-cold-starts), mostly for the roster, which [has been redesigned](../roster-spread.md).
-`black-start` now keeps every promise at 8,000. At 60,000 it [refuses nearly all ranges for 35 s](../cold-start.md#at-60000-black-start-refuses-ranges-for-35-s), since newcomers keep rosters from being trusted.
+`black-start` now keeps every promise at 8,000. At 60,000 it [refused nearly all ranges for 35 s](../cold-start.md#at-60000-black-start-refused-ranges-for-35-s), since newcomers kept rosters from being trusted. That is mended.
 On real sockets, `storm` and `rejoin` at 60,000 [overloaded 320 cores](../full-size.md).
 
 **Done.** `fernlab sweep rejoin --gateways 32000 --seed 3902`, on the core of 5fbade75, took 53 minutes on two cores. It kept every promise.

@@ -4,7 +4,7 @@ Testers, all of them models, saw these or found them by reading. None has been f
 
 - These deny the living, and are not traced: `walls` 100191 (16 replays of 16), 100251 (10 of 24), 100255 (7 of 24), 69115600024 and 700108, and `bridges` 8830106. So did `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, on a build whose Syncs were 10 bytes longer.
 - `storm-random` seed 691153 gives up 98,471 requests at 1,000 gateways. `links-random` 733102 breaks P4 once and P9 seven times. `fernlab jams` seeds 720015, 720153 and 720475 end with a third more traffic than they began with.
-- `fernlab bench` gives 6,328 lookups for a CPU-second at `375eaa49`, against 9,784 on 0.5.0. Upkeep under load at 8,000 rose from 105 to 144 bytes a second.
+- `fernlab bench` gives 6,328 lookups for a CPU-second at `375eaa49`, against 9,784 on 0.5.0.
 - Among 21 real agents with 68 requests a second and 56 watches, 80 to 93% of attempts were refused as overloaded for 20 s after a nearly even cut had healed, in 2 runs of 2. The last ended within the promised 30 s. 0.4.0 refused none there, but denied wrongly earlier in its one run. Two attempts to repeat it, at 68 and 220 requests a second, had no refusal after the heal on 0.5.0 either. It is probably one of [the jams](../jams.md).
 - At 10% loss in the whole fleet, a crash took about 16 s to be denied in 5 of 7 kills, against 3 of 9 before lost tries were sampled. Idle traffic rose by half or more.
 - With one gateway at 75% loss, `FernmoorRepairStuck` fired on nine healthy gateways. `outage` with two agents that disagree on 6,400 retirements listed them rightly, but exited 3 at its timeout.
@@ -12,7 +12,7 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - A narrow downlink alone, with a deep queue, kept a real agent jamming under 15 requests a second. In 15 simulated runs it did not.
 - With `--mode garbage --vary links,budgets,pairs,watchers --shapes faults`, seed 83000228 misses its repair in 6 replays of 10, and 83000364 is refused in a settled fleet in 3. Both have gateways that may send 8 or 16 datagrams a second, and pass all 10 on default budgets. Clean seed 39001433, where all watch one another over slow links and IPv6, passes the bound of 400 bytes a second for idling in 17 replays of 40, with up to 590. Without its watches it takes 150, and sampling half as often changed nothing.
-- Garbage seed 520336 (`--shapes faults`), with budgets down to 8 datagrams a second, misses its repair in every replay: two pointers have not drained after 90 s.
+- Garbage seed 520336 (`--shapes faults`), with budgets down to 8 datagrams a second, misses its repair in 3 replays of 15. All tables are exact after about 30 s. One gateway that may send 8 a second then stays full, mostly of calls for others, so its hand-offs and tries do not end. By reading, a confirmation that comes after the next offer counts for nothing. No fix was tried.
 - A storm among 1,000 repairs in 4.7 s in the simulator, against 3.6 s on 0.4.0. That is about the second which verdicts now allow for ARP. The rest of the 7.3 s on real processes is not traced.
 - A link that narrows while it idles still fills a deep queue once, for about 30 s. After a narrow spell, the rate was still read as an eighth of the true one 90 s later.
 - A gateway on a field link now and then takes itself for lossy by chance: the estimate remembers about 24 tries, and three or four lost ones take it over 12%. Among 400 under a crowd, that happened 50 times in three runs. If it then dies, the neighbors that it has told take 5 to 7 s over its verdict. That was the cause in one traced failure of `TestAPopularGatewayDropsItsDeadNeighborsAsSoonAsAnyOther`, which fails on 1 seed in 20. A longer memory would also be slower to see true loss, which denials rest on.
