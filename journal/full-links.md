@@ -42,7 +42,7 @@ These runs are on an earlier core, which broke P9 300 times on that seed.
 | The patch: it stops after 4 s without a prompt echo | 179; 33 s | 383 |
 
 The channel's load then stays near 100%, which is the aim. But weather delays every echo too, and no passive reading told the two apart. A gateway would have to know that its channel is shared.
-It could learn that while idle, by timing a probe that leaves during an adjacent neighbor's train, and keep it on disk. That was not built, and is the next thing to try.
+It could learn that while idle, by timing a probe that leaves during an adjacent neighbor's train, and keep it on disk. That was not built, and is the next thing to try. [A later design](shared-channels.md) yields without it.
 
 ## What else failed
 

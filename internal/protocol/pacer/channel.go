@@ -19,8 +19,8 @@ const (
 	sharedRate, sharedReviews = MaxRate - 1, 1 << 18
 	// An echo on an idle link counts for one part in scatterWeight. One that is steadyWithin the quickest halves the scatter.
 	scatterWeight, steadyWithin = 16, 15 * time.Millisecond
-	// Weather gives ceilings to a far smaller share of the fast neighbors than someSharing.
-	someSharing = 0.2
+	// These are shares of the neighbors.
+	someSharing, manySharing = 0.2, 0.4
 )
 
 // Shared reports whether the link is fast and has jammed all the same, so that others must be using it too.
@@ -37,11 +37,6 @@ func (p *Pacer) AmongChannels() bool {
 
 // ChannelFull reports whether the last echoes have all waited, on a link that this gateway could not fill.
 func (p *Pacer) ChannelFull() bool { return p.jam.queued >= queuedEchoes && p.mayBeShared() }
-
-// collapsing reports whether a link that was fast is full and losing most tries. No train gives a true reading then.
-func (p *Pacer) collapsing() bool {
-	return p.capacity.measured > 0 && p.ChannelFull() && p.jam.points > jamPoints/4
-}
 
 // followChannel takes in a round trip. All on a channel see its one queue, so each finds its part with no word from the others.
 func (p *Pacer) followChannel(took, quickest base.Time) {
@@ -70,9 +65,9 @@ func (p *Pacer) followChannel(took, quickest base.Time) {
 }
 
 // takesAfterNeighbors reports whether the ceilings of others are reason enough for one here, before anything is lost.
-// This link must have been steady, or ceilings would spread through all who are in weather.
+// They must be many, and this link steady, or ceilings would spread through all who are in weather.
 func (p *Pacer) takesAfterNeighbors() bool {
-	return p.jam.sharingPeers > someSharing && p.ChannelFull() && p.jam.scatter < steadyWithin
+	return p.jam.sharingPeers > manySharing && p.ChannelFull() && p.jam.scatter < steadyWithin
 }
 
 // hearTry counts the tries that a neighbor has sent in vain before this one. A channel that is offered

@@ -57,7 +57,7 @@ func (g Gauge) wantsTrain() bool {
 // All who share a channel are in trouble at once, so their trains would fill it, and each would find it fast. A join needs all of a narrow link.
 func (g Gauge) trainWouldJam() bool {
 	c := g.capacity
-	crowded := !c.slow() && (g.pacer.jam.amongFragile() || g.pacer.collapsing())
+	crowded := !c.slow() && g.pacer.jam.amongFragile()
 	joining := !g.self.Joined && g.self.Listed > 2*feederSize
 	return c.measured > 0 && (crowded || joining) && (g.self.Now-c.easyAt).Abs() < troubleGap
 }
@@ -173,7 +173,7 @@ func (g Gauge) readTrain() {
 	c.audit(g.self.Now)
 	c.train.lag = max(c.train.lag, g.self.Lag)
 	reading, ok := c.train.read(c.rate(), g.weather(), c.lastFilled(g.self.Now) && g.pacer.queue.usual() < fillingDelay) // a long path may have passed for a queue
-	lost := !ok && g.troubled() && !g.pacer.collapsing() && g.pacer.queue.passedAt > c.train.leftAt
+	lost := !ok && g.troubled() && g.pacer.queue.passedAt > c.train.leftAt
 	if !ok && g.troubled() && !g.pacer.Slowed() {
 		c.gap = min(c.gap, gapGrowth*firstGap) // it has confirmed nothing, and nothing else paces the link
 	}
@@ -188,7 +188,7 @@ func (g Gauge) readTrain() {
 	if q := &g.pacer.queue; ok && q.unmeasured && q.usual() >= fillingDelay && reading >= c.most && c.train.passed() >= sameShare*fullTrainBytes {
 		c.keep(0) // a whole train has met no limit on a long path, so that had passed for a queue
 	}
-	ok = ok && !g.pacer.collapsing() && c.train.lag < base.LongPause && c.borneOut(reading)
+	ok = ok && c.train.lag < base.LongPause && c.borneOut(reading)
 	if first := c.measured == 0; ok && c.adopt(reading) {
 		if first && c.slow() && !g.AmongJams() {
 			g.pacer.jam.ceiling, g.pacer.jam.points = 0, 0 // the rate explains the loss

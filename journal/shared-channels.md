@@ -1,0 +1,100 @@
+# A feeder that shares one channel
+
+## What must cross it
+
+A feeder of 50 to 60 on 1.2 Mbit/s leaves each gateway 2.5 to 3 kB/s, which is about 30 datagrams a second. Calm requests take 15 to 20% of the channel.
+A storm's repair costs a member about 33 kB and a return 40, [if nothing is lost](full-links.md). So the channel is full for 14 to 20 s, however well that is paced.
+Requests about the dead must wait for some of it. P9 asks only that the others do not, and those would fit five times over.
+
+They were refused all the same: 913 times on seed 733101 at 1,000. A count of the fullest channels by message showed that many refusals came when the load was back near 100%.
+A jam's ceiling of 1 kB/s held lookups too, so a range took 4 s just to send. Its gateway then said that it was narrow, so only its neighbors might call it, and those rested for seconds.
+
+## The rule
+
+**On a fast link that has jammed, the ceiling holds only repair, and follows the channel's queue.** All members see that one queue in their echoes, so they share one budget with no word about it.
+Each late echo takes a tenth off, and each prompt one adds 8%. Lookups keep 16 kB/s, and echoes wait for nothing.
+
+That alone moved the jam. Requests for the dead then took 120% of the channel, and held up the verdicts that they waited for. So there are three ranks: requests that can be answered, then repair, then polls for a verdict.
+Among such channels a keeper promises word in 3 s, a range's retries share one collector, and that begins no round while the last waits for the dead.
+A member introduces itself with one query a second, where each of its holders did.
+
+These are single runs of `shared-channel` at 400 on seed 71002, with 23 kbit/s a member. Each row leaves one part out. Give-ups in this table count the requests that the measure leaves out too.
+
+| | Gave up | P9 | MB |
+|---|---|---|---|
+| Before | 1,355 | 142 | 85 |
+| All parts | 541 | 3 | 53 |
+| A member still says that it is narrow | 1,019 | 50 | 67 |
+| Its holders still introduce it | 1,073 | 50 | 63 |
+| The ceiling follows loss alone | 845 | 23 | 62 |
+| Echoes wait under the ceiling | 940 | 0 | 53 |
+| A member asks for no collector | 832 | 11 | 59 |
+| A collector goes on with its rounds | 752 | 6 | 56 |
+| A keeper promises word in 1 s | 587 | 4 | 53 |
+
+## What failed
+
+One seed's P9 can vary tenfold between similar builds, since it depends on the state in which the cold start leaves the fleet. These are at 1,000 on seed 733105, unless they say otherwise.
+
+- Telling each member that it shares, with none of the care that a ceiling brings to verdicts and relays: the channels never recovered (400 gateways).
+- A floor of 1.6 or 2.2 kB/s for repair: 108 to 119 violations, against 34.
+- Quick repeats of a range's calls, and keepers that call suspects: 33 against 34.
+- Sending a lookup's retry straight to its keeper: 10 against 14, from a common start.
+- Handing ranges to a neighbor off the channel: 14 against 13. It probably made several collectors of one, as the quickest neighbor kept changing. One collector for all retries gave 2.
+- Holding back only those with many squeezed neighbors: 200. Outsiders must hold back too.
+
+## Weather looks the same
+
+Delay and loss do not tell a full channel from rain, and three versions made other storms refuse.
+
+| Version | Cost |
+|---|---|
+| Any try after the third counts as lost | `storm-weather` at 300 gave up 3,373, against 120. Only gaps in the tries' numbers count now |
+| Late echoes alone space the tries, and slow links may be shared | `storm-weather` at 1,000 gave up 143 and `mixed-storm` 141. They give up 79 and 55 without that |
+| A gateway takes a ceiling when its echoes are late and a quarter of its neighbors are fragile | Ceilings swept the fleet: `mixed-storm` at 300 gave up 391, against 15 |
+
+So delay counts only beyond what the idle link shows, and only among neighbors that have ceilings on fast links. A ceiling is taken on their example only if they are two in five.
+
+## A denial
+
+One build denied a living gateway. A gateway on a fast link had gained a stretch 3.8 s before, and took itself for the best kin, since a closer one was jammed. Nobody had yet been able to tell it who ran there.
+Among jammed channels, tenure now takes at least 8.6 s. That is three exchanges of 2 s, which is an estimate and no bound.
+The same run gave up on the living 12 times. Most were tried by gateways that had heard nothing from them for 14 s, probably since answers to strangers waited under the ceiling. Those no longer do.
+No run of the scenario since has denied or given up a living gateway.
+
+## The first jam is not cured
+
+The scenario's storm comes 10 s after a cold start, which has left most gateways a ceiling. Those fade in ten minutes.
+We cleared them just before the storm, at 400. On the core before this work, two thirds of the living members still had no ceiling 20 s later, as hardly an echo got through. That run was stopped for time.
+At 1,000 a calm fleet without ceilings collapsed by itself within 5 s: one false alarm's probes took a channel from 50 to 520% in a second.
+
+So tries that fail to arrive now count toward a jam, and a gateway that has seen one saves that with its rate. That is not enough.
+
+| At 400, for 38 s from the storm | Gave up | P4 and P9 | Living given up |
+|---|---|---|---|
+| Nobody has a ceiling | 4,672 | 1,544 | 11 |
+| Half of the members remember | 3,285 | 678 | 15 |
+| The same, and the rest follow the example of a fifth | 1,481 | 236 | 0 |
+
+Nobody was denied in these. In the first, the channels were still offered 200% at the end, and lost trains had erased the memory of all but a tenth.
+The other rows have [a patch](shared-channels-memory.patch) that stops the erasing, and the last its lower threshold too. It is not merged, since `storm-random` at 300 then gave up 4,900, against 2,752.
+What is needed is a measurement that weather cannot fake, made before any storm: an adjacent neighbor's echo that is timed to leave during this gateway's train.
+
+## Joins on narrow links
+
+A trace of the slowest radio in `mixed-storm` showed 13 kB of trains on a link of 9.6 kB/s, a ceiling that its rate made needless, and then 3 s in which it asked for views that its neighbors would not send while their probes were open.
+A joiner with a known rate now sends no train, and takes loss for a jam only among fragile neighbors. A retry carries the view that it has asked for.
+
+| Join p99, seed 691152 | At 300 | At 1,000 |
+|---|---|---|
+| Before | | 17 s |
+| No jam for a known rate | 13.6 s | |
+| And no trains | 12.8 s | |
+| And the view | 10.5 s | 12.6 s |
+
+About 4 s of that is the tenure's timer. Fewer relays for a joiner with a long round trip gave 11.9 s at 300, and were dropped.
+Dropping ceilings that lie above a slow link's rate has a cost: with them kept, and the older test for jammed neighbors, `storm-random` at 1,000 gave up about a fifth fewer.
+
+## Where it stands
+
+[K18](bugs/k18-shared-channels-jam-after-a-storm.md) has the figures of five fresh seeds.
