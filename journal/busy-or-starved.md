@@ -1,1 +1,78 @@
-# Busy or starved
+# Busy or starved: a fleet that is short of CPU
+
+## The problem
+
+At 60,000 on real sockets, repair fills the cores for a few seconds, and the fleet then [stayed overloaded](full-size.md). 1,500 gateways in three processes on one core showed the same, so we counted every datagram there by kind and second.
+[The old rules](short-of-cpu.md) were made for an agent beside a runaway process, and four things in them fed on lag:
+
+| Cause | How it showed |
+|---|---|
+| Once two neighbors lagged, every suspect got 8 s more | Trials took 9 to 17 s, while clients asked again and again |
+| Each gateway told all its neighbors of its lag, and answered an accusation to all of them through a third | Each was over a quarter of all datagrams at its peak |
+| Lag passed for a block. Views were unfinished and tries unanswered, so gateways took themselves for bridges, and vetoed all their neighbors | In `garbage`, 38,000 veto messages a second, and rising |
+| Nothing limited the repair that was under way | Turns came over 2 s late, which voids every proof of life, and so makes more work |
+
+## The rules
+
+**A gateway states the stall that it expects.** The driver gives the core its process's CPU time, and so its *share* of a core. A process that has a fair share is *busy*: its next wait is at most twice its last.
+One with almost none *starves*: 50 ms of work, such as a collection of garbage, keeps it silent for 50 ms over its share. That fits the stalls that we had seen, of 3 to 8 s at 60 to a core and 20 to 30 s beside a runaway process.
+`safety.NextStall` is the sum of the two, bounded by 128 times the square of the lag, so that a hiccup costs little.
+
+| A suspect gets | When |
+|---|---|
+| The stall that it stated, up to 3 s, or as much as a second gateway now expects | Always |
+| Twice the second longest lag around, less a fade | Always. A busy gateway tells all its neighbors only from a lag of 750 ms |
+| 1 s | For 4 s after one began to starve |
+| The second longest stall around, up to 8 s, or 20 s if four starve | For 4 s after two began to starve together |
+
+The judge's own lag is no longer part of it, which settles [a bug](bugs/n-stalls-put-off-verdicts.md).
+
+**Lag makes no traffic.** Every timeout includes it. A gateway that lags answers all who wait in each turn, those first who have waited longest. It tries few relays, and lodges no veto for what lag explains.
+A veto's way to the kin of its id forks three times at most. Word of a busy neighbor is kept for 16 s, so that it is not doubted anew.
+
+**Repair goes at the processor's pace.** Beyond a lag of 400 ms, a gateway sends four datagrams that can wait in the time by which it is over.
+
+**Deadlines are kept.** While lag recurs, a request ends one lag early, or three in a process that is kept from running, by a third of its time at most. A loop rings deadlines every millisecond. It used to after 16 visits, which could take a second.
+
+## Each step
+
+These are single runs on one core of a machine whose others were busy. The same build varied by a factor of two, and by far more while other work ran on that core. The figures are requests that gave up.
+
+| Real sockets | `storm`, 1,000 | `storm`, 1,500 | `garbage`, 1,500 |
+|---|---|---|---|
+| Before | 220 | 1,189; 2,577 | |
+| Stated stalls | 0 | 831 | |
+| Deadlines rung by time, and no news from the busy | | 416, none late | 14,345, never exact |
+| No vetoes for lag | | | 13,024, never exact |
+| Timeouts with lag | | | 13,750, never exact |
+| All echoes in each turn | | | 11,892, never exact |
+| Pacing by the square of the lag, from zero | | 555, and the storm was never exact | 2,655, never exact |
+| Pacing from 400 ms, and the longer memory of the busy | | 174 | 1,406, exact in 30 s |
+| That pace, three times as slow | | | 1,314, exact in 38 s |
+| The chosen build, while a test suite shared the core | | 6,140 | |
+
+The simulator repeats exactly, so it settled the smaller rules. Its scenario is `storm` at 1,000 with `"machines": {"gateways": 100, "speed": 0.09, "one_process": true}`.
+
+| Simulated | Gave up | Living evicted |
+|---|---|---|
+| Before | 935 | 0 |
+| Stated stalls, and no vetoes for lag | 209 | 1 |
+| No answer to all from the busy | 73 | 3 |
+| Timeouts with twice the lag, and all echoes in each turn | 260 | 25 |
+| Word of the busy kept for 20 s, in place of 4 s | 123 | 0 |
+| Pacing, and timeouts with the lag once | 94 | 0 |
+| After other changes to the core | 196 | 6 |
+| Echoes in turn | 197 | 0 |
+
+At 60,000 on 150 machines, all but the last took `storm` from 45,089 requests that gave up to 55.
+
+`storm-crowded` at 480, with its 60 processes on cores slowed to 0.11, went from 44,959 to 5,771, and to 4,104 with fewer relays. The living that were evicted went from 5,983 to 2.
+It still jams in the return, and stays so. Each process there gets a sixtieth of a core, however popular its id.
+
+## What failed, and wrong guesses
+
+- **Letting the two worst stalls count for as long as they are stated.** Two gateways that stutter all day then slow every verdict around them. So does counting one onset beside one that stutters.
+- **5 s in place of 8 s for those who may share a machine.** That would keep P9, but one of two runs beside runaway processes evicted 58 of the living, and denied 3.
+- **Letting a suspect's own 20 s stand while any two neighbors lag.** The dead were still on trial 30 s after the processor had come back.
+- **We took an eviction of a busy hub for a long stall.** It had a turn every 0.7 s. All its neighbors had been heard in that turn, so their order fell to their ids, and the budget never reached the highest. The answer to all had hidden this.
+- **A second more for every lone suspect** ([patch](busy-or-starved-lone.patch)) covers a first stall of 3.2 s, as 0.5.0 did. But far neighbors see a storm's dead as lone: at 1,000, the p99 of dead ids in `storm` went from 2.9 to 3.2 s, and at 300 `one-crash` went from 2.65 to 3.47 s.

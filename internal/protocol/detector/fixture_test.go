@@ -112,7 +112,7 @@ func (o *observer) sync(n *overlay.Neighbor, m wire.Sync) {
 
 func (o *observer) step() {
 	o.Self.SetClock(o.Self.Now + 10*ms)
-	o.Detector.Own.TellLag()
+	o.Detector.TellLag()
 	for _, n := range slices.Clone(o.Table.Neighbors) {
 		if c := n.Challenge(); c.Open() && !o.silent[n.ID] && o.Self.Now >= c.FirstAt+o.roundTrip {
 			o.sync(n, wire.Sync{Echo: c.Nonce, Lag: o.lag[n.ID], Stall: o.stall[n.ID], Slack: o.slack[n.ID], Slowest: o.slowest[n.ID]})

@@ -77,7 +77,7 @@ func TestAPoorLinkIsTakenForABlockOnlyOnceThatHasLasted(t *testing.T) {
 	}
 	r.wait(time.Second)
 	heard := func() { r.testimony(wire.Testimony{}, 0, right[:2]...) }
-	if named := r.pass(safety.VetoEvery-step, heard); len(named) > 0 {
+	if named := r.pass(safety.VetoEvery-step, heard); slices.Contains(named, stranger) {
 		t.Errorf("it named %d at once", named)
 	}
 	if named := r.pass(safety.VetoEvery, heard); !slices.Contains(named, stranger) || r.Covers(right[0]+1, r.Stack.Self.Now, base.LongAgo) {
@@ -142,11 +142,38 @@ func TestAnotherPleadsOnceTheRenewalsStop(t *testing.T) {
 func TestWordFromAcrossACutCoversAllThatWereLost(t *testing.T) {
 	for _, cutOff := range []bool{false, true} {
 		r := bereft(right[0])
-		r.cutOff = cutOff
-		r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address)
-		r.pass(3*step, idle)
+		r.CutOff = func() bool { return cutOff }
+		r.pass(4*step, func() { r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address) })
 		if now := r.Stack.Self.Now; r.Covers(left[0]+1, now-time.Minute, base.LongAgo) != cutOff || r.Covers(left[0]+1, now, now) {
 			t.Errorf("cut off %v: it should cover just those that have not answered since", cutOff)
+		}
+	}
+}
+
+func TestAWallsVetoOpensAHoleWhereverANamedGatewayWasLost(t *testing.T) {
+	for _, walled := range []bool{false, true} {
+		r := bereft(right[0])
+		if r.told(right[0], 0, wire.Veto{Bridged: true, Walled: walled}); r.Covers(right[0]+1, r.Stack.Self.Now, base.LongAgo) != walled {
+			t.Errorf("walled %v, a hole: %v", walled, !walled)
+		}
+	}
+}
+
+func TestAHealOpensNoHole(t *testing.T) {
+	r := bereft(right[:3]...)
+	r.CutOff = func() bool { return true }
+	r.testimony(wire.Testimony{}, 0, right[:3]...)
+	r.OnTestimony(repairtest.From(right[0]), &wire.Testimony{})
+	if r.pass(time.Second, idle); r.Covers(right[1]+1, r.Stack.Self.Now, base.LongAgo) {
+		t.Error("those that have yet to answer pass for a wall")
+	}
+}
+
+func TestNoVerdictIsLeftToOutrunTheProof(t *testing.T) {
+	for _, unpaced := range []bool{false, true} {
+		r := bereft(right[0])
+		if r.testimony(wire.Testimony{Weak: true, Unpaced: unpaced}, 0, right[0]); !r.Names(right[0]) || r.Names(stranger) != unpaced {
+			t.Errorf("unpaced %v: it names %d at once", unpaced, slices.Collect(r.All()))
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 	}
 	for i := range v.crossings {
 		if c := &v.crossings[i]; c.id == from.ID && len(m.Heard) == 0 {
-			c.answered = true
+			c.answered, v.mendedAt = true, v.Self.Now
 		}
 	}
 	if len(m.Heard) == 0 {
@@ -46,14 +46,18 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 			continue
 		}
 		if c := v.cross(named.ID, from.Address); c != nil {
-			if c.firstHeardAt == base.Never && c.unexplained {
+			if c.firstHeardAt == base.Never {
 				v.OnVouched(c.id) // its verdict would not wait for the proof
 			}
 			c.firstHeardAt, c.heardAt = min(c.firstHeardAt, heardAt), max(c.heardAt, heardAt)
 		}
 	}
+	// No verdict waits for a link that nobody knows to be narrow, so there is no time for a proof.
+	taken.Proved = m.Proved || m.Unpaced && !v.unpaced() && !v.Pacer.Lossy() && slices.ContainsFunc(taken.Heard, v.belies)
 	if i := slices.IndexFunc(v.testimonies, func(t testimony) bool { return t.from == from.Pointer }); i >= 0 {
-		taken.since, taken.lodgedAt = v.testimonies[i].since, v.testimonies[i].lodgedAt
+		if taken.since = v.testimonies[i].since; v.testimonies[i].Walled || !m.Walled {
+			taken.lodgedAt = v.testimonies[i].lodgedAt
+		}
 		v.testimonies = slices.Delete(v.testimonies, i, i+1)
 	}
 	v.testimonies = append(v.testimonies[max(len(v.testimonies)+1-maxTestimonies, 0):], taken)
@@ -69,13 +73,20 @@ func (v *Vetoes) lodge() {
 		if (now-t.lodgedAt).Abs() < renewEvery || !t.Proved && !slices.ContainsFunc(t.Heard, v.proved) {
 			continue
 		}
-		word := wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Bridge: t.from.Address, Age: wire.SpanOf(now - t.at), Named: []wire.Named{{ID: t.from.ID}}}
+		word := wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Walled: t.Walled, Bridge: t.from.Address, Age: wire.SpanOf(now - t.at), Named: []wire.Named{{ID: t.from.ID}}}
 		for _, named := range t.Heard {
 			word.Named = append(word.Named, wire.Named{ID: named.ID})
 		}
 		t.since, t.lodgedAt = min(t.since, now), now
 		v.spread(&word, v.Self.ID)
+		v.onWalled(&word)
 	}
+}
+
+// belies reports whether another has just heard a gateway that this one has lost for no known reason.
+func (v *Vetoes) belies(named wire.Named) bool {
+	l := v.find(named.ID)
+	return l != nil && l.unexplained && named.Ago.Duration() < safety.LongestFade
 }
 
 func (v *Vetoes) proved(named wire.Named) bool {
@@ -90,10 +101,13 @@ func (v *Vetoes) lodgeHoles() {
 			word.Age, word.Named = max(word.Age, wire.SpanOf(now-c.since)), append(word.Named, wire.Named{ID: c.id, Ago: wire.SpanOf(now - c.at)})
 		}
 	}
-	if len(word.Named) >= wallCrossings || v.stranded {
+	if len(word.Named) >= wallCrossings && !v.mending() || v.stranded {
 		v.spreadBeyond(&word, v.Self.ID, nil)
 	}
 }
+
+// mending reports whether a lost gateway has just answered directly. The others are then likely only busy with the same heal.
+func (v *Vetoes) mending() bool { return v.Self.Now-v.mendedAt < safety.VetoLasts }
 
 // holds is how much silence is put down to a bridge's weakness. That grows with the block's age, so a false one costs little.
 func (t *testimony) holds() base.Time {
