@@ -124,4 +124,4 @@ These are the first 60 s of the return among 2,000, with 300 newcomers, once eac
 We had blamed the pulls for the signs. The first came from a joiner that took its fellows for a crowd that had run apart, since its newer disk listed one that the fleet lacked.
 The last row was not kept: it gains nothing, and would leave a heal without a sign if a joiner were at one end of every new edge. Raising a disk's ids page by page failed a test of large merges, so they are raised after the pull, and only if there are 1,024 at most.
 
-Among 12,000 with 300 newcomers, 3 of 122,000 gave up in the first 50 s, all in the first seconds, before anyone had tenure. That build still raised them page by page.
+Among 12,000 with 300 newcomers, 3 of 122,000 gave up in the first 50 s, all in the first seconds, before anyone had tenure. That build still raised them page by page. A run at 60,000 was stopped at 52 s for want of CPU, and was not judged.

@@ -68,12 +68,21 @@ The last gains too little for the risk to a blocked gateway. Raising no alarm fo
 ## Upkeep
 
 Its rise under load, from 105 to 144 bytes a second, was false alarms: two fifths of a calm fleet's repair. A range that lost two calls named both ids to their holders, and each of those took that for two signs.
-An idle gateway sends 98 bytes a second. 65 of them are the probes of its two adjacent neighbors. Tenure, the roster and watches all time their waits by those, so **the aim of 45 is missed.**
+An idle gateway sends 96 bytes a second. 65 of them are the probes of its two adjacent neighbors. Tenure, the roster and watches all time their waits by those, so **the aim of 45 is missed.**
 
 ## After garbage
 
 With every table replaced, each gateway has few neighbors, and so had twelve helpers try its 24 silent addresses three times a second. That was a quarter of all datagrams in `garbage-only` at 1,000.
 In a fleet whose roster is large, helpers and addresses now come to about 24 to 48 tries. Repair went from 10.3 to 7.7 s, in one run each. The 38.6 s on real agents was not measured again.
+
+## In all
+
+One run each of `storm` at 8,000. The second build also has the other changes of that time.
+
+| | Death | Return | Upkeep, bytes a second | Exact after the deaths; the return, s | Join p99, s |
+|---|---|---|---|---|---|
+| Before | 1,151 | 1,086 | 151 | 3.9; 1.8 | 5.9 |
+| At 49f23295 | 945 | 775 | 124 | 4.1; 1.4 | 5.6 |
 
 ## What is left
 

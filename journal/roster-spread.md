@@ -63,6 +63,8 @@ A fleet gets 5 s from its first edge to another, since those far away cannot kno
 It found no short roster in 600 runs of up to 220 gateways, nor in 80 each with 5% and 50% of 0.5.0. Those were on a build before the last three fixes, and before merges had long rosters.
 A search of fleets up to 1,500 was stopped unfinished, for want of CPU.
 
+After the changes for a black start it found none in 410 more runs, nor in 100 each with 5% and 50% of 0.5.0. In two merges, under six sevenths were trusted at the end: seed 54000, and 53109 with 50%. A new id then cost each bystander 25 bytes.
+
 With the newcomer's wait taken out, it fails 13 mass joins of 20. With signs taken out it still passes 20 merges of up to 220, where digests alone silence everyone within the 5 s. The unit tests cover those.
 
 ## What failed
