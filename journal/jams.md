@@ -53,17 +53,17 @@ The table above shows no gain from the lobby. Its purpose is loads far beyond th
 
 The second row flatters: a fleet of 40 has so few topics that nearly all requests share a search. The last two rows share none. Clients retry for 10 s, so recovery cannot be much quicker there.
 
-This is `fernlab overload --gateways 30 --absent 0.5`, one seed, on the last build. Each build is offered multiples of its own capacity.
+This is `fernlab overload --gateways 30 --absent 0.5 --seed 86`, one run of each build. Each build is offered multiples of its own capacity.
 
 ![Answers against offered load](jams-overload.svg)
 
 | | 0.5.0 | Now |
 |---|---|---|
 | Capacity: 99% within 1.5 s, requests a second | 666 | 2,862 |
-| Answers a second at ten times that: calm; storm | 496; 334 | 7,722; 5,527 |
-| The same, against its best | 88%; 100% | 100%; 100% |
-| Answers in a storm, of those asked at 60% of capacity | 70% | All |
-| Slowest recovery, to 30% of capacity | 17 s | 10 s |
+| Answers a second at ten times that: calm; storm | 550; 294 | 7,998; 5,772 |
+| The same, against its best | 100%; 91% | 100%; 100% |
+| Answers in a storm, of those asked at 60% of capacity | 65% | All |
+| Slowest recovery, to 30% of capacity | 20 s | 9 s |
 
 So 0.5.0's answers did not fall further with more load: they stayed low. Requests that share a search are a part of the gain, and a larger fleet has fewer of them.
 
@@ -74,9 +74,14 @@ So 0.5.0's answers did not fall further with more load: they stayed low. Request
 `fernlab jams --seed 720000 --runs 500` was run on a later core, from before the changes to [full links](full-links.md). Four seeds failed, and none by refusals that went on.
 
 - 720309 [denied a living gateway](bugs/n-forsaken-survivor-denied.md), which is fixed.
-- In 720015, 720153 and 720475, traffic stayed 30 to 34% higher, where 25% is allowed. Each is a scattered storm whose dead never return, with half of its requests ranges. They gave up one request in all. The cause was not traced.
+- In 720015, 720153 and 720475, traffic stayed 30 to 34% higher, where 25% is allowed. Each is a scattered storm whose dead never return, with half of its requests ranges. They gave up one request in all.
+  A member estimates its crowd from the openings that reach it, and those are spread over the dead ids too. So it saw too few, and let every origin call it. It now counts the roster's ids.
+  Traffic then rose by 16% in 720153 and 20% in 720475. Seed 720015 had come to pass by then, with 14%.
 
 Recovery took 2 s at the median and 7 s at p90. In 14 seeds it took over 15 s, and up to 38 s. Two of those were surges, with 16 and 18 s. The other twelve gave up nine requests in all, and were not traced.
+
+After that fix, 137 fresh seeds were run, from 831000 and 832000 on two builds. There was no time for 500. None failed. Recovery took 2 s at the median, and over 15 s in four: 19, 19, 29 and 36 s.
+Those gave up 12 requests in all, and were not traced.
 
 ## Four queues in the lobby
 

@@ -97,4 +97,14 @@ Dropping ceilings that lie above a slow link's rate has a cost: with them kept, 
 
 ## Where it stands
 
-[K18](bugs/k18-shared-channels-jam-after-a-storm.md) has the figures of five fresh seeds.
+These are seeds 850001 to 850005 at 1,000 gateways, with attempts of 3 s. No run broke P2, or denied or gave up a living gateway.
+
+| | Seeds that kept every promise | Gave up | Violations |
+|---|---|---|---|
+| `black-start` | 5 | 0 | |
+| `slow-radio` | 5 | 8 to 41 | |
+| `links-random` | 2 | 0 to 58 | 1, 32 and 30, on seeds 850001, 850002 and 850004 |
+| `shared-channel` | 2 | 251 to 2,925 | 6, 3 and 156 of P9. Two seeds missed their time for repair |
+
+`links-random` 733102 now keeps every promise. Its lossy gateways had probably sent no copies because they passed for jammed.
+Most refusals of the worst two seeds are ranges, in fleets with whole feeders at 350 ms each way. They were not traced. The core before this work has them too: 17 in the first 90 s of seed 850002, against 11.

@@ -4,7 +4,7 @@ Status: open. Four causes are fixed.
 
 **Found by** the fault search, `--mode clean --shapes faults --vary links`. A model traced it.
 
-**How it shows.** In fleets of 3 to 30 on slow links, a request is refused for 10 to 15 s although neither of its ends has had a fault. Of seeds 0 to 499, 14 failed before the fixes, and 7 with them (1b308e1).
+**How it shows.** In fleets of 3 to 30 on slow links, a request is refused for 10 to 15 s although neither of its ends has had a fault. Of seeds 0 to 499, 14 failed before the fixes, and 7 with them (1b308e1). On 127c284a, 5 did.
 
 | Cause | State |
 |---|---|
