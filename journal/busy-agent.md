@@ -12,7 +12,8 @@ Release 0.5.0 never says so, and is never called. Agents on the default budget k
 | The same, 100 a second, with a routed copy | 93; 140 | 49; 94 |
 | A center with a field link's delay and loss, 2,000 a second | 137; 452 | 92; 335 |
 
-Warm is one round trip, which is the floor. These are storm p99 in seconds at 1,000 gateways, for seed 7102. No request gave up.
+Warm is one round trip, which is the floor. The target's 137 ms was taken in `one-center`, whose center is on fiber, so the first row is the like measure. That the last row also begins with 137 is chance, and misled us.
+These are storm p99 in seconds at 1,000 gateways, for seed 7102. No request gave up.
 
 | | Before streams | With streams | And addresses |
 |---|---|---|---|
@@ -42,6 +43,23 @@ The machine's load average was 60 to 100, and one build varied by a third. `fern
 
 The kernel takes 39% of the time. Routing, the query and JSON take 10% together, so nothing outside `door` was found that could reach 20,000.
 
+## CPU again, outside `door`
+That conclusion was too quick. `fernlab cost --center` now gives the agent a core of its own, and has a client that keeps up. The profile was flat, which suggested cold caches: each lookup ran all its steps before the next began.
+So the first of a crowd now yields until no more come, and all enter the core in one turn. Answers are read at most once a millisecond by clients' goroutines. The earlier gathering had put off only the sending.
+
+| µs of CPU for a lookup, two alternating runs on a busy machine | HTTP | Uneven ids | Pipelined | Batch | DNS |
+|---|---|---|---|---|---|
+| Before | 100, 104 | 102, 100 | 57, 70 | 26, 24 | 59, 59 |
+| Requests and answers in runs | 75, 69 | 67, 50 | 62, 51 | 30, 24 | 49, 44 |
+
+The rest were not timed apart. By the profile, skipping both routers for a plain lookup saves 4%, and sharing headers and channels 2%. Writing a burst of lines at once saves up to 12% of a batch.
+[Benchmarks](../docs/benchmarks.md#a-control-center) has the whole. The kernel and `door` now take about two thirds, so 40,000 a second is out of reach without the express lane. A second front end beside `door` would be that lane again, and was not built.
+
+With certificates the agent waits for something, and does not fill its core: 684 a second at 17% of it on a busy machine, in a window of 2 s that began cold. The lab's 600 gateways, which share two cores, may be the limit. That was not traced here.
+
+DNS listed a wide range over UDP, found that it did not fit, and listed it again over TCP: 1.74 s against HTTP's 0.93. It now goes by the roster: 1.36 against 0.91, and 0.75 against 0.91 with fewer at once. Five samples leave the rest unexplained.
+
 ## Whole-fleet listings (kept)
 Go and the command asked for pages of 256. They now ask for 4,096, and the core shortens a page that it and its neighbors could not finish.
 Simulated, 12,000 gateways take 3.7 to 6.6 s in place of 37 s. By that rate 60,000 take 20 to 30 s. Reaching 10 s needs several pages at once, which was not tried.
+Measured again, a center lists 9,000 in 1.6 s and 16,000 in 3.9 s. A field gateway takes 7.8 and 13.6 s, with 10 to 16 datagrams for each gateway. Its helpers send their lists twice and at once, which probably overflows its queue.

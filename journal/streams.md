@@ -48,8 +48,8 @@ Until a stream's client knew all of a damaged feeder's survivors, simulated with
 | The same, while false vetoes held up 3% of all requests | 7101 | 1.6 | 5.7 and 6.9, on two builds | 6.6 |
 
 The slowest are satellite feeders whose first attempt ran out, so that the second began anew. A collector waits one call's time for more survivors before it sends.
-The last column caps that at 0.2 s ([the patch](streams-shorter-pause.patch)). It looks better, gave up 535 requests against 570, and has not been through the scoreboard.
+The last column caps that at 0.2 s ([the patch](streams-shorter-pause.patch)). It looked better, but [two later runs](openers.md#a-shorter-pause) did not bear that out, so it stays out.
 
-A calm feeder at 4,000 takes 363 ms at the median, as before. Only a fleet-wide address book has shortened that.
+A calm feeder at 4,000 took 363 ms at the median, as before. [Openers that call](openers.md) have since shortened that.
 
 One of the prototype's seeds gave up four times as many. Here `mixed-storm` with seed 7101 gave up 171 with streams and 165 without. While the false vetoes lasted, it was 1,737 against 1,508.
