@@ -103,3 +103,10 @@ A heap profile showed the first save after an upgrade, a second after the start.
 | Both | 10 | 57.7 to 60.9 |
 
 The wait gains too little to tell from noise, so it was dropped. Soft limits of 38 and 35 MiB had changed nothing. The test has its plain limit of 64 MiB again.
+
+## Clients that come first
+One run with long names, on cores that simulations shared, peaked at 80.7 MiB. By reading, clients that came before the agent's first look at its memory got all their limits, and kept them.
+They now get the least until the record is read, and what the gateway holds beyond 6 MiB counts twice. That run was not reproduced, so the cause is inferred.
+
+Seven runs since peaked at 54.3 to 63.6 MiB, and seven with no record at 61.1 to 63.0. So there is little slack in the test binary, of which 16 MiB are program.
+With no record, the last 6 MiB come with the DNS clients, which are charged to no allowance. Resting the UDP reader while all its slots are taken did not change that (62.1 to 62.8). Charging DNS to the allowance was not tried.
