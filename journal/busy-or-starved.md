@@ -27,12 +27,14 @@ One with almost none *starves*: 50 ms of work, such as a collection of garbage, 
 
 The judge's own lag is no longer part of it, which settles [a bug](bugs/n-stalls-put-off-verdicts.md).
 
-**Lag makes no traffic.** Every timeout includes it. A gateway that lags answers all who wait in each turn, those first who have waited longest. It tries few relays, and lodges no veto for what lag explains.
+**Lag makes no traffic.** Every timeout includes it. A gateway that lags answers all who wait in each turn, those first who have waited longest. It tries few relays, and seeks no proof of a block for what lag explains.
 A veto's way to the kin of its id forks three times at most. Word of a busy neighbor is kept for 16 s, so that it is not doubted anew.
 
 **Repair goes at the processor's pace.** Beyond a lag of 400 ms, a gateway sends four datagrams that can wait in the time by which it is over.
 
-**Deadlines are kept.** While lag recurs, a request ends one lag early, or three in a process that is kept from running, by a third of its time at most. A loop rings deadlines every millisecond. It used to after 16 visits, which could take a second.
+**Origins hold back.** Beyond that lag its reports say that it is busy, so [the rules for jams](jams.md) slow the retries of those who have CPU to spare.
+
+**Deadlines.** A loop rings them every millisecond. It used to after 16 visits, which could take a second. A busy process that is over 500 ms behind also ends requests early by the excess.
 
 ## Each step
 
@@ -63,16 +65,42 @@ The simulator repeats exactly, so it settled the smaller rules. Its scenario is 
 | Pacing, and timeouts with the lag once | 94 | 0 |
 | After other changes to the core | 196 | 6 |
 | Echoes in turn | 197 | 0 |
+| Pleas in place of disputes, and none for lag | 157 | 0 |
+| Origins hold back | 125 | 0 |
 
-At 60,000 on 150 machines, all but the last took `storm` from 45,089 requests that gave up to 55.
+At 60,000 on 150 machines, the rules up to the pacing took `storm` from 45,089 requests that gave up to 55.
 
-`storm-crowded` at 480, with its 60 processes on cores slowed to 0.11, went from 44,959 to 5,771, and to 4,104 with fewer relays. The living that were evicted went from 5,983 to 2.
-It still jams in the return, and stays so. Each process there gets a sixtieth of a core, however popular its id.
+## Sixty processes to a core
+
+This is `storm-crowded` at 480, with its cores slowed from 0.16 to 0.11. The fleet is then near the point from which it does not come back, so luck matters.
+
+| Simulated: gave up; living evicted | Seed 3311 | Seed 3312 |
+|---|---|---|
+| Before | 44,959; 5,983 | |
+| The rules up to the pacing | 5,771; 5 | |
+| Few relays, and no answer to all for those who know | 4,104; 2 | |
+| Attempts end three lags early, and pleas replace disputes | 35,306; 3,056 | |
+| No pleas for lag | 28,857; 145 | |
+| A trial's tries are spaced by the lag | 19,019; 9 | 39,156; 243 |
+| Attempts end one lag early | 26,628; 87 | 37,663; 271 |
+| Attempts get all their time | 792; 0 | Still jammed when it was cut off |
+| Origins hold back from a lag of 200 ms | 833; 0 | 236; 0 |
+| From 400 ms, as chosen | | 161; 0 |
+
+On real sockets, one core of our machine stands for four to six of the small ones. These runs were before the last five rows, and side by side.
+
+| 300 processes on one core, in `storm-front` | Gave up | Denied or evicted alive | Exact | Late answers |
+|---|---|---|---|---|
+| 0.5.0 | 311 of 11,006 | 0 | 19 s | 2 |
+| New | 74 of 11,035 | 0 | 12 s | 3 |
+
+With 480, an earlier build gave up 1,705 against 0.5.0's 1,227. 360 gateways in six processes on one core kept every promise in `storm`, and gave up none.
 
 ## What failed, and wrong guesses
 
 - **Letting the two worst stalls count for as long as they are stated.** Two gateways that stutter all day then slow every verdict around them. So does counting one onset beside one that stutters.
 - **5 s in place of 8 s for those who may share a machine.** That would keep P9, but one of two runs beside runaway processes evicted 58 of the living, and denied 3.
 - **Letting a suspect's own 20 s stand while any two neighbors lag.** The dead were still on trial 30 s after the processor had come back.
+- **Ending every attempt early while lag recurs,** to keep P1 on full cores. Clients then make more attempts, which kept the cores full, and real agents were late as often as before.
 - **We took an eviction of a busy hub for a long stall.** It had a turn every 0.7 s. All its neighbors had been heard in that turn, so their order fell to their ids, and the budget never reached the highest. The answer to all had hidden this.
 - **A second more for every lone suspect** ([patch](busy-or-starved-lone.patch)) covers a first stall of 3.2 s, as 0.5.0 did. But far neighbors see a storm's dead as lone: at 1,000, the p99 of dead ids in `storm` went from 2.9 to 3.2 s, and at 300 `one-crash` went from 2.65 to 3.47 s.

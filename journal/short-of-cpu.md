@@ -1,5 +1,7 @@
 # Being short of CPU
 
+The allowances on this page have since been [replaced](busy-or-starved.md).
+
 ## Problem
 
 Two cores ran 150 agents each through a moving storm, and two processes of the highest priority took one of them for 35 s. 125 lookups denied the living, and 704 neighbors were evicted alive.

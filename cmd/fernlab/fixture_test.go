@@ -44,6 +44,11 @@ func (p programs) start(t *testing.T, args ...string) *running {
 	if err := r.Start(); err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("%v wrote:\n%s", args, r.output.String())
+		}
+	})
 	return r
 }
 

@@ -35,10 +35,13 @@ So the promises held as far as they go for the starved themselves. Beyond that a
 Two causes were mended. A single pause of many seconds was stated as half a second, and word of a stall that came after the closing tries was ignored.
 Over five seeds, denials went from 5 to 3 at 99%, and from 339 to 260 at 99.5%. Those runs had verdicts of 3.2 s. Among steady gateways a first stall of 2.3 s is now enough.
 
+**Stated stalls.** A gateway now [states the stall that it expects](../busy-or-starved.md), and any sign of starvation nearby gains every suspect a second or more. So only a stall of over 2.3 s with no warning anywhere is denied sooner than on 0.5.0.
+Giving that second to every lone suspect was tried, and slowed storms. Over four seeds, and together with other changes to the core, denials went from 4 to 0 at 99%, and from 272 to 50 at 99.5%.
+
 **Priority.** The service and the agent now [take priority](../long-silences.md#priority-and-the-start) over ordinary programs. That cannot help against a virtual machine's host.
 
 **Two runs that cannot be told apart.** Take a gateway G that has had every turn on time, and a time T. In run A, G crashes at T. In run B, it gets no turn from T to T + W, and then goes on.
 In both, G sends nothing in that time, so all others receive the same datagrams and give the same answers. Whoever denies G within W in run A does so in run B. G cannot warn of a stall that has not begun.
 Its kernel could tell a crash by "port unreachable", but not a power cut, and a stalled virtual machine's is silent too. A longer wait only moves W, for every death. None is added.
 
-**Test.** `TestStarvedMachinesInAStormAreNeitherDeniedNorEvicted` passes. `TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp` is expected to fail.
+**Test.** `TestStarvedMachinesInAStormAreNeitherDeniedNorEvicted` and `TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp` pass. `TestMachinesThatStallWithoutWarningAreNotDeniedAndHoldNobodyUp` is expected to fail.

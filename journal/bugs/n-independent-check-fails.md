@@ -63,6 +63,23 @@ The simulator plays the phase of trouble too, and shows the first row to be the 
 With the patch, one relay between three pairs of singly blocked gateways raised word of a wall that reached 487 of the 500, and held every denial. Without it, none did in those seeds.
 Not tried: the slow witness could report that its own tries have failed, so that the wait ends on evidence after about 9 s.
 
+## The phase of trouble, traced again
+The simulator played it at 400 gateways on five seeds, and each second we noted what kept every gateway from denying each of the dead.
+
+| Build | Late requests, of 3,096 |
+|---|---|
+| With disputes | 325 |
+| With pleas in their place | 133 |
+| A distant witness gives no stale word, and its view drops the dead sooner | 50 |
+| A distant bridge names none that it doubts, and a hole needs two who have lost a gateway | 21 |
+
+A witness with a round trip of 3 s used to vouch for a suspect by an echo from before the accusation. That passed for a block, and made trials of 26 s. It had such an echo only by chance, so P8 could not rest on it.
+Four saved cases of slow ways were replayed 80 to 100 times each: three denied nobody, and one denied in 5 runs against 3 with the word, on a build of pleas that was unfinished. With disputes it denied in none of 150 either way.
+
+All that are still late had a neighbor with a round trip of 2.2 or 3 s. At 3 s their verdicts come after 8.3 s, which P8 needs, so anything more passes 10 s.
+In about half, the distant neighbor's new view waits for an echo, and the keeper has only just gained the id. In the rest, a veto for a blocked gateway nearby still names the dead.
+Not tried: sending a view without waiting for that echo, or passing such a query on to one of the many who have their own verdict.
+
 ## Test
 That command, which is expected to fail. So is `TestTroubleOfSingleGatewaysHoldsUpNoAnswer`. The part that is fixed has `TestADistantGatewayDoesNotHoldUpAnswersAboutThoseItIsNoWayTo` and `detector/sight_test.go`.
 
