@@ -96,6 +96,12 @@ On real sockets, one core of our machine stands for four to six of the small one
 
 With 480, an earlier build gave up 1,705 against 0.5.0's 1,227. 360 gateways in six processes on one core kept every promise in `storm`, and gave up none.
 
+## Beside runaway processes
+
+Half of 300 real agents shared a core with two busy loops of the highest priority, through a moving storm. A run passes if none of the living is evicted, and the fleet is exact 39 s after the storm.
+The build before these rules passed its one run, and 0.5.0 was not exact in its one. Builds on the way passed 3 of 12.
+With the allowances as they are now, 5 of 6 passed, and were exact in 20 to 27 s. In the other, one neighbor evicted a living gateway. None of the six denied anybody, and in each about 3,400 of 10,800 requests gave up.
+
 ## What failed, and wrong guesses
 
 - **Letting the two worst stalls count for as long as they are stated.** Two gateways that stutter all day then slow every verdict around them. So does counting one onset beside one that stutters.

@@ -80,6 +80,18 @@ All that are still late had a neighbor with a round trip of 2.2 or 3 s. At 3 s t
 In about half, the distant neighbor's new view waits for an echo, and the keeper has only just gained the id. In the rest, a veto for a blocked gateway nearby still names the dead.
 Not tried: sending a view without waiting for that echo, or passing such a query on to one of the many who have their own verdict.
 
+## At 200, on five cores
+Seed 418207 was run once, on a machine that other work kept busy. It had 33 violations, with no wrong gateway or unexcused denial. Repair after garbage took 10 s, and the longest 24 s.
+
+| Violations | Cause |
+|---|---|
+| 17 late answers, in the partition and the garbage | The cores were full. Not traced further |
+| 9 refusals in the phase of trouble | Not traced. They look like those above |
+| 6 refusals about one gateway, which crashed and was back at a new address at once | In the simulator, a distant neighbor took the new run's calls for word of the old, and overruled the verdict. That is fixed, and it is found after 14.5 s in place of over 20. The rest is the verdict, and then that neighbor's round trips |
+| 1 watch that was stale 30 s after the mixed links' storm | Its gateway had just returned, and was synced 5 s later. Not traced |
+
+An earlier build at 300, seed 730114, shared its cores with a test suite. It had 912 late answers and 23 other violations, again none of them a wrong answer.
+
 ## Test
 That command, which is expected to fail. So is `TestTroubleOfSingleGatewaysHoldsUpNoAnswer`. The part that is fixed has `TestADistantGatewayDoesNotHoldUpAnswersAboutThoseItIsNoWayTo` and `detector/sight_test.go`.
 

@@ -207,3 +207,22 @@ func (tf *troubledFleet) denied(v *vigil) *Node {
 	}
 	return nil
 }
+
+// The distant neighbor took the new run's calls for word of the old, and so overruled the others' verdict.
+func TestADistantNeighborLetsGoOfACrashedGatewayThatIsBackElsewhere(t *testing.T) {
+	t.Parallel()
+	const size, roundTrip = 120, 3 * time.Second
+	f, nodes := newFleet(t, Settings{Seed: 1}, size)
+	f.must(f.Converge(nodes))
+	distant := nodes[size/3]
+	setLink(distant, farLink(roundTrip))
+	f.RunFor(time.Minute)
+	mover := neighborsOf(distant, nodes)[3]
+	mover.PowerCut()
+	mover.Readdress(f.Address(size))
+	mover.Start(nodes[0].Address())
+	f.RunFor(longestRefusal + 2*roundTrip)
+	if !mover.Status().Joined {
+		t.Error("it has not joined two round trips after the verdict")
+	}
+}

@@ -73,18 +73,18 @@ func (v *Vetoes) complain(id skipplus.ID, by wire.Pointer) *complaint {
 	return &v.complaints[len(v.complaints)-1]
 }
 
-// HeardFrom notes any datagram.
-func (v *Vetoes) HeardFrom(id skipplus.ID) {
+// HeardFrom notes any datagram. One from a new run at another address is no word of the run that is held here.
+func (v *Vetoes) HeardFrom(from *session.Sender) {
 	if len(v.complaints) == 0 {
 		return
 	}
-	if n := v.Table.Neighbors.Find(id); n != nil {
+	if n := v.Table.Neighbors.Find(from.ID); n != nil && (n.Address == from.Address || n.Boot == from.Boot) {
 		n.SentAt = v.Self.Now
 	}
 	if !v.swamped() {
 		return
 	}
-	if l := v.find(id); l != nil {
+	if l := v.find(from.ID); l != nil {
 		l.sentAt = v.Self.Now
 	}
 }

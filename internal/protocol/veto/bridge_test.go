@@ -47,7 +47,7 @@ func TestOnlyAWeakGatewayTestifiesUnasked(t *testing.T) {
 			}
 			r.OnAccused(heard, coretest.Peer(stranger))
 			r.OnAccused(dead, coretest.Peer(left[0]))
-			r.HeardFrom(heard)
+			r.HeardFrom(repairtest.From(heard))
 		})
 		if told := repairtest.Receivers(sent); slices.Contains(told, stranger) != weak || slices.Contains(told, left[0]) || r.Bridging() {
 			t.Errorf("weak %v: it told %d, bridging %v", weak, told, r.Bridging())
@@ -109,7 +109,7 @@ func TestThoseWhoPleadAreToldBeforeACrowdOfAccusers(t *testing.T) {
 	r, accuser := newRig(), skipplus.ID(1000)
 	sent := r.testifies(2*safety.VetoLasts, func() {
 		r.Stack.Pacer.NoteFlood()
-		r.HeardFrom(right[0])
+		r.HeardFrom(repairtest.From(right[0]))
 		r.plea(stranger, right[0], false)
 		for range 5 {
 			accuser++
@@ -126,7 +126,7 @@ func TestABridgeBesideTheLastReleaseTellsOfAWallUnasked(t *testing.T) {
 	r.testifies(safety.LongestFade, func() {
 		for i := range 3 {
 			r.OnAccused(right[i], coretest.Peer(left[i]))
-			r.HeardFrom(right[i])
+			r.HeardFrom(repairtest.From(right[i]))
 		}
 		r.Neighbor(left[0]).Revision = 0
 	})
@@ -138,7 +138,7 @@ func TestABridgeBesideTheLastReleaseTellsOfAWallUnasked(t *testing.T) {
 func TestNoVerdictIsAdoptedAgainstFreshWord(t *testing.T) {
 	r := newRig()
 	r.OnAccused(right[0], coretest.Peer(left[0]))
-	if r.HeardFrom(right[0]); !r.Overrules(right[0]) || r.Overrules(right[1]) {
+	if r.HeardFrom(repairtest.From(right[0])); !r.Overrules(right[0]) || r.Overrules(right[1]) {
 		t.Error("another's verdict should count only for the unheard one")
 	}
 }
@@ -159,7 +159,7 @@ func TestASwampedBridgeTestifiesToOneThatItHasGivenUpAndStillHears(t *testing.T)
 	sent := r.testifies(safety.LongestVeto, func() {
 		r.Stack.Pacer.NoteFlood()
 		r.plea(stranger, right[0], true)
-		r.HeardFrom(heard)
+		r.HeardFrom(repairtest.From(heard))
 	})
 	if last := sent[len(sent)-1].Message; !lists(last, heard) || lists(last, dead) {
 		t.Errorf("it ends with %+v", last)

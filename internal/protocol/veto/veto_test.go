@@ -48,7 +48,7 @@ func (r *rig) review() { r.Review(pacer.ReservedRepair) }
 // speak has a neighbor answer, with a view of all the others but some.
 func (r *rig) speak(id skipplus.ID, lacks ...skipplus.ID) {
 	r.Show(id, slices.DeleteFunc(slices.Clone(all), func(other skipplus.ID) bool { return other == id || slices.Contains(lacks, other) })...)
-	r.HeardFrom(id)
+	r.HeardFrom(repairtest.From(id))
 }
 
 // pass lets time go by in steps, and returns the ids that were named in vetoes meanwhile.
