@@ -100,7 +100,7 @@ With 480, an earlier build gave up 1,705 against 0.5.0's 1,227. 360 gateways in 
 
 Half of 300 real agents shared a core with two busy loops of the highest priority, through a moving storm. A run passes if none of the living is evicted, and the fleet is exact 39 s after the storm.
 The build before these rules passed its one run, and 0.5.0 was not exact in its one. Builds on the way passed 3 of 12.
-With the allowances as they are now, 5 of 6 passed, and were exact in 20 to 27 s. In the other, one neighbor evicted a living gateway. None of the six denied anybody, and in each about 3,400 of 10,800 requests gave up.
+With the allowances as they are now, or nearly so, 5 of 6 passed, and were exact in 20 to 27 s. In the other, one neighbor evicted a living gateway. None of the six denied anybody, and 2,300 to 3,600 of 10,800 requests gave up.
 
 ## What failed, and wrong guesses
 

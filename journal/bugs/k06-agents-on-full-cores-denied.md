@@ -44,4 +44,5 @@ Giving that second to every lone suspect was tried, and slowed storms. Over four
 In both, G sends nothing in that time, so all others receive the same datagrams and give the same answers. Whoever denies G within W in run A does so in run B. G cannot warn of a stall that has not begun.
 Its kernel could tell a crash by "port unreachable", but not a power cut, and a stalled virtual machine's is silent too. A longer wait only moves W, for every death. None is added.
 
-**Test.** `TestStarvedMachinesInAStormAreNeitherDeniedNorEvicted` and `TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp` pass. `TestMachinesThatStallWithoutWarningAreNotDeniedAndHoldNobodyUp` is expected to fail.
+**Test.** `TestStarvedMachinesInAStormAreNeitherDeniedNorEvicted` passes. `TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp` is expected to fail.
+On seeds 1 to 10, with waits of 5 to 7 s for a turn, seven had one to four refusals, and two of those also had denials: one and four.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -222,7 +223,7 @@ func TestADistantNeighborLetsGoOfACrashedGatewayThatIsBackElsewhere(t *testing.T
 	mover.Readdress(f.Address(size))
 	mover.Start(nodes[0].Address())
 	f.RunFor(longestRefusal + 2*roundTrip)
-	if !mover.Status().Joined {
-		t.Error("it has not joined two round trips after the verdict")
+	if !slices.ContainsFunc(distant.Status().Neighbors, func(n gateway.Neighbor) bool { return n.Address == mover.Address() }) {
+		t.Error("it lacks the new address two round trips after the verdict")
 	}
 }
