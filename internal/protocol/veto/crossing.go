@@ -163,7 +163,7 @@ func (v *Vetoes) reviewCrossings() {
 // try calls a crossing's gateway with no relay. After a fade or a heal it answers that long before it is a neighbor again.
 func (v *Vetoes) try(c *crossing) {
 	now, gap := v.Self.Now, max(reviewEvery, v.Pacer.RoundTrip())
-	if c.proves() || c.tries > lastingTries {
+	if c.proves() && !v.mending() || c.tries > lastingTries {
 		gap = safety.VetoLasts / 2
 	}
 	if !c.answered && (c.tries == 0 || (now-c.triedAt).Abs() >= gap) && v.Pacer.MaySend(now, pacer.Echoes) {

@@ -90,7 +90,9 @@ func (v *Vetoes) belies(named wire.Named) bool {
 }
 
 func (v *Vetoes) proved(named wire.Named) bool {
-	return slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.id == named.ID && c.proves() })
+	return slices.ContainsFunc(v.crossings, func(c crossing) bool {
+		return c.id == named.ID && c.proves() && (c.tries > lastingTries || !v.mending())
+	})
 }
 
 // lodgeHoles vetoes the holes around the gateways that are behind a wall.
