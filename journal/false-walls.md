@@ -21,6 +21,8 @@ None of these has a bridge. In `mixed-storm`, 30 of 3,959 vetoes told of a wall,
 
 ## The rule
 
+[Pleas and testimony](pleas.md) have since replaced the bridge's part of it.
+
 **A wall needs both ends, and its word is brief until it has lasted.**
 
 - The bridge must have been in touch with most of its neighbors as the accusations came, and have heard the accused after them. Gateways that state slack or lag do not count.

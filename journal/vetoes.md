@@ -8,7 +8,7 @@ And at a narrow bridge they came after the verdicts ([K36](bugs/k36-bridge-denie
 
 ## The rule
 
-This is its first form. [False walls](false-walls.md) has what changed since, and why.
+This is its first form. [False walls](false-walls.md) and then [pleas](pleas.md) have what changed since, and why.
 
 Whoever still hears a gateway that others go on missing lodges a veto on that id, with the age of its word. The code is in `internal/protocol/veto`.
 A needless veto names only the living, and ends wherever they answer. So its signs can be keen.

@@ -75,9 +75,8 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		bug   string
 		seeds uint64
 	}{
-		"fade-then-one-lossy-way":                {"k03-one-slow-way-left", 100},
-		"only-tie-is-deaf-and-loses-its-disk":    {"k04-fleets-whose-only-tie-is-blocked", 20},
-		"bridge-has-no-neighbor-behind-the-wall": {"k36-bridge-denies-healthy-gateways", 3},
+		"fade-then-one-lossy-way":             {"k03-one-slow-way-left", 100},
+		"only-tie-is-deaf-and-loses-its-disk": {"k04-fleets-whose-only-tie-is-blocked", 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

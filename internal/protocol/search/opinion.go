@@ -43,7 +43,8 @@ func (h hearer) believes(s *search, m *wire.Report) bool {
 	case h.Tenure.Vetoes.Bridging() && h.View.LeavesOut(m), h.Tenure.Vetoes.Contradicts(m):
 		return false
 	case !m.CutOff:
-		o.healing = o.healing || time.Duration(m.SilentMs)*time.Millisecond > safety.VetoLasts && len(m.Silent) > 0 && h.View.CutOff()
+		old := time.Duration(m.SilentMs)*time.Millisecond > safety.VetoLasts || !h.Detector.Doubting()
+		o.healing = o.healing || old && len(m.Silent) > 0 && h.View.CutOff()
 		return true
 	case h.Tenure.Vetoes.SeesBlock() && !h.View.CutOff():
 		return false // its sender may be behind the block that this gateway sees across

@@ -28,7 +28,7 @@ const (
 type crossing struct {
 	id      skipplus.ID
 	address netip.AddrPort
-	// way brought the last word. The first came at since, and the last at at.
+	// way is whom to plead with. The first word came at since, and the last at at.
 	way       netip.AddrPort
 	since, at base.Time
 	// Testimony has it heard from firstHeardAt, or never, until heardAt. Other word is undated, and may be from before a death.
@@ -114,7 +114,10 @@ func (v *Vetoes) cross(id skipplus.ID, way netip.AddrPort) *crossing {
 	if c.answered {
 		return nil
 	}
-	c.way, c.at, c.lag = way, v.Self.Now, v.lag(v.Table.Neighbors.Find(id))
+	if c.firstHeardAt == base.Never && way != v.Port.Address() {
+		c.way = way // word also comes at second hand, so a way that has testified is kept
+	}
+	c.at, c.lag = v.Self.Now, v.lag(v.Table.Neighbors.Find(id))
 	return c
 }
 
