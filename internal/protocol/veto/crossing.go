@@ -31,6 +31,8 @@ type crossing struct {
 	// way is whom to plead with. The first word came at since, and the last at at.
 	way       netip.AddrPort
 	since, at base.Time
+	// firstWay brought the first word, which nobody on this side can have passed on.
+	firstWay netip.AddrPort
 	// Testimony has it heard from firstHeardAt, or never, until heardAt. Other word is undated, and may be from before a death.
 	firstHeardAt, heardAt base.Time
 	// It has been tried directly so many times, last at triedAt. If it has answered, the crossing is kept only so that no other begins.
@@ -107,7 +109,7 @@ func (v *Vetoes) cross(id skipplus.ID, way netip.AddrPort) *crossing {
 		}
 		ailing := v.Pacer.Slowed() || v.Pacer.Lossy() || v.late(n) || v.weak()
 		unexplained := !ailing && (n != nil && sound(n) || n == nil && l != nil && l.unexplained)
-		i, v.crossings = len(v.crossings), append(v.crossings, crossing{id: id, address: address, since: v.Self.Now, firstHeardAt: base.Never, heardAt: base.LongAgo, servedAt: base.LongAgo, unexplained: unexplained})
+		i, v.crossings = len(v.crossings), append(v.crossings, crossing{id: id, firstWay: way, address: address, since: v.Self.Now, firstHeardAt: base.Never, heardAt: base.LongAgo, servedAt: base.LongAgo, unexplained: unexplained})
 		v.Self.RepairSoon()
 	}
 	c := &v.crossings[i]
@@ -159,6 +161,10 @@ func (v *Vetoes) reviewCrossings() {
 		if c.tries > 1 && !c.answered && len(ways) < fewWays && !slices.Contains(ways, c.way) && !v.served(c) {
 			ways = append(ways, c.way)
 			v.plead(c.way)
+			if c.firstWay != c.way && len(ways) < fewWays {
+				ways = append(ways, c.firstWay)
+				v.plead(c.firstWay)
+			}
 		}
 	}
 }
@@ -188,7 +194,7 @@ func (v *Vetoes) served(c *crossing) bool {
 func (v *Vetoes) plead(way netip.AddrPort) {
 	var plea wire.Plea
 	for _, i := range v.Self.Random.Perm(len(v.crossings)) {
-		if c := &v.crossings[i]; c.way == way && len(plea.Missed) < fewMissed {
+		if c := &v.crossings[i]; (c.way == way || c.firstWay == way) && len(plea.Missed) < fewMissed {
 			plea.Missed, plea.Proved = append(plea.Missed, c.id), plea.Proved || c.proves()
 		}
 	}
