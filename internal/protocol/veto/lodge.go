@@ -49,6 +49,9 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 			if c.firstHeardAt == base.Never {
 				v.OnVouched(c.id) // its verdict would not wait for the proof
 			}
+			if heardAt > c.heardAt {
+				c.way = from.Address
+			}
 			c.firstHeardAt, c.heardAt = min(c.firstHeardAt, heardAt), max(c.heardAt, heardAt)
 		}
 	}
@@ -90,7 +93,9 @@ func (v *Vetoes) belies(named wire.Named) bool {
 }
 
 func (v *Vetoes) proved(named wire.Named) bool {
-	return slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.id == named.ID && c.proves() })
+	return slices.ContainsFunc(v.crossings, func(c crossing) bool {
+		return c.id == named.ID && c.proves() && (c.tries > lastingTries || !v.mending())
+	})
 }
 
 // lodgeHoles vetoes the holes around the gateways that are behind a wall.
