@@ -79,3 +79,4 @@ These were measured as they were added:
 On a satellite, the first doubt comes 2.5 s after a death, and the trial takes 5.2 s more. A dead radio that had said that it was jammed is tried only every 4 s, and may take 14 s.
 A feeder that loses several in turn so passes 10 s. In weather, over a third of the wait of a dead id that gives up shows as "waiting to ask", which is not traced.
 A gateway's health is still read through many predicates, and the waits of small fleets and of fleets with 0.5.0 still go by hearsay.
+[Verdicts in bad weather](weather.md) goes on from here.

@@ -38,12 +38,12 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `known` | Neighbors and hints as one list |
 | `exchange` | The Sync message, which carries probes, echoes and views |
 | `contact` | Candidates and twins |
-| `detector` | Probes, suspicion and verdicts |
+| `detector` | Probes, alarms, suspicion and verdicts, and the allowance that a gateway states |
 | `overlay` | Neighbors, hints, and the rule as a pure function |
 | `peer` | One neighbor's allowance, and the trial that it times |
 | `pacer` | The budget, and estimates of the link |
 | `session` | Keys, datagrams, relays, the gateway's own address, and how far addresses reach |
-| `base` | Time, sides, challenges, counters and warnings |
+| `base` | Time, sides, challenges, lists of ids that lapse, counters and warnings |
 | `credential` | Whom a certificate names, and what it has signed |
 | `safety` | Every wait that a denial rests on |
 | `wire`, `skipplus` | The format of datagrams; ids, bits and the SKIP+ walk |

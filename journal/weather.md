@@ -45,7 +45,8 @@ Most seeds collapse somewhere, and nearly all give-ups are for one or two popula
 | Beside a jam, each accuser needed 31 tries, 300 ms apart | Two accusers share them | Seed 3 at 300: 2,610 to 1,605. Seed 6: 475 to 539 |
 | Gateways that restarted in weather took it for a jam | A known rate among sound neighbors rules that out | Seed 11 at 300: 1,185 to 29 |
 
-Two causes are open. A lookup through a keeper of a satellite in a squall takes longer than one attempt. And feeders on 64 kbit/s that lose members under a crowd stay full for as long as that lasts, over a third of it with queries.
+The whole of seed 691153 still gives up on 75,830, and two causes are open. A lookup through a keeper of a satellite in a squall takes longer than one attempt.
+Retries that accept any word since their request began, and go past the hops that merge them ([patch](weather-dated-retries.patch)), took its first 27 s from 6,453 to 4,820. That has not been scored on other storms, and is the next thing to try. And feeders on 64 kbit/s that lose members under a crowd stay full for as long as that lasts, over a third of it with queries.
 
 ## What failed
 
@@ -53,6 +54,30 @@ Two causes are open. A lookup through a keeper of a satellite in a squall takes 
 - **Sending a query that has no keeper to one narrow gateway, not six** ([patch](weather-one-narrow.patch)) took seed 2 at 300 from 7,483 to 4,845. But the one that is skipped may be a bridge: a saved case denied in 3 of 20 replays, against none.
 - **No doubt of a gateway whose link is full, and fewer helpers for a narrow accuser** changed nothing. Nor did trying a jammed one sooner, or ignoring others' jams for a suspect with a known rate.
 - **Urgent second tries, and shorter waits between them,** gained under 0.05 s on field links.
+
+## Found on the way
+
+| Sign | Cause | After the change |
+|---|---|---|
+| `black-start`'s p99 passed 3 s | Ranges were left to a neighbor that was still joining | First 90 s: 2.97 to 2.22 s |
+| One denial in 300 fresh `lifelines` runs (83100131) | A suspect on 96 kbit/s lost its first answer in its own queue, and its only way had a round trip of 2.75 s. Such a call now allows for that queue | 6 of 80 replays to 2 of 160. It is still [K3](bugs/k03-one-slow-way-left.md) |
+| `sites` had twice the excused denials of 0.5.0 | All 538 in one run were of gateways off the air during that attempt, for 2.37 s or more | No change |
+
+## Result
+
+These are whole runs, as means of seeds 691152 to 691156 with the worst in brackets. They include the other changes of the same time, to vetoes, repair and pacing. The rules were tuned mostly on seeds 691152 and 691154.
+
+| | Gave up before | After | Storm p99, s |
+|---|---|---|---|
+| `mixed-storm` | 199 | 25 (49) | 7.3 (8.2) |
+| `storm-weather` | 138 | 63 (93) | 8.3 (8.7) |
+| `sites` | 23 | 13 (28) | 4.7 (6.7) |
+| `cuts` | 4 | 4 (8) | 5.1 (6.7) |
+| `fades` | 23 | 0 | 3.0 (3.7) |
+| `storm` | | 0 | 2.50 (2.55) |
+| `partition` | | 0 | 3.5 (3.7) |
+
+`BenchmarkDenial` in `internal/lab/sim` measures [the manual's table](../docs/storms.md#how-long-a-denial-takes). Its 9.4 s for a whole fleet in weather, and its worst runs beside a round trip of 3 s, have not been traced.
 
 ## How far the floor is
 
