@@ -93,3 +93,22 @@ The late answers were all at one returning machine. Two targets were missed beca
 ## All five scenarios
 
 7. With cheaper repair, vetoes by testimony and the fixes for those two runs, do `storm`, `rejoin`, `partition`, `loops` and `garbage` keep every promise? The rig is the same.
+
+Four do. Each was played once, on e11a3f11 with a new seed, and the five cost 147 core-hours. No answer was wrong.
+
+| Run | Cold start, s | Gave up | Storm p99, s | Exact again, s | Join p99, s | Living evicted | GB | Broken |
+|---|---|---|---|---|---|---|---|---|
+| `storm` 53111 | 37.1 | 4,343 of 961,000 | 8.9 | Not in 20; 12.2 | 17.1 | 21 | 9.9 | P1 (50 late), P9 (16), two targets |
+| `rejoin` 53112 | 19.2 | 0 of 2,979,000 | 0.8 | 1.4 | 6.4 | 0 | 15.3 | Nothing |
+| `partition` 53113 | 32.3 | 0 of 1,599,000 | 4.1 | 6.6; 2.1 | 1.6 | 0 | 6.5 | Nothing |
+| `loops` 53114 | 23.4 | 0 of 1,149,000 | 0.9 | 25.9 | 1.5 | 0 | 2.8 | Nothing |
+| `garbage` 53115 | 31.5 | 0 of 1,000,000 | 2.9 | 36.9 | 1.7 | 0 | 7.2 | Nothing |
+
+**The storm was far worse than the one before.** Throughout it, the hosts of two machines withheld over half their CPU, and those machines' probes came up to 5.5 s late. So tables were wrong before the storm began.
+P9 says that such trouble stays local, so that does not excuse the run. We did not play it again, since nothing had been mended.
+
+In `loops` and `garbage`, the tables were right at every second sample from 6 s after the fault. We did not trace what made one wrong for a moment, 26 and 37 s after it.
+
+## Sixty to a core
+
+8. The utility's machines have one core and 60 gateways each, and 0.5.0 collapsed there. Does `storm` hold on such machines now, with one process on each, and with 60? A core of one large machine cannot tell, since waking a process costs far more in a small virtual one. We take 36 machines.
