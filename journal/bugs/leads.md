@@ -3,7 +3,7 @@
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
 - These deny the living, and are not traced: `walls` 100191 (16 replays of 16), 100251 (10 of 24), 100255 (7 of 24), 69115600024 and 700108, and `bridges` 8830106. So did `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, on a build whose Syncs were 10 bytes longer.
-- `storm-random` seed 691153 gives up 98,471 requests at 1,000 gateways. `links-random` 733102 breaks P4 once and P9 seven times. `fernlab jams` seeds 720015, 720153 and 720475 end with a third more traffic than they began with.
+- `storm-random` seed 691153 gives up 98,471 requests at 1,000 gateways. `links-random` 850002 and 850004 each break P4 or P9 about 30 times, mostly with ranges on long paths. `fernlab jams` seeds 831030, 831057, 831062 and 832048 take 19 to 36 s to recover.
 - `fernlab bench` gives 6,328 lookups for a CPU-second at `375eaa49`, against 9,784 on 0.5.0. Upkeep under load at 8,000 rose from 105 to 144 bytes a second.
 - Among 21 real agents with 68 requests a second and 56 watches, 80 to 93% of attempts were refused as overloaded for 20 s after a nearly even cut had healed, in 2 runs of 2. The last ended within the promised 30 s. 0.4.0 refused none there, but denied wrongly earlier in its one run. Two attempts to repeat it, at 68 and 220 requests a second, had no refusal after the heal on 0.5.0 either. It is probably one of [the jams](../jams.md).
 - At 10% loss in the whole fleet, a crash took about 16 s to be denied in 5 of 7 kills, against 3 of 9 before lost tries were sampled. Idle traffic rose by half or more.
