@@ -70,6 +70,20 @@ The simulator repeats exactly, so it settled the smaller rules. Its scenario is 
 
 At 60,000 on 150 machines, the rules up to the pacing took `storm` from 45,089 requests that gave up to 55.
 
+## Where it still collapses
+
+The last build was played on real sockets while the machine was busier. `storm` on one core gave up 7 requests at 1,000 and kept every promise. At 1,500 it gave up 898, and broke P1 and P9.
+**`garbage` at 1,500 collapsed in all three runs,** and so did the build that had come through it above. All but the first of these ran side by side, and none denied anybody or was exact again.
+
+| Build | Gave up | Living evicted |
+|---|---|---|
+| The last | 15,489; 9,860; 16,607 | 49; 63; 49 |
+| The one that gave up 1,406 | 13,826; 13,900 | 27; 12 |
+| Before these rules | 18,539 | 0 |
+
+About 170 turns a second then come over 2 s late. Each has all neighbors proved again, and presumes those dead that have not answered since the last, so about a quarter of all datagrams go to mending views.
+Not tried: letting a busy gateway keep its proofs through a stall that it had announced.
+
 ## Sixty processes to a core
 
 This is `storm-crowded` at 480, with its cores slowed from 0.16 to 0.11. The fleet is then near the point from which it does not come back, so luck matters.
@@ -87,12 +101,13 @@ This is `storm-crowded` at 480, with its cores slowed from 0.16 to 0.11. The fle
 | Origins hold back from a lag of 200 ms | 833; 0 | 236; 0 |
 | From 400 ms, as chosen | | 161; 0 |
 
-On real sockets, one core of our machine stands for four to six of the small ones. These runs were before the last five rows, and side by side.
+On real sockets, one core of our machine stands for four to six of the small ones. The first two runs below were before the last five rows, and side by side.
 
 | 300 processes on one core, in `storm-front` | Gave up | Denied or evicted alive | Exact | Late answers |
 |---|---|---|---|---|
 | 0.5.0 | 311 of 11,006 | 0 | 19 s | 2 |
 | New | 74 of 11,035 | 0 | 12 s | 3 |
+| The last build, run later | 117 of 11,014 | 0 | 18 s | 0 |
 
 With 480, an earlier build gave up 1,705 against 0.5.0's 1,227. 360 gateways in six processes on one core kept every promise in `storm`, and gave up none.
 
@@ -100,7 +115,7 @@ With 480, an earlier build gave up 1,705 against 0.5.0's 1,227. 360 gateways in 
 
 Half of 300 real agents shared a core with two busy loops of the highest priority, through a moving storm. A run passes if none of the living is evicted, and the fleet is exact 39 s after the storm.
 The build before these rules passed its one run, and 0.5.0 was not exact in its one. Builds on the way passed 3 of 12.
-With the allowances as they are now, or nearly so, 5 of 6 passed, and were exact in 20 to 27 s. In the other, one neighbor evicted a living gateway. None of the six denied anybody, and 2,300 to 3,600 of 10,800 requests gave up.
+With the allowances as they are now, or nearly so, 7 of 8 passed, and were exact in 20 to 27 s. In the other, one neighbor evicted a living gateway. None of the eight denied anybody, and 2,300 to 3,600 of 10,800 requests gave up.
 
 ## What failed, and wrong guesses
 
