@@ -14,14 +14,18 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [roster-spread](roster-spread.md) | New ids go down a tree, and a cold start builds the roster outward | Stands |
 | [cold-start](cold-start.md) | Why a full fleet could not start | Stands |
 | [full-size](full-size.md) | 60,000 gateways on 40 machines | Stands |
-| [vetoes](vetoes.md) | A doubt names the gateways that it protects | Stands |
+| [vetoes](vetoes.md) | A doubt names the gateways that it protects | Its disputes are replaced by [pleas](pleas.md) |
+| [pleas](pleas.md) | Those who lose a gateway prove the block, and the origin calls last | Stands |
 | [false-walls](false-walls.md) | Why storms passed for walls, and the fixes for weak bridges | Stands |
 | [allowance](allowance.md) | A trial is timed by the suspect's own allowance | Stands |
+| [weather](weather.md) | Verdicts in bad weather | Stands |
+| [arp-costs](arp-costs.md), [denial-costs](denial-costs.md) | What the waits of 0.5.0 cost | Led to [allowance](allowance.md) |
 | [cheaper-repair](cheaper-repair.md) | What a death and a return cost | Stands. Two losers lie beside it |
 | [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch lies beside it |
 | [merges](merges.md) | Two fleets that meet | Stands |
 | [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |
 | [full-links](full-links.md) | Keeping joiners and shared channels from filling their links | Stands. A loser lies beside it |
+| [shared-channels](shared-channels.md) | Repair yields to lookups on a shared channel | Stands. Telling one from weather is unsolved |
 | [register](register.md) | Retirements merge with no clock, and the record has a history | Stands |
 | [streams](streams.md) | A range is told as it becomes known | Stands |
 | [busy-agent](busy-agent.md) | A control center remembers addresses, and what a lookup costs it | Stands. An express lane for HTTP won too, and is not merged |
@@ -30,6 +34,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [identity](identity.md) | Certificates, the group key and revocations | Stands |
 | [chatter](chatter.md) | A gateway that is heard and cannot answer | Stands |
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
+| [openers](openers.md) | A feeder's first members call the rest | Stands |
 | [crowds](crowds.md) | Keeping a crowd off a narrow link | Stands. Marks for slow gateways won too, and are not merged |
 | [centers](centers.md) | A control center's lookups share searches | Stands. Real processes miss the aim |
 | [shared-calls](shared-calls.md) | Openers call a feeder's other members | Won, and is not merged |
@@ -60,6 +65,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [few-ways](few-ways.md) | Verdicts and tenure when one slow gateway is the only way | Stands. It lists the kinds of denial that are left |
 | [relays](relays.md) | Neighbors that cannot reach each other | Stands |
 | [short-of-cpu](short-of-cpu.md) | Measuring lag, and allowing for it | Stands |
+| [busy-or-starved](busy-or-starved.md) | Telling a busy process from one that is kept from running | Stands |
 | [budget](budget.md) | One gate over a sliding round | Stands |
 | [link-rate](link-rate.md) | Finding a link's rate, and shared channels | Stands |
 | [being-cut-off](being-cut-off.md) | Knowing that most of the fleet is out of reach, and marking answers through the heal | Stands |
@@ -80,6 +86,7 @@ All of these stand, though a batch no longer uses ranges.
 |---|---|
 | [runtime](runtime.md) | Sockets, timers and the last gasp |
 | [gateway-cost](gateway-cost.md) | What a gateway costs in CPU and memory |
+| [cpu-floor](cpu-floor.md) | A datagram's floor of CPU, and resting on a full core |
 | [clients](clients.md) | Clients that flood or stall |
 | [api-access](api-access.md) | A token needs TLS |
 | [failover](failover.md) | Asking several agents at once |

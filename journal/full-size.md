@@ -105,7 +105,8 @@ Four do. Each was played once, on e11a3f11 with a new seed, and the five cost 14
 | `garbage` 53115 | 31.5 | 0 of 1,000,000 | 2.9 | 36.9 | 1.7 | 0 | 7.2 | Nothing |
 
 **The storm was far worse than the one before.** Throughout it, the hosts of two machines withheld over half their CPU, and those machines' probes came up to 5.5 s late. So tables were wrong before the storm began.
-P9 says that such trouble stays local, so that does not excuse the run. We did not play it again, since nothing had been mended.
+Of the requests that gave up, 98% were about gateways on those two machines, 1.2% came from there, and 0.9% were about dead gateways with a neighbor there. One popular feeder, which starved and then died, had 3,443.
+So the trouble stayed nearly local, but the run failed. We did not play it again, since nothing had been mended.
 
 In `loops` and `garbage`, the tables were right at every second sample from 6 s after the fault. We did not trace what made one wrong for a moment, 26 and 37 s after it.
 

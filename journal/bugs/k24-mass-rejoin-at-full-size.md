@@ -1,18 +1,15 @@
 # The mass rejoin has not been shown at 60,000
 
-Status: open. It is shown at 32,000.
+Status: open. `rejoin` now keeps every promise there on real sockets, but `storm`, in which 12,000 return at once, does not.
 
 **Found by** a model that compared the journal with the brief.
 
-**How it shows.** `rejoin` and `black-start` have never been simulated to their end at 60,000, and one run of `black-start` at 16,000 broke P9.
+**How it shows.** On 150 virtual machines of four cores, [the last two runs of `storm`](../full-size.md) gave up 55 and 4,343 requests, and had 4 and 50 late answers.
 
-**Cause.** Their traffic [grew faster than n log n](../simulator.md#mass-joins-and-cold-starts), mostly for the roster, which [has been redesigned](../roster-spread.md).
-`black-start` now keeps every promise at 8,000. At 60,000 it [refuses nearly all ranges for 35 s](../cold-start.md#at-60000-black-start-refuses-ranges-for-35-s), since newcomers keep rosters from being trusted.
-On real sockets, `storm` and `rejoin` at 60,000 [overloaded 320 cores](../full-size.md).
+**Cause.** Traffic [grew faster than n log n](../simulator.md#mass-joins-and-cold-starts) for the roster, which [has been redesigned](../roster-spread.md). Then [vetoes fed on lag](../busy-or-starved.md), which is mended too.
+What is left goes with machines whose hosts withheld half their CPU or more. In the worse run, 98% of the requests that gave up were about gateways on two such machines.
+Four in five were for one popular feeder that starved and then died, so its trials probably allowed for the 20 s that it had stated.
 
-**Done.** `fernlab sweep rejoin --gateways 32000 --seed 3902`, on the core of 5fbade75, took 53 minutes on two cores. It kept every promise.
-Nobody was denied or evicted, 3 requests gave up, join p99 was 6.3 s, and repair took 1.4 s. No gateway held over 767 pointers. The core of 0d917d4 did as well at 24,000.
-
-**Not tried.** By that run, `rejoin` at 60,000 needs about 16,000 CPU-seconds.
+**Not tried.** Passing a query about the dead on to a keeper that already has its verdict.
 
 **Test.** `TestABlackStartKeepsEveryPromise` is marked as expected to fail, but no run that is quick enough for a test has shown the bug.
