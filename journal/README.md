@@ -21,6 +21,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [weather](weather.md) | Verdicts in bad weather | Stands |
 | [arp-costs](arp-costs.md), [denial-costs](denial-costs.md) | What the waits of 0.5.0 cost | Led to [allowance](allowance.md) |
 | [cheaper-repair](cheaper-repair.md) | What a death and a return cost | Stands. Two losers lie beside it |
+| [gathered-views](gathered-views.md) | Who needs a change of view, and how soon | Stands |
 | [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch lies beside it |
 | [merges](merges.md) | Two fleets that meet | Stands |
 | [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |
