@@ -24,7 +24,7 @@ The first five leave a simulated record the same, byte for byte.
 | Change | Gain by itself |
 |---|---|
 | A driver reads a gateway and its neighbors into the cache before a turn (`warm`) | `calm` at 4,800: 62.3 CPU-seconds, 59.5 with the gateway alone, and 58.6 with both |
-| The count keeps up its chance, and lists who notices a gateway without a branch | Not timed apart. `covered` fell from 1.4 to 0.8% of a storm, but its helper takes 1.1%, so this is little more than the allocation that went |
+| The count keeps up its chance, and lists who notices a gateway without a branch | None that can be shown: `BenchmarkCountBeyond` takes 92 to 96 µs, against 96 to 156. A count no longer allocates |
 | Gateways of a process share what a bulletin makes of the roster | Not timed apart. It was 4% of `rejoin` at 24,000, and a third of all that was allocated |
 | A joiner skips the rule while its table stays the same | Not timed apart. It was 4% of `storm` at 8,000, and left the profile |
 | Integers read by the word, an audit that warms its hints, and no scan for relays without a path | Not timed apart |
@@ -69,3 +69,17 @@ A gateway with more than the default budget never rests, since its own clients m
 
 Among 1,000 in one process, 0.5.0 gave 8,529 to 9,410 for a CPU-second, and 17560659 gave 6,620 to 6,894. Both sent 3.3 to 3.6 datagrams for each, so no message had been added.
 The profiles have the same shape. The largest single rise is `PaceOf`, from 2 to 4%: each answer now says whether it welcomes calls, which reads all neighbors. System calls took a tenth longer too, so some of the gap is noise.
+
+## Where it stands
+
+**`rejoin` at 60,000** (ee46ad7f, seed 48001) took 4,180 CPU-seconds and 12 GiB in the simulator, with the checker and the profiler. All promises held. That is 34 µs for each of 122 million datagrams, or ten times the floor.
+The build before these changes was not run at that size. Warming is 15% of the profile, counting the fleet 14%, repair 15% and the audit, with its count, 9%. So count less often next, and read fewer lines of each neighbor.
+
+**`fernlab bench --mixed=false --gateways 150`,** on three seeds. Three cores do not hold the usual 1,000.
+
+| | 0.4.0 | 024e033d | Ratio |
+|---|---|---|---|
+| CPU-seconds | 48.2, 48.0, 50.2 | 52.3, 52.5, 54.3 | 1.09 |
+| Lookups for a CPU-second | 7,569, 8,485, 8,378 | 5,068, 5,436, 5,314 | 0.65 |
+
+So it misses the target of 1.0, and **lookups are still dearer.** The protocol is about a ninth of that benchmark's CPU. Most is waking, three times for each datagram on a modeled link.
