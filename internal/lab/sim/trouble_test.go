@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -206,4 +207,23 @@ func (tf *troubledFleet) denied(v *vigil) *Node {
 		}
 	}
 	return nil
+}
+
+// The distant neighbor took the new run's calls for word of the old, and so overruled the others' verdict.
+func TestADistantNeighborLetsGoOfACrashedGatewayThatIsBackElsewhere(t *testing.T) {
+	t.Parallel()
+	const size, roundTrip = 120, 3 * time.Second
+	f, nodes := newFleet(t, Settings{Seed: 1}, size)
+	f.must(f.Converge(nodes))
+	distant := nodes[size/3]
+	setLink(distant, farLink(roundTrip))
+	f.RunFor(time.Minute)
+	mover := neighborsOf(distant, nodes)[3]
+	mover.PowerCut()
+	mover.Readdress(f.Address(size))
+	mover.Start(nodes[0].Address())
+	f.RunFor(longestRefusal + 2*roundTrip)
+	if !slices.ContainsFunc(distant.Status().Neighbors, func(n gateway.Neighbor) bool { return n.Address == mover.Address() }) {
+		t.Error("it lacks the new address two round trips after the verdict")
+	}
 }

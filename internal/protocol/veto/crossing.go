@@ -28,9 +28,11 @@ const (
 type crossing struct {
 	id      skipplus.ID
 	address netip.AddrPort
-	// way brought the last word. The first came at since, and the last at at.
+	// way is whom to plead with. The first word came at since, and the last at at.
 	way       netip.AddrPort
 	since, at base.Time
+	// firstWay brought the first word, which nobody on this side can have passed on.
+	firstWay netip.AddrPort
 	// Testimony has it heard from firstHeardAt, or never, until heardAt. Other word is undated, and may be from before a death.
 	firstHeardAt, heardAt base.Time
 	// It has been tried directly so many times, last at triedAt. If it has answered, the crossing is kept only so that no other begins.
@@ -107,14 +109,17 @@ func (v *Vetoes) cross(id skipplus.ID, way netip.AddrPort) *crossing {
 		}
 		ailing := v.Pacer.Slowed() || v.Pacer.Lossy() || v.late(n) || v.weak()
 		unexplained := !ailing && (n != nil && sound(n) || n == nil && l != nil && l.unexplained)
-		i, v.crossings = len(v.crossings), append(v.crossings, crossing{id: id, address: address, since: v.Self.Now, firstHeardAt: base.Never, heardAt: base.LongAgo, servedAt: base.LongAgo, unexplained: unexplained})
+		i, v.crossings = len(v.crossings), append(v.crossings, crossing{id: id, firstWay: way, address: address, since: v.Self.Now, firstHeardAt: base.Never, heardAt: base.LongAgo, servedAt: base.LongAgo, unexplained: unexplained})
 		v.Self.RepairSoon()
 	}
 	c := &v.crossings[i]
 	if c.answered {
 		return nil
 	}
-	c.way, c.at, c.lag = way, v.Self.Now, v.lag(v.Table.Neighbors.Find(id))
+	if c.firstHeardAt == base.Never && way != v.Port.Address() {
+		c.way = way // word also comes at second hand, so a way that has testified is kept
+	}
+	c.at, c.lag = v.Self.Now, v.lag(v.Table.Neighbors.Find(id))
 	return c
 }
 
@@ -156,6 +161,10 @@ func (v *Vetoes) reviewCrossings() {
 		if c.tries > 1 && !c.answered && len(ways) < fewWays && !slices.Contains(ways, c.way) && !v.served(c) {
 			ways = append(ways, c.way)
 			v.plead(c.way)
+			if c.firstWay != c.way && len(ways) < fewWays {
+				ways = append(ways, c.firstWay)
+				v.plead(c.firstWay)
+			}
 		}
 	}
 }
@@ -163,7 +172,7 @@ func (v *Vetoes) reviewCrossings() {
 // try calls a crossing's gateway with no relay. After a fade or a heal it answers that long before it is a neighbor again.
 func (v *Vetoes) try(c *crossing) {
 	now, gap := v.Self.Now, max(reviewEvery, v.Pacer.RoundTrip())
-	if c.proves() || c.tries > lastingTries {
+	if c.proves() && !v.mending() || c.tries > lastingTries {
 		gap = safety.VetoLasts / 2
 	}
 	if !c.answered && (c.tries == 0 || (now-c.triedAt).Abs() >= gap) && v.Pacer.MaySend(now, pacer.Echoes) {
@@ -185,7 +194,7 @@ func (v *Vetoes) served(c *crossing) bool {
 func (v *Vetoes) plead(way netip.AddrPort) {
 	var plea wire.Plea
 	for _, i := range v.Self.Random.Perm(len(v.crossings)) {
-		if c := &v.crossings[i]; c.way == way && len(plea.Missed) < fewMissed {
+		if c := &v.crossings[i]; (c.way == way || c.firstWay == way) && len(plea.Missed) < fewMissed {
 			plea.Missed, plea.Proved = append(plea.Missed, c.id), plea.Proved || c.proves()
 		}
 	}
