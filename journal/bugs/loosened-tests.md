@@ -142,3 +142,25 @@ These changes loosen no test, but figures from before and after them do not comp
 | The scrambler, the fuzzer, the wire's samples, the register's model, the fixtures of `client` and the API, the packages, the layers | As strict |
 
 No new test lacks an assertion or limits the machine's speed. That was checked by a search of about 125, and by reading those that it flagged.
+
+## Pleas, stalls and shared channels
+
+A model that wrote none of these read each change to an existing test, fixture, model or mutation from 17560659 to 1f422ee3. The checkers and generators did not change.
+
+| Looser | What became of it |
+|---|---|
+| `watchTooWide` again waited for its watcher to join | The old fixture passes, and is back. **The slowdown behind it stays:** on a budget of 4, the median of eight joins went from 6.3 to 14.3 s, and the worst from 10 to 37 s. On 8, the least that an agent accepts, all take 1.0 to 1.2 s, as before |
+| The neighbor of `lag-shared` now states its stall, and is dead after 12.7 s | With the old script it states none, as 0.5.0 does, and **is dead after 17.3 s, where it took 13.8**. That script is back as `lag-unstated`, with the later times |
+| Three tests that storms, fades and outages show no wall, and two of the three cases of a hole's anchor | They went with [disputes](../pleas.md), though their rules still hold. All are back, with a test that vetoes stop after a repair. `tenure` again tests the hole of a bridge's own veto |
+| A bridge lodges vetoes unasked within a fade, hands them to strangers, and renews a mayday | Gone with their code. Pleas have tests of their own, but none limits the time from a block to the first veto. Only whole fleets, as in `walled`, cover that |
+| A swamped bridge that saw the wall begin vouches for the unheard after three leases | It now stops after two at most, and no test pins that time |
+| `TestADistantNeighborLetsGoOfACrashedGatewayThatIsBackElsewhere` no longer demands that the mover has joined after 16 s | Kept. It joins after 16.7 s. The new check does fail without the fix that it is for |
+| `TestNoAgeOverrulesTheTimeline` waits until every sighting is on the timeline | Kept. Its author says that [a leap](../returns.md) still misplaces the others, and no expected failure shows that |
+
+| Test | Verdict |
+|---|---|
+| The model's placement | Stricter. A joiner may be placed in more states, so more are searched |
+| The memory of long profiles | As strict. The limit is the same, and unlike profiles are still an expected failure |
+| A feigned key file, proofs across a bridge, verdicts in stalls, a bridge with no neighbor behind the wall, a deadline in a long line | Stricter. `bridges` 100003 stays an expected failure, under another bug's name |
+| A member's undoing | As strict. The undoing is still an expected failure, and the highest version has a plain test |
+| The detector's other scripts, the scrambler, the layers, moved tests, one excluded rule of style | As strict |

@@ -44,10 +44,17 @@ func TestAnothersTrialThatWaitsForASlowWitnessHoldsUpTheHole(t *testing.T) {
 }
 
 func TestABridgesVetoCoversTheHoleThatItReachesInto(t *testing.T) {
+	t.Run("a wall's", func(t *testing.T) { testHole(t, wire.Veto{Bridged: true, Walled: true}) })
+	t.Run("one from beyond", func(t *testing.T) { testHole(t, wire.Veto{Beyond: true}) })
+}
+
+func testHole(t *testing.T, model wire.Veto) {
 	const answering = own + 1
 	r := tenured(t, lower, near, edge)
 	word := func() *wire.Veto {
-		return &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Beyond: true, Named: []wire.Named{{ID: near}}}
+		m := model
+		m.Lasts, m.Named = wire.SpanOf(safety.VetoLasts), []wire.Named{{ID: near}}
+		return &m
 	}
 	r.Lose(near, overlay.Silent)
 	r.Lose(edge, overlay.Silent)

@@ -56,7 +56,6 @@ func (f *fleet) watchTooWide(lost func(wire.Message) bool) *view {
 	lose(watcher, lost)
 	watcher.Start()
 	f.RunFor(10 * time.Second)
-	f.RunUntil(time.Minute, func() bool { return watcher.Status().Joined }) // on half of the least budget that an agent accepts
 	v := f.watch(watcher, skipplus.WholeLine)
 	f.RunUntil(2*time.Minute, func() bool { return v.synced })
 	f.RunFor(20 * time.Second)
