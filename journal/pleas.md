@@ -40,6 +40,7 @@ So a death starts nothing, since nobody hears the dead. At 300 gateways, `fades`
 | An unpaced bridge is believed by one that has lost a gateway which it lists | The same case, at 3.9 s: 3 of 25, then 0 of 20 |
 | A distant one asks for vetoes once three neighbors are accused | `slow-way-is-unknown-to-those-who-gain-the-range`: 5 of 60, then 0 |
 | The first testimony of a lost gateway vetoes that one | `lifelines` 83100131: 6 of 80, then 1 |
+| In a small fleet, so does any testimony of one that should be a neighbor | `walls` 31050770, where all who had lost it die: 6 of 8, then 0 of 20 |
 | Three pleas with no gateway in common count as a proof | `bridges` 8830106, where every link is poor |
 | A bridge that sees three such pairs says so, and holes then open wherever its veto comes | The wide wall's test denied on 9 seeds of 12, and then on 0 of 15 |
 | For a gateway that is cut off, lasting word from across covers all that it has lost | `bridge-has-no-neighbor-behind-the-wall`: 4 of 20, then 0 of 18 |

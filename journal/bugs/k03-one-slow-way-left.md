@@ -1,6 +1,6 @@
 # A blocked gateway with one slow way left was denied
 
-Status: open. Any one fault of the only way is fixed. A fade and then loss on that way still deny in about 1 replay of 1,000.
+Status: open. Any one fault of the only way is fixed. A fade and then loss on that way denied in about 1 replay of 1,000, and lately in none of 3,000, though nothing was aimed at it.
 
 **Found by** the fault search (`--vary lifelines`, 10 to 13 runs in 2,000). A model traced it, and wrote the first form of the fix.
 
@@ -28,7 +28,7 @@ In `walls` seed 52000670, the gateway fades and is then left one way that loses 
 
 **Since 0.5.0.** The subject, and whoever still hears it, now [lodge a veto](../vetoes.md). In large fleets that replaces the first, fourth and last of the fixes above, and their cost on mixed links.
 On earlier forms of it, `fade-then-one-lossy-way` denied in none of 14 replays, which is too few for a case so rare, and 350 runs of `lifelines` denied nobody.
-A fade and then loss are two faults on the only way, and [a wait only makes that rarer](../vetoes.md#what-no-wait-can-mend). That case still denies in about 1 replay of 1,000, which P8 does not cover.
+A fade and then loss are two faults on the only way, and [a wait only makes that rarer](../vetoes.md#what-no-wait-can-mend). P8 does not cover that case. `distant-way-to-a-full-link`, with a way of 64 kbit/s and 2.75 s, last denied in 1 replay of 80.
 The traced case has one fade, and [is mended](../allowance.md#one-fault-of-the-only-way).
 
 **Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied`. With two faults, `TestTheHardestCasesKeepThePromises` may fail. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open. [Named vetoes](../vetoes.md) and [their repair](../false-walls.md) fix it for nearly all weak bridges. One with no neighbor on the other side still takes false denials.
+Status: open. With [pleas and last calls](../pleas.md) no known case denies, but the searches have been too short to call it fixed.
 
 **Found by** a model checking the recorded history of real agents.
 
@@ -47,19 +47,13 @@ Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had 
 
 **Slow bridges, and links that narrow as the wall begins.** [False walls](../false-walls.md#weak-bridges) has each traced cause and its fix.
 
-**What is left.**
+**What is left.** Each known case passed its last replays: 2 to 60, some of them on earlier builds. Several had denied in about 1 replay of 10, so that shows little.
+The last fresh searches had one denial in 1,108 runs of `walls`, since mended, and none in 589 of `lifelines` or 193 of `bridges`. Before pleas it was 8 in 1,500 of `walls`.
+Each of the earlier searches but one found a new cause, so a longer one likely will.
 
-| Case in `rare/` | Cause | Not tried |
-|---|---|---|
-| `bridge-has-no-neighbor-behind-the-wall` | The origin reaches the target, but holds nobody on that side, so the denial comes before any dispute. 0.5.0 denies too | The origin calls the address that a denial carries before it answers. That costs each denial of a known id a round trip |
-| `bridge-loses-its-only-neighbor-behind-the-wall` | The far side is then told only while it calls the bridge. Telling callers took it from 6 replays of 8 to 1, against 2 on 0.5.0 | Disputes over gateways that are no neighbors |
-| `bridge-narrows-as-a-wall-begins-2619` | The bridge has both 64 kbit/s and a round trip of 3 s. It stops naming one gateway for over 5 s, and a gateway that restarted denies it | Tracing why the bridge left it out |
+A side that no datagram of a bridge reaches cannot tell its wall from a plain cut, and denies with the mark. Nobody else has checked that argument, and no search has shown such a run.
+Those behind a wall that the bridge does not hold are covered only by holes, and the checker excuses their denial.
 
-Two seeds of `walls` deny more often than on 0.5.0, both behind a bridge of 64 kbit/s. In 8810554 the bridge has one neighbor on the far side, and 3 replays of 12 deny.
-In 8811135 two walls make three sides, and the renewals miss one side for 8 s. Seed 8830106 of `bridges` is not traced, nor are 8820079 and 8820188 of `walls` with half the fleet on 0.5.0.
+With half the fleet on 0.5.0, 2 of 300 runs of `walls` denied, and 4 of 400 on an earlier build. All six deny on 0.5.0 alone too, as do 8820079 and 8820188. Seed 7079 denied in none of 4 replays.
 
-A hole opens only where a receiver has itself lost one of the named. If none has, those behind the wall that the bridge does not hold can be denied, which the checker excuses.
-
-With half the fleet on 0.5.0, `walled/full-way-hears-nothing-for-seconds` can still deny, as it does on 0.5.0 alone.
-
-**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, and `fernlab chaos --vary walls`. `TestTheHardestCasesKeepThePromises` is expected to fail.
+**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied` (try it with other `-seed`s), `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, `search/lastcall_test.go`, and `fernlab chaos --vary walls`.

@@ -14,8 +14,8 @@ Status: open. Since [vetoes name their gateways](../vetoes.md), it holds only fo
 
 In three simulated runs of 90 gateways, four died 12 s into a block. Of the six that lay far from it, four were denied after 2.5 to 2.8 s, one after 8.8 s, and one not within 16 s.
 Of the six beside it, four took 9.3 to 15.7 s, and two were not denied within 16 s. Before the bridge vouched for the untried, other runs took 3.1 to 9.3 s and 3.4 to 17.6 s. So that fix of a wrong answer has a cost here.
-Beside 0.5.0 it is all as before.
+Beside 0.5.0 it is all as before. These times are from before [pleas](../pleas.md), and were not measured again. A swamped bridge now vouches for up to 10 s of silence, so they have likely grown.
 
-**Not tried.** Having the bridge call the id itself before it refuses, and shorter trials through a relay.
+**Not tried.** Shorter trials through a relay.
 
 **Test.** `TestAVetoHoldsUpOnlyTheGatewayThatItNames` and `TestABridgesVetoCoversTheHoleThatItReachesInto` cover what is fixed. The rest has none.

@@ -159,6 +159,14 @@ func TestAWallsVetoOpensAHoleWhereverANamedGatewayWasLost(t *testing.T) {
 	}
 }
 
+func TestInASmallFleetTestimonyVetoesAWantedGatewayThatWasNeverHeld(t *testing.T) {
+	r := newRig()
+	r.Stack.Self.Listed = 10
+	if r.testimony(wire.Testimony{}, 0, right[0]); !r.Names(stranger) || r.Names(right[0]) {
+		t.Errorf("it names %d", slices.Collect(r.All()))
+	}
+}
+
 func TestAHealOpensNoHole(t *testing.T) {
 	r := bereft(right[:3]...)
 	r.CutOff = func() bool { return true }

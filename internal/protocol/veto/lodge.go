@@ -53,6 +53,8 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 				c.way = from.Address
 			}
 			c.firstHeardAt, c.heardAt = min(c.firstHeardAt, heardAt), max(c.heardAt, heardAt)
+		} else if ways := v.Detector.Ways(); ways.Few() && ways.Detour() > 0 && !v.hasLost(named.ID) && v.misses(named.ID) {
+			v.spread(&wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts + m.Every.Duration()), Named: []wire.Named{named}}, v.Self.ID) // all who had lost it may have died
 		}
 	}
 	// No verdict waits for a link that nobody knows to be narrow, so there is no time for a proof.

@@ -34,7 +34,7 @@ type rig struct {
 func newRig() *rig {
 	r := &rig{Rig: repairtest.NewRig(own, all...)}
 	s := r.Stack
-	s.Self.Joined = true
+	s.Self.Joined, s.Self.Listed = true, 1000
 	r.Vetoes = veto.New(veto.Parts{Self: &s.Self, Port: &s.Port, Pacer: &s.Pacer, Table: &s.Table, Detector: &s.Detector})
 	for _, id := range all {
 		r.Neighbor(id).Revision = wire.Revision
