@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -29,12 +30,8 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 	if from.Via.IsValid() {
 		return // the relay is the bridge
 	}
-	for i := range v.crossings {
-		if c := &v.crossings[i]; c.id == from.ID && len(m.Heard) == 0 {
-			c.answered, v.mendedAt = true, v.Self.Now
-		}
-	}
 	if len(m.Heard) == 0 {
+		v.onAnswer(from.ID)
 		return
 	}
 	now := v.Self.Now
@@ -67,6 +64,15 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 	}
 	v.testimonies = append(v.testimonies[max(len(v.testimonies)+1-maxTestimonies, 0):], taken)
 	v.lodge()
+}
+
+// onAnswer follows a gateway's answer to a direct try.
+func (v *Vetoes) onAnswer(id skipplus.ID) {
+	for i := range v.crossings {
+		if c := &v.crossings[i]; c.id == id {
+			c.answered, v.mendedAt = true, v.Self.Now
+		}
+	}
 }
 
 // lodge vetoes all that the bridges hear, once a block is proved. Not all who miss one of those know of a bridge, and its own link may be too full to tell them.
