@@ -113,3 +113,13 @@ In `loops` and `garbage`, the tables were right at every second sample from 6 s 
 ## Sixty to a core
 
 8. The utility's machines have one core and 60 gateways each, and 0.5.0 collapsed there. Does `storm` hold on such machines now, with one process on each, and with 60? A core of one large machine cannot tell, since waking a process costs far more in a small virtual one. We take 36 machines.
+
+With one process it does, and with 60 it does not. These are all the runs, of 82ad56fb with 2,160 gateways, and they cost 4 core-hours. The agents imitated the field links themselves, which about doubles their CPU.
+
+| Processes on a machine | Seed | Gave up | Storm p99, s | Join p99, s | Living evicted | Broken |
+|---|---|---|---|---|---|---|
+| 1 | 53121 | 0 | 2.65 | 5.8 | 0 | Nothing |
+| 1 | 53122 | 0 | 2.60 | 5.5 | 0 | Nothing |
+| 60 | 53123 | 649 of 35,000 | 10 | 17.6 | 3 | P1 (1,131 late), P9 (277), two targets |
+
+Nobody was denied. So the utility's rig should run one process on each machine.
