@@ -37,7 +37,7 @@ out/builds/%/fernlab:
 
 floors: build ## Measure this machine's floors of CPU, and print the agent's own figures beside them
 	@mkdir -p out
-	go test ./internal/lab/cost -run '^$$' -bench . > out/floors.txt
+	go test ./internal/lab/measure/cost -run '^$$' -bench . > out/floors.txt
 	@bin/fernlab cost --center --floors out/floors.txt --seed $(SEED)
 
 acceptance: build ## Real processes repair from a line, a storm, swapped addresses and garbage
@@ -70,7 +70,7 @@ mutations: ## Take each safeguard against a false denial out in turn, and demand
 
 # Tests on real sockets mostly wait, and simulated ones only compute. Side by side, with the latter
 # giving way, they keep a small machine full. Vetting is left to lint.
-SIMULATED = ./internal/lab/sim ./internal/lab/chaos ./internal/lab/check ./internal/protocol/... ./internal/runtime/batch ./internal/runtime/health
+SIMULATED = ./internal/lab/run/sim ./internal/lab/judge/chaos ./internal/lab/judge/check ./internal/protocol/... ./internal/runtime/batch ./internal/runtime/health
 
 test: ## Run the tests
 	@go build ./...

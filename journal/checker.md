@@ -14,7 +14,7 @@ little gets ignored. [docs/checker.md](../docs/checker.md) has the rules; this p
 | Read the fleet's events, work out what was true, then stream the requests (chosen) | Requests need no order and almost no memory | Changes of neighbors are held in memory, 40 bytes each |
 
 Only the last was built. Its cost is mostly the requests': a record of 60,000 gateways and 25 million requests is checked in 83 s and 645 MiB on one core
-(`go test ./internal/lab/check -run - -bench . -requests 25000000`).
+(`go test ./internal/lab/judge/check -run - -bench . -requests 25000000`).
 
 A whole oracle for 60,000 takes 0.33 s. One for each fault would be 44 minutes for a rejoin of 8,000.
 So faults are grouped in bursts, and the oracle walks again only for the neighbors of gateways that

@@ -9,7 +9,9 @@ A test holds imports to pointing downward in these lists.
 | Package | Job |
 |---|---|
 | `cmd/fernmoor`, `cmd/fernlab` | Flags and wiring |
-| `internal/lab/...` | Scenarios, simulator, process fleets, checker, model check |
+| `internal/lab/run/...` | Making and playing scenarios: generator, simulator, process fleets |
+| `internal/lab/judge/...` | Records, checker, reports, chaos, model check |
+| `internal/lab/measure/...` | Benchmarks, costs, rooflines, scoreboard, studies |
 | `internal/ways/...` | The agent, commands, audit, forwarder, list of outages, HTTP, DNS and status page |
 | root package, `client` | What other Go programs import: an embedded gateway, and the client of an agent |
 | `internal/runtime/...` | Socket, clock and disk around one core, and the loops that serve many |

@@ -127,5 +127,5 @@ nearly in proportion to n. No gateway sent more than 32 datagrams in a round. Th
 | Every weakly connected start graph of up to 4 gateways (5 by flag) | `fernlab graphs` |
 | Random faults and junk in every variable, then exactness and idle traffic | `fernlab chaos` |
 | Awkward start graphs at any size | `fernlab scaling` |
-| No acknowledged gateway is denied, among 3 to 5 gateways in every order of events; and one is, without each safeguard | `go test ./internal/lab/model` (`-deep` for the larger searches) |
-| The same for real gateways, at the worst moments known | `go test ./internal/lab/sim -run NoPlot` (`-plot-seeds`, `-plot-fleet`) |
+| No acknowledged gateway is denied, among 3 to 5 gateways in every order of events; and one is, without each safeguard | `go test ./internal/lab/judge/model` (`-deep` for the larger searches) |
+| The same for real gateways, at the worst moments known | `go test ./internal/lab/run/sim -run NoPlot` (`-plot-seeds`, `-plot-fleet`) |

@@ -100,5 +100,5 @@ Each pair below ran side by side on a busy machine:
 
 The benchmark's lookups still run on loops: 10,733 and 8,773 a CPU-second before the move, and 11,402 and 8,919 after, at 140 gateways.
 
-Two other things that look like duplicates stay. `lab/pack` is a stored format, and half the size of zstd alone. The three send meters
+Two other things that look like duplicates stay. `lab/run/pack` is a stored format, and half the size of zstd alone. The three send meters
 answer different questions: the core decides by the time it is told, the transport enforces by the real clock, and the record counts independently of both.

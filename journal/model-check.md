@@ -8,7 +8,7 @@ Random runs seldom put two joins, or a join and a fade, into the same half secon
 
 ## The model
 
-`internal/lab/model` visits every state of 3 to 5 gateways, in every order of their roles. It restates the rule and the join, since the real layers hang on timers and cannot be
+`internal/lab/judge/model` visits every state of 3 to 5 gateways, in every order of their roles. It restates the rule and the join, since the real layers hang on timers and cannot be
 compared as states, so it can drift from the code. Ranges come from the real `skipplus.Walk`. Bits matter only through them, which leaves 1 pattern for 3 gateways, 2 for 4 and 11 for 5.
 
 - One gateway is the judge. Only its denials are checked, so the others need no tenure, and keep no views once acknowledged.
@@ -69,7 +69,7 @@ A is acknowledged at the start, J joins, and the judge is in lower case. All of 
 | Rosters (`-deep`) | a blackout and a crash | 775,830 |
 | Merge of 4 rosters with 8 ids (`-deep`) | founded; not yet | 3,451,791; 2,601,605 |
 
-`go test ./internal/lab/model` takes a few seconds, and with `-deep` about a minute on four cores. The test also takes away each clause and
+`go test ./internal/lab/judge/model` takes a few seconds, and with `-deep` about a minute on four cores. The test also takes away each clause and
 assumption in turn, and wants a denial each time. `-v` prints those runs.
 
 ## What is left

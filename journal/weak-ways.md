@@ -7,7 +7,7 @@ Its fleets were tiny, its slow link was drawn at random and was seldom the worst
 
 ## The change
 
-A seed's remainder by three picks its plot (`internal/lab/chaos/weakway.go`).
+A seed's remainder by three picks its plot (`internal/lab/judge/chaos/weakway.go`).
 
 | Remainder | Plot |
 |---|---|

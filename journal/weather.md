@@ -77,7 +77,7 @@ These are whole runs, as means of seeds 691152 to 691156 with the worst in brack
 | `storm` | | 0 | 2.50 (2.55) |
 | `partition` | | 0 | 3.5 (3.7) |
 
-`BenchmarkDenial` in `internal/lab/sim` measures [the manual's table](../docs/storms.md#how-long-a-denial-takes). Its 9.4 s for a whole fleet in weather, and its worst runs beside a round trip of 3 s, have not been traced.
+`BenchmarkDenial` in `internal/lab/run/sim` measures [the manual's table](../docs/storms.md#how-long-a-denial-takes). Its 9.4 s for a whole fleet in weather, and its worst runs beside a round trip of 3 s, have not been traced.
 
 ## How far the floor is
 

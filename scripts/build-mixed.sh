@@ -15,9 +15,9 @@ sed -i 's#"/internal/protocol/"#"/protocol/"#' $out/protocol/coretest/scramble/w
 sed -i -E 's#"skipplus\.(ID|Range)"#"ids.\1"#' $out/protocol/coretest/scramble/rules.go
 
 cat >$out/overlay.json <<EOF
-{"Replace": {"internal/lab/sim/released.go": "scripts/_mixed/released.go", "internal/lab/sim/convert.go": "scripts/_mixed/convert.go"}}
+{"Replace": {"internal/lab/run/sim/released.go": "scripts/_mixed/released.go", "internal/lab/run/sim/convert.go": "scripts/_mixed/convert.go"}}
 EOF
 for percent in "$@"; do
 	CGO_ENABLED=0 go build -trimpath -buildvcs=false -overlay $out/overlay.json \
-		-ldflags "-X $module/internal/lab/sim.releasedPercent=$percent" -o "$out/fernlab-$percent" ./cmd/fernlab
+		-ldflags "-X $module/internal/lab/run/sim.releasedPercent=$percent" -o "$out/fernlab-$percent" ./cmd/fernlab
 done

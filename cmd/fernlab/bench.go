@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/bench"
+	"fernmoor.example/fernmoor/internal/lab/measure/bench"
 )
 
 func newBenchCommand() *cobra.Command {

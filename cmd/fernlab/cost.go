@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/cost"
-	"fernmoor.example/fernmoor/internal/lab/instance"
+	"fernmoor.example/fernmoor/internal/lab/measure/cost"
+	"fernmoor.example/fernmoor/internal/lab/run/instance"
 )
 
 func newCostCommand() *cobra.Command {

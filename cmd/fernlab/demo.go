@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/demo"
+	"fernmoor.example/fernmoor/internal/lab/run/demo"
 )
 
 const smallFleet = 100

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/failover"
-	"fernmoor.example/fernmoor/internal/lab/instance"
+	"fernmoor.example/fernmoor/internal/lab/judge/failover"
+	"fernmoor.example/fernmoor/internal/lab/run/instance"
 )
 
 func newFailoverCommand() *cobra.Command {

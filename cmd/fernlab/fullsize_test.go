@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/lab/layout"
+	"fernmoor.example/fernmoor/internal/lab/run/layout"
 )
 
 // testFullSizeScript has two loopback addresses for hosts, and a local shell in place of ssh.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/generate"
+	"fernmoor.example/fernmoor/internal/lab/run/generate"
 )
 
 const defaultGateways = 1000

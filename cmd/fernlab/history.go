@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/generate"
-	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/lab/verdict"
+	"fernmoor.example/fernmoor/internal/lab/judge/verdict"
+	"fernmoor.example/fernmoor/internal/lab/run/generate"
+	"fernmoor.example/fernmoor/internal/lab/run/scenario"
 )
 
 func newHistoryCommand() *cobra.Command {

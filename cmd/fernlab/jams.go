@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"fernmoor.example/fernmoor/internal/lab/jam"
+	"fernmoor.example/fernmoor/internal/lab/judge/jam"
 )
 
 // jamsFlags are the options of jams.

@@ -11,11 +11,11 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/textfile"
-	"fernmoor.example/fernmoor/internal/lab/fleet"
-	"fernmoor.example/fernmoor/internal/lab/generate"
-	"fernmoor.example/fernmoor/internal/lab/layout"
-	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/lab/verdict"
+	"fernmoor.example/fernmoor/internal/lab/judge/verdict"
+	"fernmoor.example/fernmoor/internal/lab/run/fleet"
+	"fernmoor.example/fernmoor/internal/lab/run/generate"
+	"fernmoor.example/fernmoor/internal/lab/run/layout"
+	"fernmoor.example/fernmoor/internal/lab/run/scenario"
 )
 
 // defaultClockError is what NTP on a local network keeps well within.

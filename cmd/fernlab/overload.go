@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/jam"
+	"fernmoor.example/fernmoor/internal/lab/judge/jam"
 )
 
 const curvesFile, plotFile = "overload.json", "overload.svg"

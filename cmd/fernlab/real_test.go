@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/lab/layout"
-	"fernmoor.example/fernmoor/internal/lab/record"
-	"fernmoor.example/fernmoor/internal/lab/report"
+	"fernmoor.example/fernmoor/internal/lab/judge/record"
+	"fernmoor.example/fernmoor/internal/lab/judge/report"
+	"fernmoor.example/fernmoor/internal/lab/run/layout"
 )
 
 const everyFault = "testdata/every-fault"

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/instance"
-	"fernmoor.example/fernmoor/internal/lab/rollout"
+	"fernmoor.example/fernmoor/internal/lab/judge/rollout"
+	"fernmoor.example/fernmoor/internal/lab/run/instance"
 )
 
 func newRolloutCommand() *cobra.Command {

@@ -9,14 +9,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/fleet"
-	"fernmoor.example/fernmoor/internal/lab/generate"
-	"fernmoor.example/fernmoor/internal/lab/record"
-	"fernmoor.example/fernmoor/internal/lab/report"
-	"fernmoor.example/fernmoor/internal/lab/roofline"
-	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/lab/sim"
-	"fernmoor.example/fernmoor/internal/lab/verdict"
+	"fernmoor.example/fernmoor/internal/lab/judge/record"
+	"fernmoor.example/fernmoor/internal/lab/judge/report"
+	"fernmoor.example/fernmoor/internal/lab/judge/verdict"
+	"fernmoor.example/fernmoor/internal/lab/measure/roofline"
+	"fernmoor.example/fernmoor/internal/lab/run/fleet"
+	"fernmoor.example/fernmoor/internal/lab/run/generate"
+	"fernmoor.example/fernmoor/internal/lab/run/scenario"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
 )
 
 // runFlags are the options of run.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/generate"
-	"fernmoor.example/fernmoor/internal/lab/study"
+	"fernmoor.example/fernmoor/internal/lab/measure/study"
+	"fernmoor.example/fernmoor/internal/lab/run/generate"
 )
 
 func newScalingCommand() *cobra.Command {

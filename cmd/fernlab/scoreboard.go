@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/scoreboard"
+	"fernmoor.example/fernmoor/internal/lab/measure/scoreboard"
 )
 
 func newScoreboardCommand() *cobra.Command {
@@ -59,7 +59,7 @@ func newScoreboardCommand() *cobra.Command {
 	flags.IntVar(&plan.Runs, "runs", 100, "wide runs for each seed; the other searches keep in proportion")
 	flags.IntVar(&plan.Seeds, "seeds", 1, "how many seeds")
 	flags.Uint64Var(&plan.FirstSeed, "seed", 0, "the first seed (default: a fresh one)")
-	flags.StringVar(&plan.Cases, "cases", "internal/lab/chaos/testdata", "the `folder` of saved scripts")
+	flags.StringVar(&plan.Cases, "cases", "internal/lab/judge/chaos/testdata", "the `folder` of saved scripts")
 	flags.StringVar(&plan.Keep, "keep", "out/scores", "the `folder` that keeps results, so that no build plays anything twice")
 	return command
 }

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/generate"
-	"fernmoor.example/fernmoor/internal/lab/sim"
-	"fernmoor.example/fernmoor/internal/lab/study"
+	"fernmoor.example/fernmoor/internal/lab/measure/study"
+	"fernmoor.example/fernmoor/internal/lab/run/generate"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/cost"
-	"fernmoor.example/fernmoor/internal/lab/instance"
-	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/lab/measure/cost"
+	"fernmoor.example/fernmoor/internal/lab/run/instance"
+	"fernmoor.example/fernmoor/internal/lab/run/scenario"
 )
 
 func newWaitsCommand() *cobra.Command {

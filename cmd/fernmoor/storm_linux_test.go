@@ -21,7 +21,7 @@ import (
 	"golang.org/x/net/ipv4"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/runtime/profile"
 	"fernmoor.example/fernmoor/internal/ways/forward/forwardtest"
 )

@@ -119,7 +119,7 @@ func TestForbiddenDependencies(t *testing.T) {
 		{"a program that only asks an agent links no gateway", "client", func(path string) bool {
 			return under(path, "internal/protocol", "internal/runtime")
 		}},
-		{"the checker shares no logic with what it judges", "internal/lab/check", func(path string) bool {
+		{"the checker shares no logic with what it judges", "internal/lab/judge/check", func(path string) bool {
 			return under(path, "internal/protocol/gateway", "internal/protocol/wire", "internal/runtime/node")
 		}},
 	} {

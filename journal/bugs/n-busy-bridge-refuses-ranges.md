@@ -20,4 +20,4 @@ A gateway that is asked for a proof which it lacks fetches it for the next deman
 
 ## Test
 
-`TestRangesCrossABusyBridge` in lab/chaos.
+`TestRangesCrossABusyBridge` in lab/judge/chaos.

@@ -51,4 +51,4 @@ So the two denials that began this did not come back even before the fix, and we
 
 ## Test
 
-`TestABridgeBearsTheProofsThatCrossIt` in lab/chaos, and `TestTheNextKeyCrossesABridge` and `TestAnUnprovedEchoHoldsUpNothingElse` in lab/sim. To search, `fernlab chaos --certificates --vary walls`.
+`TestABridgeBearsTheProofsThatCrossIt` in lab/judge/chaos, and `TestTheNextKeyCrossesABridge` and `TestAnUnprovedEchoHoldsUpNothingElse` in lab/run/sim. To search, `fernlab chaos --certificates --vary walls`.

@@ -57,4 +57,4 @@ Having a retry call at once the member that the last attempt had waited for: 163
 
 ## Test
 
-`TestACrashLoopDoesNotHoldUpItsFeeder` and `TestACrashLoopAtNewAddressesDoesNotHoldUpItsFeeder` in lab/sim.
+`TestACrashLoopDoesNotHoldUpItsFeeder` and `TestACrashLoopAtNewAddressesDoesNotHoldUpItsFeeder` in lab/run/sim.

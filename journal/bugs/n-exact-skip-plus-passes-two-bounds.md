@@ -27,4 +27,4 @@ It confirmed the second only for large numbers. One try for each pointer, with t
 The 10,000 of the test drain in 140 s. That rests on choices: repair keeps to half the budget, and a pointer gets more than one try, since loss would otherwise cost a last link. Two tries with half the budget take 125 s.
 
 ## Test
-`TestExactSkipPlusKeepsToTheBoundOnNeighbors` in `internal/lab/oracle` is expected to fail. `internal/lab/sim/deadhub_test.go` holds a hub of 10,000 pointers to 90 s plus its budget's time.
+`TestExactSkipPlusKeepsToTheBoundOnNeighbors` in `internal/lab/judge/oracle` is expected to fail. `internal/lab/run/sim/deadhub_test.go` holds a hub of 10,000 pointers to 90 s plus its budget's time.

@@ -30,4 +30,4 @@ The same.
 
 ## Test
 
-`TestAFlappingLinkDoesNotHoldUpItsFeeder` in lab/sim. `TestALinkThatFlapsInStepWithAClientsAttemptsDoesNotHoldItUp` is expected to fail.
+`TestAFlappingLinkDoesNotHoldUpItsFeeder` in lab/run/sim. `TestALinkThatFlapsInStepWithAClientsAttemptsDoesNotHoldItUp` is expected to fail.

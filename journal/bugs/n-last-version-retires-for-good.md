@@ -20,4 +20,4 @@ With certificates the highest version that is admitted is an undoing, so no runn
 
 ## Test
 
-`TestARetirementByAMemberCanBeUndone` in lab/sim.
+`TestARetirementByAMemberCanBeUndone` in lab/run/sim.

@@ -30,4 +30,4 @@ The history shows each such decision, and an operator can reverse it.
 
 ## Test
 
-`TestARepeatedAddressUndoesNoRetirement`, `TestARetirementByAMemberCanBeUndone` and `TestARevokedMemberHasUsedUpNobodysVersions` in lab/sim pass. `TestAMemberCannotWriteAnUndoing` is marked.
+`TestARepeatedAddressUndoesNoRetirement`, `TestARetirementByAMemberCanBeUndone` and `TestARevokedMemberHasUsedUpNobodysVersions` in lab/run/sim pass. `TestAMemberCannotWriteAnUndoing` is marked.

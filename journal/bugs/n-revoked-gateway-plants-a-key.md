@@ -21,4 +21,4 @@ Refuse a Handout with any key that claims more revocations than its receiver hol
 
 ## Test
 
-`TestARevokedGatewayCannotPlantAKeyThroughANewcomer` in lab/sim.
+`TestARevokedGatewayCannotPlantAKeyThroughANewcomer` in lab/run/sim.

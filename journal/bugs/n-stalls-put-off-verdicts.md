@@ -26,4 +26,4 @@ A trial now allows for [the stall that the suspect states](../busy-or-starved.md
 
 ## Test
 
-`TestAGatewayThatStallsOftenEvictsTheDeadSoonAndNobodyElse` in lab/sim.
+`TestAGatewayThatStallsOftenEvictsTheDeadSoonAndNobodyElse` in lab/run/sim.

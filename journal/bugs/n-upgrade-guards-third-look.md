@@ -31,4 +31,4 @@ A first version also tried the gateway's own port once its new agent listed nobo
 
 ## Test
 
-`TestTheNewAgentStaysOnEitherSideOfAFirewall`, `TestPackages`, and `TestANeighborsEarlierAddressIsNoLostPeer` in lab/sim.
+`TestTheNewAgentStaysOnEitherSideOfAFirewall`, `TestPackages`, and `TestANeighborsEarlierAddressIsNoLostPeer` in lab/run/sim.

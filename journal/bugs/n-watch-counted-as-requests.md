@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`TestAWatchsOwnSearchesAreNoRequestsOfClients` in lab/sim.
+`TestAWatchsOwnSearchesAreNoRequestsOfClients` in lab/run/sim.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
 )
 
 // driftingSite is too large to be marked for one silent seed. Its first gateway is its only tie to the grid.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
 )
 
 func TestAWideWallWithOneBridgeGetsNobodyDenied(t *testing.T) {

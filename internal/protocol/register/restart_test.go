@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
 )
 
 // Both sides have run since the cut began, so each can say how long after that its event came.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/relook"
-	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 

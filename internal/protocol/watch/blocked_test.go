@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
 )
 
 func TestAMemberThatOnlyOneNeighborReachesIsSoonListed(t *testing.T) {

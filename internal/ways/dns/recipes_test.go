@@ -18,7 +18,7 @@ import (
 	"github.com/miekg/dns"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/lab/layout"
+	"fernmoor.example/fernmoor/internal/lab/run/layout"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 

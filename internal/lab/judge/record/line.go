@@ -1,0 +1,53 @@
+package record
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/run/scenario"
+)
+
+// State is what a line says of a gateway.
+type State uint8
+
+// The states.
+const (
+	StateUp State = iota
+	StateWaiting
+	StateDown
+)
+
+// Line is what a streamed range told of one gateway, before its verdict.
+type Line struct {
+	At          time.Duration
+	State       State
+	Gateway     scenario.Pointer
+	Partitioned bool
+}
+
+// Hear adds lines to a call's attempt under way. The gateways are given by state.
+func Hear[Pointer any](c *Call, now time.Duration, partitioned bool, recorded func(Pointer) scenario.Pointer, byState ...[]Pointer) {
+	attempt := &c.Request.Attempts[len(c.Request.Attempts)-1]
+	for state, gateways := range byState {
+		for _, gateway := range gateways {
+			attempt.Lines = append(attempt.Lines, Line{now, State(state), recorded(gateway), partitioned && State(state) != StateUp})
+		}
+	}
+}
+
+func (e *encoder) lines(a Attempt) {
+	e.ints(len(a.Lines))
+	for _, line := range a.Lines {
+		e.time(line.At)
+		e.ints(WithMark(line.State, line.Partitioned))
+		e.pointer(line.Gateway, a.From)
+	}
+}
+
+func (d *decoder) lines(a *Attempt) {
+	for range d.count() {
+		line := Line{At: d.time()}
+		line.State, line.Partitioned = CutMark[State](d.int())
+		line.Gateway = d.pointer(a.From)
+		a.Lines = append(a.Lines, line)
+	}
+}
