@@ -145,7 +145,7 @@ No new test lacks an assertion or limits the machine's speed. That was checked b
 
 ## Pleas, stalls and shared channels
 
-A model that wrote none of these read each change to an existing test, fixture, model or mutation from 17560659 to 1f422ee3. The checkers and generators did not change.
+A model that wrote none of these read each change to an existing test, fixture, model or mutation from 17560659 to b022a8d8. The checkers and generators did not change.
 
 | Looser | What became of it |
 |---|---|
@@ -156,6 +156,9 @@ A model that wrote none of these read each change to an existing test, fixture, 
 | A swamped bridge that saw the wall begin vouches for the unheard after three leases | It now stops after two at most, and no test pins that time |
 | `TestADistantNeighborLetsGoOfACrashedGatewayThatIsBackElsewhere` no longer demands that the mover has joined after 16 s | Kept. It joins after 16.7 s. The new check does fail without the fix that it is for |
 | `TestNoAgeOverrulesTheTimeline` waits until every sighting is on the timeline | Kept. Its author says that [a leap](../returns.md) still misplaces the others, and no expected failure shows that |
+| The rig of `veto` now lists a fleet of 1,000 | Kept, as the price of a keener rule in small fleets. There, testimony vetoes a wanted stranger with no proof of a block, and four tests fail on the old rig. No unit test limits false vetoes in a small fleet |
+| On a poor link, first testimony may veto the lost gateways at once | Kept. That rule has a test and a mutation of its own |
+| [False denials at a bridge](k36-bridge-denies-healthy-gateways.md) are open, with no expected failure left | No test plays the new cases `full-link-loses-its-last-calls` and `distant-way-to-a-full-link`. Three replays of each had no denial |
 
 | Test | Verdict |
 |---|---|
