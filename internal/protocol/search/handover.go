@@ -115,9 +115,13 @@ func (dg delegator) reviewCharge(s *search, m *wire.Report) {
 	if s.earlier.crowd = max(s.earlier.crowd, m.Collectors); d.unanswered() {
 		d.collectors = m.Collectors // the members were only far, and one collector cannot serve their crowd
 	}
-	// An origin that is well on its way goes on alone, unless the crowd is holding it up.
-	late := dg.Self.Now-s.began > dg.waits.routeTakes(s)
-	if s.collectable() && (len(s.covers) <= earlyCovers || s.role == helper || late) && d.on(memberIsCrowded) {
+	// A search that is well on its way goes on alone, unless the crowd is holding it up. A helper's origin
+	// has no time for it to begin again, so that one gives way only while it has calls left to make.
+	heldUp := dg.Self.Now-s.began > dg.waits.routeTakes(s)
+	if s.role == helper {
+		heldUp = s.behind
+	}
+	if s.collectable() && (len(s.covers) <= earlyCovers || heldUp) && d.on(memberIsCrowded) {
 		d.collectors, d.ask = m.Collectors, ask{}
 	}
 }
