@@ -38,3 +38,21 @@ The saved case `bridge-narrows-as-a-wall-begins-2727` denied in 5 replays of 38,
 
 ## A shorter pause
 [Capping a collector's pause](streams-shorter-pause.patch) at 0.2 s gave a survivors' p99 of 4.0 and 4.9 s in `mixed-storm`, against 2.9 and 5.0 without. It stays out.
+
+## A helper that has made its calls
+
+`TestAFeederOnPoorRadiosIsListedToAnotherSuch` allows 6 refusals in each 60 attempts, and an unrelated change gave it 8. It failed on about one seed in five, as it had before the openers.
+The refused origins had left their range to a helper. Half of the helpers heard from some member that it was crowded, and began again at a collector, even with all their calls made.
+
+These are refusals in 1,920 attempts, on eight seeds, with each change by itself.
+
+| Change | Refused |
+|---|---|
+| None | 97 |
+| A collector begins its round sooner | 118 |
+| Retries to narrow members go twice | 78 |
+| A helper asks its openers by two ways | 77 |
+| A helper's first calls go twice | 75 |
+| A helper hands over only while it has calls left to make | 58 |
+
+We kept the last, which also sends nothing more. On 16 other seeds it took refusals from 179 to 129, and failures of the test from three to none.
