@@ -123,3 +123,7 @@ With one process it does, and with 60 it does not. These are all the runs, of 82
 | 60 | 53123 | 649 of 35,000 | 10 | 17.6 | 3 | P1 (1,131 late), P9 (277), two targets |
 
 Nobody was denied. So the utility's rig should run one process on each machine.
+
+## Real cuts and power loss
+
+9. Does `trial-outside` hold with 60 gateways in one process on each one-core machine, when machines are really cut off and lose their unsynced writes? One machine has no power to lose. We take 36, which also rehearses the steps for the utility's rig.
