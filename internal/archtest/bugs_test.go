@@ -22,9 +22,7 @@ func TestEveryBugIsInTheIndexAndEachOpenOneInTheKnownIssues(t *testing.T) {
 	if len(pages) == 0 {
 		t.Fatal("there are no bugs in the journal")
 	}
-	index, readme := read(t, folder+"/README.md"), read(t, filepath.Join(root, "README.md"))
-	_, known, _ := strings.Cut(readme, "\n## Known issues\n")
-	known, _, _ = strings.Cut(known, "\n## ")
+	index, known := read(t, folder+"/README.md"), read(t, filepath.Join(root, "docs/known-issues.md"))
 	for _, page := range pages {
 		name := filepath.Base(page)
 		_, status, _ := strings.Cut(read(t, page), "\nStatus: ")
@@ -32,7 +30,7 @@ func TestEveryBugIsInTheIndexAndEachOpenOneInTheKnownIssues(t *testing.T) {
 		if !strings.Contains(index, "("+name+") | "+status+" |") {
 			t.Errorf("the index lacks %s, as %.20q", name, status)
 		}
-		if listed := strings.Contains(known, "(journal/bugs/"+name+")"); listed == (status == "fixed") {
+		if listed := strings.Contains(known, "(../journal/bugs/"+name+")"); listed == (status == "fixed") {
 			t.Errorf("%s is %.20q, and among the known issues: %t", name, status, listed)
 		}
 	}
