@@ -57,12 +57,18 @@ type doubt struct {
 	word wire.Fleet
 	// wide: any id between the first and the last may be of that fleet, and not only those named.
 	wide bool
-	// known says which ids are of this fleet. Those are answered for as ever.
-	known func(skipplus.ID) bool
+	// listed says which ids the roster had. foreign: at least half of those named were new to it.
+	listed  func(skipplus.ID) bool
+	foreign bool
 	// The doubt ends at until. It ended at toldUntil when the neighbors were last told.
 	began, until, toldUntil base.Time
 	// heardUntil is when that fleet is forgotten, unless it calls again.
 	heardUntil base.Checked[base.Time]
+}
+
+// known reports whether an id is answered for as ever. A member of a fleet that is mostly new may once have been of this one, which takes it for dead.
+func (d *doubt) known(id skipplus.ID) bool {
+	return d.listed(id) && (!d.foreign || !slices.Contains(d.word.IDs, id))
 }
 
 // leftOut reports whether a range may have a gateway of that fleet, other than those who are listed.
@@ -90,7 +96,7 @@ func (m *Merge) Apart(ids skipplus.Range, listed []wire.Pointer) bool {
 
 // unmerged reports whether a fleet has lately been heard, and the roster has yet to gain its ids.
 func (m *Merge) unmerged(d *doubt) bool {
-	return d.known != nil && m.Self.Now < d.heardUntil.Get() && slices.ContainsFunc(d.word.IDs, m.Roster.Lacks)
+	return d.listed != nil && m.Self.Now < d.heardUntil.Get() && slices.ContainsFunc(d.word.IDs, m.Roster.Lacks)
 }
 
 func (m *Merge) find(counts func(*doubt) bool, ids skipplus.Range, listed []wire.Pointer) *doubt {
@@ -104,7 +110,7 @@ func (m *Merge) find(counts func(*doubt) bool, ids skipplus.Range, listed []wire
 
 func (m *Merge) holds(d *doubt) bool {
 	now := m.Self.Now
-	return d.known != nil && d.began <= now && now < min(d.until, d.began+safety.LongestMerge)
+	return d.listed != nil && d.began <= now && now < min(d.until, d.began+safety.LongestMerge)
 }
 
 // lasts is how long a doubt outlasts a meeting. One that names all its gateways holds up no answer once they are found, so it allows for a fade too.
@@ -167,7 +173,7 @@ func (m *Merge) OnStranger(from *session.Sender) {
 // Added tells a new neighbor, which may have been alone, or have been this gateway's only way to the rest.
 func (m *Merge) Added(n *overlay.Neighbor) {
 	for i := range m.doubts {
-		if d := &m.doubts[i]; m.holds(d) && len(m.Table.Neighbors) <= fanOut && d.known(n.ID) {
+		if d := &m.doubts[i]; m.holds(d) && len(m.Table.Neighbors) <= fanOut && d.listed(n.ID) {
 			m.tell(n, d)
 		}
 	}
@@ -176,7 +182,7 @@ func (m *Merge) Added(n *overlay.Neighbor) {
 // hear begins a doubt if the word names gateways that are news, and renews the one that it has begun before. lasts is zero for a member's own word.
 func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
 	i := slices.IndexFunc(m.doubts, func(d doubt) bool {
-		return d.known != nil && d.word.More == word.More && slices.Equal(d.word.IDs, word.IDs)
+		return d.listed != nil && d.word.More == word.More && slices.Equal(d.word.IDs, word.IDs)
 	})
 	if i >= 0 && m.Self.Now > m.doubts[i].until+safety.LongestRoundTrip {
 		m.doubts = slices.Delete(m.doubts, i, i+1) // a new call, and no echo of the last
@@ -193,11 +199,8 @@ func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
 		m.doubts = m.doubts[:maxDoubts-1]
 	}
 	word.IDs = slices.Clone(word.IDs)
-	// A member of a fleet that is mostly new may once have been of this one, which takes it for dead.
-	listed, foreign := m.Roster.Saved().Known, 2*len(lacked) >= len(word.IDs)
-	known := func(id skipplus.ID) bool { return listed.Has(id) && (!foreign || !slices.Contains(word.IDs, id)) }
 	m.doubts = append(m.doubts, doubt{
-		word: word, wide: word.More && 2*len(lacked) > len(word.IDs), known: known,
+		word: word, wide: word.More && 2*len(lacked) > len(word.IDs), listed: m.Roster.Saved().Known.Has, foreign: 2*len(lacked) >= len(word.IDs),
 		began: m.Self.Now, until: base.LongAgo, toldUntil: base.LongAgo,
 	})
 	// The first datagram is not yet a meeting. Its answer may be lost in a fade, and a seed is knocked on slowly.
@@ -220,7 +223,7 @@ func (m *Merge) renew(d *doubt, lasts base.Time, from netip.AddrPort) {
 	for _, i := range m.Self.Random.Perm(len(neighbors)) {
 		n := neighbors[i]
 		adjacent := n == m.Table.Adjacent(base.Left) || n == m.Table.Adjacent(base.Right)
-		if n.Address == from || n.Revision < sinceRevision && n.Boot != 0 || !d.known(n.ID) || !adjacent && (told >= fanOut || n.Doubted()) {
+		if n.Address == from || n.Revision < sinceRevision && n.Boot != 0 || !d.listed(n.ID) || !adjacent && (told >= fanOut || n.Doubted()) {
 			continue
 		}
 		if m.tell(n, d); !adjacent {
@@ -241,6 +244,6 @@ func (m *Merge) tell(n *overlay.Neighbor, d *doubt) {
 func (m *Merge) Audit() {
 	now := m.Self.Now
 	m.doubts = append([]doubt(nil), slices.DeleteFunc(m.doubts, func(d doubt) bool {
-		return d.known == nil || d.began > now || d.until <= now && !m.unmerged(&d) || max(d.until, d.toldUntil) > now+safety.LongestMerge
+		return d.listed == nil || d.began > now || d.until <= now && !m.unmerged(&d) || max(d.until, d.toldUntil) > now+safety.LongestMerge
 	})...)
 }

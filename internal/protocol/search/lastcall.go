@@ -15,6 +15,8 @@ import (
 const (
 	// A search calls the first mostLastCalls of its silent. Any that answers names those around it.
 	mostLastCalls = 8
+	// doubtedTries is the least number of last calls over a link that may drop them.
+	doubtedTries = 2
 	// maxUnanswered caps the calls that are remembered.
 	maxUnanswered = 4096
 )
@@ -26,6 +28,8 @@ type lastCalls map[skipplus.ID]lastCall
 type lastCall struct {
 	// The last try is awaited until endsAt. Tries go on until doubtedUntil where one shows little, and anywhere until heardUntil.
 	endsAt, doubtedUntil, heardUntil base.Time
+	// owed is how many more it gets where one shows little, however long each takes.
+	owed uint8
 	// answeredFrom is valid once a call has been answered.
 	answeredFrom netip.AddrPort
 }
@@ -89,10 +93,10 @@ func (a *asker) awaitCall(s *search, id skipplus.ID) base.Time {
 	}
 	switch {
 	case !a.hasCalled(s, id):
-		call = lastCall{endsAt: now + takes, doubtedUntil: now + slowRetry, heardUntil: now}
+		call = lastCall{endsAt: now + takes, doubtedUntil: now + slowRetry, heardUntil: now, owed: doubtedTries - 1}
 	case now < call.endsAt:
-	case a.Tenure.Vetoes.MayBeBridge(), call.endsAt < call.heardUntil, call.endsAt < call.doubtedUntil && (s.opinion.healing || a.Tenure.Vetoes.Unreliable()):
-		call.endsAt = now + takes
+	case a.Tenure.Vetoes.MayBeBridge(), call.endsAt < call.heardUntil, (call.endsAt < call.doubtedUntil || call.owed > 0) && (s.opinion.healing || a.Tenure.Vetoes.Unreliable()):
+		call.endsAt, call.owed = now+takes, min(max(call.owed, 1), doubtedTries)-1
 	}
 	a.lastCalls[id] = call
 	return call.endsAt

@@ -28,7 +28,7 @@ type opinion struct {
 	// So many of the silent have had a last call, whose answers are awaited until a time.
 	called      int
 	calledUntil base.Time
-	// healing: this gateway has long been cut off, and has had a denial from one that is not.
+	// healing: this gateway has long been cut off or misses most neighbors, and has had a denial from one that is not cut off.
 	healing bool
 }
 
@@ -44,7 +44,7 @@ func (h hearer) believes(s *search, m *wire.Report) bool {
 		return false
 	case !m.CutOff:
 		old := time.Duration(m.SilentMs)*time.Millisecond > safety.VetoLasts || !h.Detector.Doubting()
-		o.healing = o.healing || old && len(m.Silent) > 0 && h.View.CutOff()
+		o.healing = o.healing || len(m.Silent) > 0 && (old && h.View.CutOff() || h.Tenure.Vetoes.MissesMost())
 		return true
 	case h.Tenure.Vetoes.SeesBlock() && !h.View.CutOff():
 		return false // its sender may be behind the block that this gateway sees across

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/tenure"
@@ -70,4 +71,21 @@ func testHole(t *testing.T, model wire.Veto) {
 	}
 	r.Pass(safety.VetoLasts)
 	r.MustJudge("once the veto has lapsed", edge, tenure.Absent)
+}
+
+func TestADeathAddsNoStrangerToTheRangeOfAGatewayThatHearsAcrossItsCut(t *testing.T) {
+	r := tenured(t, lower, near, edge)
+	vetoes := &r.Tenure.Vetoes
+	vetoes.CutOff = func() bool { return true }
+	r.Lose(lower, overlay.Silent)
+	r.Lose(edge, overlay.Departed)
+	for range long / moment / 2 {
+		vetoes.OnWord(repairtest.From(lower).Pointer, repairtest.From(near).Address)
+		vetoes.Review(pacer.ReservedRepair)
+		r.Pass(moment)
+	}
+	r.MustJudge("after its goodbye", edge, tenure.Absent)
+	r.MustJudge("where repair cannot look", beyond, tenure.Outside)
+	r.Pass(safety.LongestVeto)
+	r.MustJudge("once the word has ended", beyond, tenure.Absent)
 }

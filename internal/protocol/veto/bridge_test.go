@@ -165,3 +165,30 @@ func TestASwampedBridgeTestifiesToOneThatItHasGivenUpAndStillHears(t *testing.T)
 		t.Errorf("it ends with %+v", last)
 	}
 }
+
+func TestASwampedBridgeAtABlockVouchesForTheUnheardForTwoLeases(t *testing.T) {
+	r, unheard := newRig(), right[3]
+	r.miss(unheard)
+	r.Stack.Table.PresumeDead(r.Neighbor(unheard))
+	vouchesAfter := func(period time.Duration) bool {
+		sent := r.testifies(period, func() {
+			r.Stack.Pacer.NoteFlood()
+			r.plea(stranger, right[0], true)
+		})
+		return lists(sent[len(sent)-1].Message, unheard)
+	}
+	if before, after := vouchesAfter(2*safety.VetoLasts-step), vouchesAfter(safety.VetoEvery); !before || after {
+		t.Errorf("just before their end: %v, and after it: %v", before, after)
+	}
+}
+
+func TestAnothersProofStopsAFullLinksDenialsOnlyWhileItIsRenewed(t *testing.T) {
+	r := newRig()
+	r.told(stranger, 0, wire.Veto{Bridged: true})
+	if r.pass(safety.VetoLasts-step, r.Stack.Pacer.NoteFlood); !r.MayBeBridge() {
+		t.Error("it trusts its last calls at a block")
+	}
+	if r.pass(2*step, r.Stack.Pacer.NoteFlood); r.MayBeBridge() {
+		t.Error("one veto outlasts its lease")
+	}
+}

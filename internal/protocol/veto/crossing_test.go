@@ -185,3 +185,51 @@ func TestNoVerdictIsLeftToOutrunTheProof(t *testing.T) {
 		}
 	}
 }
+
+func TestWordFromAcrossACutHoldsLongerAsTheCutAges(t *testing.T) {
+	for _, c := range []struct {
+		stood, silent time.Duration
+		want          bool
+	}{{time.Second, 2 * safety.VetoLasts, true}, {time.Second, 13 * time.Second, false}, {time.Minute, 13 * time.Second, true}, {time.Minute, safety.LongestVeto + step, false}} {
+		r := bereft(right[0])
+		r.CutOff = func() bool { return true }
+		r.pass(c.stood, func() { r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address) })
+		if r.pass(c.silent, idle); r.Stranded() != c.want {
+			t.Errorf("%+v: it is stranded: %v", c, !c.want)
+		}
+		r.CutOff = func() bool { return false }
+		if r.pass(step, idle); r.Stranded() {
+			t.Errorf("%+v: that outlasts the cut", c)
+		}
+	}
+}
+
+func TestVetoesAreLodgedWithinAFadeOfTheFirstWordAcrossABlock(t *testing.T) {
+	r := bereft(right[0])
+	r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address)
+	for range safety.LongestFade/step - 2 { // the bridge and the way there take a step each
+		if len(r.pleas(step, idle)) > 0 {
+			r.testimony(wire.Testimony{}, 0, right[0])
+		}
+	}
+	if !r.Names(stranger) {
+		t.Errorf("it names %d", slices.Collect(r.All()))
+	}
+	asked := newRig()
+	asked.plea(stranger, right[0], false)
+	if told := repairtest.Receivers(asked.testifies(step, idle)); !slices.Contains(told, stranger) {
+		t.Errorf("the bridge has told %d", told)
+	}
+}
+
+func TestInASmallFleetOneTestimonyHoldsNoDeadAndNoStrangerForLong(t *testing.T) {
+	r := bereft(right[0])
+	r.Stack.Self.Listed = 10
+	if r.testimony(wire.Testimony{Weak: true}, time.Second, right[:2]...); r.Names(right[0]) || r.Names(right[1]) {
+		t.Errorf("it names %d", slices.Collect(r.All()))
+	}
+	r.Take()
+	if named := r.pass(safety.VetoLasts+step, idle); len(named) > 0 || r.Names(stranger) || r.Covers(right[0], r.Stack.Self.Now, base.LongAgo) {
+		t.Errorf("with no proof it renewed %d, and still names %d", named, slices.Collect(r.All()))
+	}
+}

@@ -24,7 +24,7 @@ type hole struct {
 // Covers reports whether a gateway that was lost at a time may only be behind a block that a bridge crosses.
 // One that has echoed directly since that began is on this side.
 func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
-	if v.stranded && len(v.crossings) > 0 && directAt < v.crossings[0].since {
+	if v.Stranded() && directAt < v.crossedAt {
 		return true
 	}
 	return slices.ContainsFunc(v.holes, func(h hole) bool {

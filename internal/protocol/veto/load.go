@@ -38,7 +38,9 @@ func (v *Vetoes) Unreliable() bool {
 
 // MayBeBridge reports whether no number of tries shows anything, since a block may be what fills the link.
 func (v *Vetoes) MayBeBridge() bool {
-	return v.Bridging() || v.swamped() && (v.nearBlock() || slices.ContainsFunc(v.complaints, func(c complaint) bool { return c.asked }))
+	// Another's proof counts only while it is renewed, since a poor link can feign one.
+	blocked := (v.Self.Now-v.blockedAt).Abs() < safety.LongestVeto || (v.Self.Now-v.bridgedAt).Abs() < safety.VetoLasts
+	return v.Bridging() || v.swamped() && (blocked || slices.ContainsFunc(v.complaints, func(c complaint) bool { return c.asked }))
 }
 
 func (v *Vetoes) nearBlock() bool {
@@ -83,6 +85,9 @@ func (v *Vetoes) unqueued() bool {
 	})
 	return prompt > 1 && v.Pacer.RoundTrip() <= usual+jitter/2 && !v.Pacer.Lossy()
 }
+
+// MissesMost reports whether this gateway may itself be behind a block, with others that are too busy to answer at once.
+func (v *Vetoes) MissesMost() bool { return 2*v.missing() > len(v.Table.Neighbors) }
 
 // missing counts the neighbors that have left a try unanswered.
 func (v *Vetoes) missing() int {

@@ -110,11 +110,11 @@ func (v *Vetoes) proved(named wire.Named) bool {
 func (v *Vetoes) lodgeHoles() {
 	now, word := v.Self.Now, wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts)}
 	for i := range v.crossings {
-		if c := &v.crossings[i]; v.stranded && c.unanswered() || c.unexplained && c.proves() {
+		if c := &v.crossings[i]; v.Stranded() && c.unanswered() || c.unexplained && c.proves() {
 			word.Age, word.Named = max(word.Age, wire.SpanOf(now-c.since)), append(word.Named, wire.Named{ID: c.id, Ago: wire.SpanOf(now - c.at)})
 		}
 	}
-	if len(word.Named) >= wallCrossings && !v.mending() || v.stranded {
+	if len(word.Named) >= wallCrossings && !v.mending() || v.Stranded() {
 		v.spreadBeyond(&word, v.Self.ID, nil)
 	}
 }

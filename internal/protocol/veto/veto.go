@@ -48,8 +48,7 @@ type Vetoes struct {
 	// As one that misses others, it has crossings, and the testimonies that it has pleaded for.
 	crossings   []crossing
 	testimonies []testimony
-	// stranded: it is cut off, and yet has a crossing. All that it has lost may then be behind one block.
-	stranded bool
+	stranding
 	// mendedAt is when a crossing last ended in an answer.
 	mendedAt base.Time
 	// As one that hears them, it has complaints, the oldest first. Those who made them have been told, or are untold and next.
@@ -70,10 +69,11 @@ type Vetoes struct {
 // New returns no vetoes.
 func New(parts Parts) Vetoes {
 	return Vetoes{
-		Parts:    parts,
-		CutOff:   func() bool { return false },
-		load:     load{swampedUntil: base.LongAgo, drownedUntil: base.LongAgo, drowningSince: base.Never},
-		mendedAt: base.LongAgo, blockedAt: base.LongAgo, bridgedAt: base.LongAgo, bridgingUntil: base.LongAgo, reviewedAt: base.LongAgo, pleadedAt: base.LongAgo, maydayAt: base.LongAgo,
+		Parts:     parts,
+		CutOff:    func() bool { return false },
+		load:      load{swampedUntil: base.LongAgo, drownedUntil: base.LongAgo, drowningSince: base.Never},
+		stranding: stranding{strandedUntil: base.LongAgo},
+		mendedAt:  base.LongAgo, blockedAt: base.LongAgo, bridgedAt: base.LongAgo, bridgingUntil: base.LongAgo, reviewedAt: base.LongAgo, pleadedAt: base.LongAgo, maydayAt: base.LongAgo,
 	}
 }
 
@@ -83,13 +83,13 @@ func (v *Vetoes) Review(share pacer.Share) {
 	v.testify()
 	v.mayday()
 	v.reviewLoad()
-	if len(v.complaints)+len(v.crossings)+len(v.testimonies) == 0 || !v.Pacer.MaySend(min(v.reviewedAt, now)+reviewEvery, share) {
+	if len(v.complaints)+len(v.crossings)+len(v.testimonies) == 0 && !v.Stranded() || !v.Pacer.MaySend(min(v.reviewedAt, now)+reviewEvery, share) {
 		return
 	}
 	v.reviewedAt = now
 	v.Self.RepairBy(now + reviewEvery)
 	v.reviewCrossings()
-	v.stranded = !v.mending() && slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.persists() }) && v.CutOff()
+	v.reviewStranding()
 	v.lodge()
 	v.lodgeHoles()
 	v.reviewComplaints()
@@ -107,6 +107,9 @@ func (v *Vetoes) Audit() {
 		n.HeldSince, n.DirectAt, n.SentAt = min(n.HeldSince, now), min(n.DirectAt, now), min(n.SentAt, now)
 	}
 	v.auditHoles()
+	if v.strandedUntil > now+safety.LongestVeto {
+		v.strandedUntil = base.LongAgo
+	}
 	v.complaints = append([]complaint(nil), slices.DeleteFunc(v.complaints, func(c complaint) bool { return max(c.since, c.at) > now })...)
 	v.crossings = append([]crossing(nil), slices.DeleteFunc(v.crossings, func(c crossing) bool { return max(c.since, c.at, c.heardAt, c.servedAt) > now })...)
 	v.testimonies = append([]testimony(nil), slices.DeleteFunc(v.testimonies, func(t testimony) bool { return t.at > now || t.at < now-safety.LongestVeto })...)

@@ -124,7 +124,7 @@ func TestJunkHoldsUpNoDenialForLong(t *testing.T) {
 		r.OnAccused(right[0], coretest.Peer(left[0]))
 		coretest.Scrambler(seed, r.Stack.Self.Now).Scramble(&r.Vetoes)
 		r.pass(2*safety.LongestVeto, r.Audit)
-		if named := slices.Collect(r.All()); len(named) > 0 || r.Bridging() || r.SeesBlock() || r.Covers(stranger, r.Stack.Self.Now, base.LongAgo) {
+		if named := slices.Collect(r.All()); len(named) > 0 || r.Bridging() || r.SeesBlock() || r.Stranded() || r.Covers(stranger, r.Stack.Self.Now, base.LongAgo) {
 			t.Fatalf("seed %d: it still names %d, with %+v", seed, named, r.Vetoes)
 		}
 	}

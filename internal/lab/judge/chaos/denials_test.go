@@ -50,6 +50,15 @@ func TestNobodyIsDeniedBehindAWeakBridge(t *testing.T) {
 	})
 }
 
+// These ask only once word of the other fleet can have come.
+func TestNobodyIsDeniedWhileFleetsMerge(t *testing.T) {
+	eachCase(t, "merging", func(t *testing.T, script *Script) {
+		if err := denialIn(script, 4); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // In these the deniers receive just what they would if the others were off. The one gateway that knows better is heard by nobody.
 func TestFleetsWhoseOnlyTieIsMuteAreJudgedApart(t *testing.T) {
 	eachCase(t, "unseen", func(t *testing.T, script *Script) {
@@ -67,6 +76,10 @@ func TestAPairThatARestartMergesWithAFleetIsNotDenied(t *testing.T) {
 	knownbug.Sometimes(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-by-a-restart.txt"), 1))
 	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-and-looked-up.txt"), 1))
 	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-as-it-is-listed.txt"), 1))
+}
+
+func TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied(t *testing.T) {
+	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/tie-joins-slowly.txt"), 1))
 }
 
 // Each of these fails on some seeds, and which they are moves with every change to the gateways.
