@@ -43,7 +43,9 @@ type crossing struct {
 	servedAt base.Time
 	// unexplained: no poor link or lag at either end accounts for its silence.
 	unexplained bool
-	lag         base.Time
+	// walled: its way hears several that several others miss, which poor links seldom explain.
+	walled bool
+	lag    base.Time
 }
 
 // unanswered reports whether the first direct tries have had their time.
@@ -59,7 +61,7 @@ func (c *crossing) proves() bool {
 	if c.firstHeardAt == base.Never || !c.unanswered() {
 		return false
 	}
-	return c.unexplained || c.tries > lastingTries && c.heardAt-c.firstHeardAt >= safety.VetoEvery+4*c.lag
+	return c.unexplained || c.walled || c.tries > lastingTries && c.heardAt-c.firstHeardAt >= safety.VetoEvery+4*c.lag
 }
 
 // sound reports whether a neighbor has told of nothing that could get it accused by chance.

@@ -233,3 +233,14 @@ func TestInASmallFleetOneTestimonyHoldsNoDeadAndNoStrangerForLong(t *testing.T) 
 		t.Errorf("with no proof it renewed %d, and still names %d", named, slices.Collect(r.All()))
 	}
 }
+
+func TestAPoorLinkNeedsNoLongerProofWhereTheBridgeSeesAWall(t *testing.T) {
+	r := newRig()
+	r.Neighbor(right[0]).Slowed = true
+	r.lose(right[0])
+	r.wait(time.Second)
+	r.testimony(wire.Testimony{Walled: true}, 0, right[0])
+	if named := r.pass(3*step, idle); !slices.Contains(named, stranger) {
+		t.Errorf("it named %d", named)
+	}
+}

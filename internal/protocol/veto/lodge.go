@@ -46,7 +46,7 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 			if c.firstHeardAt == base.Never {
 				v.OnVouched(c.id) // its verdict would not wait for the proof
 			}
-			if heardAt > c.heardAt {
+			if c.walled = c.walled || m.Walled; heardAt > c.heardAt {
 				c.way = from.Address
 			}
 			c.firstHeardAt, c.heardAt = min(c.firstHeardAt, heardAt), max(c.heardAt, heardAt)

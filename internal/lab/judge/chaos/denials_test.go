@@ -89,6 +89,7 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		seeds uint64
 	}{
 		"fade-then-one-lossy-way":             {"k03-one-slow-way-left", 100},
+		"narrow-bridge-among-poor-links":      {"k36-bridge-denies-healthy-gateways", 4},
 		"only-tie-is-deaf-and-loses-its-disk": {"k04-fleets-whose-only-tie-is-blocked", 20},
 	} {
 		t.Run(name, func(t *testing.T) {
