@@ -72,7 +72,7 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 		id, bits := named.ID, v.Self.BitsOf(named.ID)
 		wanted, held := v.Table.Rule().Wants(id, bits), until
 		if !wanted {
-			held = min(until, v.Self.Now+safety.Verdict) // its range may be about to grow, and a renewal will say so
+			held = v.holdOfStranger(until, news && !m.Bridged)
 		}
 		l := v.renew(id, held)
 		if m.Bridged {
@@ -95,6 +95,15 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 			v.post(n.Address, &word)
 		}
 	}
+}
+
+// holdOfStranger is until when a veto holds for an id outside the range. That may be about to grow, and a renewal will say so.
+// In a small fleet the same deaths may take all who would renew it, so word that the gateway was heard holds for another lease.
+func (v *Vetoes) holdOfStranger(until base.Time, heard bool) base.Time {
+	if heard && v.Detector.Ways().Small() {
+		return min(until, v.Self.Now+safety.VetoLasts) + safety.VetoLasts
+	}
+	return min(until, v.Self.Now+safety.Verdict)
 }
 
 // spanOf returns when the veto on one gateway begins and ends.

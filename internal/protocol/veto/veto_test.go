@@ -129,3 +129,21 @@ func TestJunkHoldsUpNoDenialForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASmallFleetKeepsAVetoOutsideTheRangeForTwoLeases(t *testing.T) {
+	for listed, want := range map[int]bool{30: true, 1000: false} {
+		r, far := newRig(), skipplus.ID(1000)
+		r.Stack.Self.Listed = listed
+		r.Neighbor(right[0]).Bits, r.Neighbor(right[1]).Bits = r.Stack.Self.Bits^1, ^r.Stack.Self.Bits
+		for r.Stack.Table.Rule().Wants(far, r.Stack.Self.BitsOf(far)) && far < 2000 {
+			far++
+		}
+		r.hear(far, 0, 0)
+		if r.pass(2*safety.VetoLasts-time.Second, idle); r.Names(far) != want {
+			t.Errorf("among %d it is kept: %v", listed, !want)
+		}
+		if r.pass(time.Second+step, idle); r.Names(far) {
+			t.Errorf("among %d it does not lapse", listed)
+		}
+	}
+}

@@ -88,6 +88,7 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		bug   string
 		seeds uint64
 	}{
+		"all-who-lodge-die-as-the-way-fades":  {"k03-one-slow-way-left", 10},
 		"fade-then-one-lossy-way":             {"k03-one-slow-way-left", 100},
 		"narrow-bridge-among-poor-links":      {"k36-bridge-denies-healthy-gateways", 4},
 		"only-tie-is-deaf-and-loses-its-disk": {"k04-fleets-whose-only-tie-is-blocked", 20},
