@@ -8,7 +8,7 @@
 
 One gate meters every datagram over a sliding round. Repair may always have half, and lookups seven eighths when repair leaves it. Repair is
 paced, so that lookups do not queue behind it on the link. A gateway whose queries have to wait sends nothing optional. With a
-whole round's waiting it refuses new requests at once, unless it makes only a few. On a [slower link](../docs/deploying.md#slower-links) it sends less than the budget.
+whole round's waiting it refuses new requests at once, unless it makes only a few. On a [slower link](../docs/network.md#slower-links) it sends less than the budget.
 
 | Table | Cap at the default budget |
 |---|---|
