@@ -1,6 +1,6 @@
 # A map of the code
 
-Unlike the other pages, this one describes the present code. [How it works](../docs/design.md) explains the design, and [core-layers](core-layers.md) why the core is divided so.
+This page and [the finer rules](finer-rules.md), unlike the others, describe the present code. [How it works](../docs/design.md) explains the design, and [core-layers](core-layers.md) why the core is divided so.
 
 ## Packages
 
@@ -81,7 +81,7 @@ Later, the survivors beside the hole have tenure for it, and their words are eno
 
 ## Terms
 
-Besides the terms that [How it works](../docs/design.md) sets in italics, the code and [the wire format](../docs/wire-format.md) use these.
+Besides the terms that [How it works](../docs/design.md) and [the finer rules](finer-rules.md) set in italics, the code and [the wire format](../docs/wire-format.md) use these.
 
 | Word | Meaning |
 |---|---|
