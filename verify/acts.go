@@ -19,6 +19,8 @@ type act struct {
 	// stream, unless zero, numbers the act's own random choices. Such an act needs no earlier one but the cold start.
 	stream            uint64
 	needsCertificates bool
+	// alone: it needs no earlier act either, though it draws on from them.
+	alone bool
 }
 
 var acts = []act{
@@ -28,8 +30,8 @@ var acts = []act{
 	{phase: phase{Name: "cut links", Local: true}, deal: (*schedule).cuts},
 	{phase: phase{Name: "poor links", Local: true}, deal: (*schedule).poorLinks},
 	{phase: phase{Name: "trouble", Local: true}, deal: (*schedule).trouble},
-	{phase: phase{Name: "partition", Merges: true}, deal: (*schedule).partition},
-	{phase: phase{Name: "garbage", Merges: true, Junk: true}, deal: (*schedule).garbage, afterRepair: (*schedule).restAndProbe},
+	{phase: phase{Name: "partition", Merges: true}, deal: (*schedule).partition, alone: true},
+	{phase: phase{Name: "garbage", Merges: true, Junk: true}, deal: (*schedule).garbage, afterRepair: (*schedule).restAndProbe, alone: true},
 	{phase: phase{Name: "stalls", Local: true}, deal: (*schedule).stalls, stream: 11},
 	{phase: phase{Name: "center", Merges: true}, deal: (*schedule).cutCenterOff, stream: 12},
 	{phase: phase{Name: "history"}, deal: (*schedule).history, stream: 15},
@@ -47,7 +49,7 @@ func chooseActs(list string, certified bool) ([]act, error) {
 	}
 	var alone []string
 	for _, a := range acts {
-		if a.Founds || a.stream != 0 {
+		if a.Founds || a.stream != 0 || a.alone {
 			alone = append(alone, a.Name)
 		}
 	}
