@@ -7,13 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	cableSockets     = 20
+	coresPerSocket   = 2
 	cableBufferBytes = 4 << 20
 )
 
@@ -35,7 +36,7 @@ func openCable() (*cable, error) {
 	ipv4 := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_IP))
 	c := &cable{gateways: unix.SockaddrLinklayer{Protocol: ipv4, Ifindex: own.Index, Halen: uint8(len(far.HardwareAddr))}}
 	copy(c.gateways.Addr[:], far.HardwareAddr)
-	for range cableSockets {
+	for range 1 + runtime.NumCPU()/coresPerSocket {
 		fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 		if err != nil {
 			return nil, fmt.Errorf("opening a packet socket: %w", err)
@@ -54,14 +55,14 @@ func openCable() (*cable, error) {
 	return c, nil
 }
 
-// listen hands over each packet of one socket, with the kernel's note of when it was sent. The packet is valid
-// only during the call.
-func (c *cable) listen(fd int, handle func(packet []byte, sent time.Time)) error {
-	packet, control := make([]byte, 1<<16), make([]byte, unix.CmsgSpace(16))
+// drain hands over each packet that waits in one socket, with the kernel's note of when it was sent. The packet is valid
+// only during the call. It never waits: each send of an agent would then have to wake it, and lose its core to it.
+func (c *cable) drain(fd int, packet []byte, handle func(packet []byte, sent time.Time)) error {
+	control := make([]byte, unix.CmsgSpace(16))
 	for {
-		n, _, _, _, err := unix.Recvmsg(fd, packet, control, 0)
-		if errors.Is(err, unix.EINTR) {
-			continue
+		n, _, _, _, err := unix.Recvmsg(fd, packet, control, unix.MSG_DONTWAIT)
+		if errors.Is(err, unix.EAGAIN) {
+			return nil
 		}
 		if err != nil {
 			return fmt.Errorf("reading the cable: %w", err)

@@ -13,38 +13,47 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// idleTicks returns how long the cores that the check may use have been idle, and how long they have run in all.
-func idleTicks(stat string, usable *unix.CPUSet) (idle, all int) {
+const notableTheftPercent = 20
+
+// ticks is how long some cores have been idle, been kept waiting by the host of a virtual machine, and run in all.
+type ticks struct{ idle, stolen, all int }
+
+func readTicks(stat string, usable *unix.CPUSet) (sum ticks) {
 	for line := range strings.Lines(stat) {
 		var core, user, nice, system, rest, disk, irq, softIRQ, stolen int
 		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &core, &user, &nice, &system, &rest, &disk, &irq, &softIRQ, &stolen)
 		if err == nil && !strings.HasPrefix(line, "cpu ") && usable.IsSet(core) {
-			idle, all = idle+rest+disk, all+user+nice+system+rest+disk+irq+softIRQ+stolen
+			sum = ticks{sum.idle + rest + disk, sum.stolen + stolen, sum.all + user + nice + system + rest + disk + irq + softIRQ + stolen}
 		}
 	}
-	return idle, all
+	return sum
 }
 
-// watchCores returns the times when those cores were all but fully used, so that the agents had to wait for them.
-func (c clock) watchCores(ctx context.Context) (full []span, err error) {
+// watchCores returns the times when the cores that the check may use were all but full, so that the agents had to wait
+// for them, and the times when the host took a large part of them.
+func (c clock) watchCores(ctx context.Context) (full, stolen []span, err error) {
 	const step, leastIdlePercent = 250 * time.Millisecond, 5
 	var usable unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &usable); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	for last, lastIdle, lastAll := c.now(), 0, 0; ctx.Err() == nil; time.Sleep(step) {
+	for last, before := c.now(), (ticks{}); ctx.Err() == nil; time.Sleep(step) {
 		stat, err := os.ReadFile("/proc/stat")
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		now := c.now()
-		idle, all := idleTicks(string(stat), &usable)
-		if 100*(idle-lastIdle) < leastIdlePercent*(all-lastAll) {
-			full = append(full, span{last, now})
+		now, after := c.now(), readTicks(string(stat), &usable)
+		if all := after.all - before.all; before.all > 0 {
+			if 100*(after.idle-before.idle) < leastIdlePercent*all {
+				full = append(full, span{last, now})
+			}
+			if 100*(after.stolen-before.stolen) > notableTheftPercent*all {
+				stolen = append(stolen, span{last, now})
+			}
 		}
-		last, lastIdle, lastAll = now, idle, all
+		last, before = now, after
 	}
-	return full, nil
+	return full, stolen, nil
 }
 
 // loaded returns the times when the machine kept the agents or their network waiting.

@@ -13,8 +13,8 @@ func TestOnlyUsableCoresCount(t *testing.T) {
 	const stat = "cpu  1 9 9 9 9 9 9 9 9 9\ncpu0 1 1 1 50 0 0 0 0 0 0\ncpu1 10 20 30 5 1 0 2 3 0 0\nintr 1 2 3 4 5 6 7 8 9\n"
 	var usable unix.CPUSet
 	usable.Set(1)
-	if idle, all := idleTicks(stat, &usable); idle != 6 || all != 71 {
-		t.Errorf("%d idle of %d, want 6 of 71", idle, all)
+	if got, want := readTicks(stat, &usable), (ticks{idle: 6, stolen: 3, all: 71}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 

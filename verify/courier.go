@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// courierStep is the most that a courier adds to a link's delay, unless it is short of CPU.
-const courierStep = time.Millisecond
+const (
+	// courierStep is the most that a courier adds to a link's delay, unless it is short of CPU.
+	courierStep = time.Millisecond
+	// After courierLoad packets it reads its socket again, so that this does not overflow while it is behind.
+	courierLoad = 64
+)
 
 // flight is a packet on its way. It is due at its receiver's queue, or at the receiver once it is through that.
 type flight struct {

@@ -60,7 +60,7 @@ func (f *fleet) play(ctx context.Context, chosen []act) {
 	watch.Go(func() { f.rec.RouterLate = f.router.watchLateness(watching) })
 	watch.Go(func() {
 		var err error
-		f.rec.CoresFull, err = f.watchCores(watching)
+		f.rec.CoresFull, f.rec.CoresStolen, err = f.watchCores(watching)
 		f.must(err)
 	})
 	load.Go(func() { f.load(loading, s.plan, rand.New(rand.NewPCG(f.rec.Seed, 2))) })

@@ -272,6 +272,7 @@ type record struct {
 	Faults           map[string]int
 	Stalls           []span
 	CoresFull        []span
+	CoresStolen      []span
 	RouterLate       []span
 	Missed           int         // Datagrams that the router failed to see.
 	Late, Overflowed int         // Those that it delivered late, and that found a queue full.

@@ -131,12 +131,17 @@ func printCoverage(w io.Writer, rec *record) {
 		total, mostDatagrams, mostBytes = total+len(l.Sent), max(mostDatagrams, datagrams), max(mostBytes, bytes)
 	}
 	fmt.Fprintf(w, "datagrams: %d seen, %d missed, %d late, %d met a full queue; one gateway's busiest second had %d, and %d bytes\n", total, rec.Missed, rec.Late, rec.Overflowed, mostDatagrams, mostBytes)
-	var longest, full time.Duration
+	var longest time.Duration
 	for _, s := range rec.Stalls {
 		longest = max(longest, s.To-s.From)
 	}
-	for _, s := range rec.CoresFull {
-		full += s.To - s.From
+	fmt.Fprintf(w, "the cores were full for %.0f s of %.0f, and the host took over %d%% of them for %.0f s; the check itself stalled %d times, for at most %v\n\n",
+		secondsIn(rec.CoresFull), rec.End.Seconds(), notableTheftPercent, secondsIn(rec.CoresStolen), len(rec.Stalls), longest.Round(time.Millisecond))
+}
+
+func secondsIn(spans []span) (sum float64) {
+	for _, s := range spans {
+		sum += (s.To - s.From).Seconds()
 	}
-	fmt.Fprintf(w, "the cores were full for %.0f s of %.0f; the check itself stalled %d times, for at most %v\n\n", full.Seconds(), rec.End.Seconds(), len(rec.Stalls), longest.Round(time.Millisecond))
+	return sum
 }

@@ -83,7 +83,7 @@ type router struct {
 	cable    *cable
 	fail     func(error)
 	radios   [1 << 16]radio
-	couriers [cableSockets]courier
+	couriers []courier
 	blackout atomic.Bool
 	late     atomic.Int64 // Datagrams delivered more than a round after they were due.
 }
@@ -96,13 +96,9 @@ func startRouter(c clock, seed uint64, fail func(error)) (*router, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &router{clock: c, cable: cable, fail: fail}
+	r := &router{clock: c, cable: cable, fail: fail, couriers: make([]courier, len(cable.sockets))}
 	for i, fd := range cable.sockets {
-		random := rand.New(rand.NewPCG(seed, uint64(100+i)))
-		go r.carry(&r.couriers[i], fd)
-		go func() {
-			fail(cable.listen(fd, func(packet []byte, sent time.Time) { r.route(packet, sent.Sub(c.zero), random) }))
-		}()
+		go func() { fail(r.serve(&r.couriers[i], fd, rand.New(rand.NewPCG(seed, uint64(100+i))))) }()
 	}
 	return r, nil
 }
@@ -128,17 +124,34 @@ func (r *router) route(packet []byte, sent time.Duration, random *rand.Rand) {
 	r.couriers[int(binary.BigEndian.Uint16(packet[18:]))%len(r.couriers)].take(flight{from: from, to: to, packet: packet, due: arrives})
 }
 
-// carry delivers a courier's packets through one socket, for ever.
-func (r *router) carry(c *courier, fd int) {
-	for ; ; time.Sleep(courierStep) {
-		for f, ok := c.next(r.clock.now()); ok; f, ok = c.next(r.clock.now()) {
-			if f.through {
-				r.deliver(f, fd)
-			} else if f.due, f.through = f.to.pass(&f.to.downlink, f.due, len(f.packet)); f.through {
-				c.take(f)
-			}
+// serve reads one socket, and delivers a courier's packets through it, until that fails.
+func (r *router) serve(c *courier, fd int, random *rand.Rand) error {
+	buffer := make([]byte, 1<<16)
+	route := func(packet []byte, sent time.Time) { r.route(packet, sent.Sub(r.clock.zero), random) }
+	for {
+		if err := r.cable.drain(fd, buffer, route); err != nil {
+			return err
+		}
+		if r.carry(c, fd) {
+			time.Sleep(courierStep)
 		}
 	}
+}
+
+// carry moves a load of the packets that are due, and reports whether that was all of them.
+func (r *router) carry(c *courier, fd int) bool {
+	for range courierLoad {
+		f, ok := c.next(r.clock.now())
+		if !ok {
+			return true
+		}
+		if f.through {
+			r.deliver(f, fd)
+		} else if f.due, f.through = f.to.pass(&f.to.downlink, f.due, len(f.packet)); f.through {
+			c.take(f)
+		}
+	}
+	return false
 }
 
 func (r *router) deliver(f flight, fd int) {
