@@ -48,7 +48,9 @@ func (r *Router) speak(q *wire.Query) {
 			m.Near = append(m.Near, next)
 		}
 	}
-	m.Silent = wire.Fitting(r.Contacts.Knocks.LostWithin(m.Range), ListBytes/8)
+	// Junk stays among the lost peers for ever. An origin that has no roster yet would take each for one of the dead, and call it.
+	lost := slices.DeleteFunc(r.Contacts.Knocks.LostWithin(m.Range), func(p wire.Pointer) bool { return r.Roster.Lacks(p.ID) })
+	m.Silent = wire.Fitting(lost, ListBytes/8)
 	if m.Collectors = r.collectors(q, len(m.Near)); m.Collectors > 0 && r.Pacer.Slowed() {
 		m.Due = wire.SpanOf(r.Pacer.Takes(maxCollectors)) // so that its link carries the calls of as many as there can be
 	}
