@@ -42,11 +42,12 @@ func (ss *Searches) serve(s *search) {
 		}
 	}
 	s.waiters = slices.DeleteFunc(s.waiters[served:], func(w waiter) bool {
-		if w.deadline <= now && s.role == origin {
+		over := ss.endOf(s, &w) <= now
+		if over && s.role == origin {
 			ss.asker.noteExpiry(s)
 			ss.server.giveUp(s, w, ss.server.whyUnanswered(s))
 		}
-		return w.deadline <= now
+		return over
 	})
 	if s.role == origin {
 		ss.table.riders -= waiting - max(len(s.waiters), 1)
