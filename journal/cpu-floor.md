@@ -24,7 +24,7 @@ The first five leave a simulated record the same, byte for byte.
 | Change | Gain by itself |
 |---|---|
 | A driver reads a gateway and its neighbors into the cache before a turn (`warm`) | `calm` at 4,800: 62.3 CPU-seconds, 59.5 with the gateway alone, and 58.6 with both |
-| The count keeps up its chance, and lists who notices a gateway without a branch | None that can be shown: `BenchmarkCountBeyond` takes 92 to 96 µs, against 96 to 156. A count no longer allocates |
+| The count keeps up its chance, and lists who notices a gateway without a branch | None that can be shown: `BenchmarkCountBeyond` takes 92 to 96 µs, against 96 to 156. It was taken out again, and is [a patch](cpu-floor-count.patch) |
 | Gateways of a process share what a bulletin makes of the roster | Not timed apart. It was 4% of `rejoin` at 24,000, and a third of all that was allocated |
 | A joiner skips the rule while its table stays the same | Not timed apart. It was 4% of `storm` at 8,000, and left the profile |
 | Integers read by the word, an audit that warms its hints, and no scan for relays without a path | Not timed apart |

@@ -16,8 +16,6 @@ const (
 	allTops = 1 << 16
 	// maxLookouts bounds the work where junk has swollen the table.
 	maxLookouts = 96
-	// usualSight is more than are in sight in the largest fleet.
-	usualSight = 2048
 	// With no more than allInSight in sight, there is seldom another. An estimate could only add one too many.
 	allInSight = safety.SiteSize / 2
 )
@@ -88,7 +86,7 @@ func overdue(n *overlay.Neighbor, now base.Time) bool {
 // and the farther off, the more bits that takes. Bits are hashes, so the share of all bits that some lookout would notice there is the chance
 // of being in sight. Each gateway in sight stands for one over that chance. So a few dozen are mostly counted exactly, and any fleet with a standard error of about 8%.
 func count(self *base.Self, table *overlay.Table, leftOut absence) int {
-	sight, own := inSight(make([]sighted, 0, usualSight), self, table, leftOut)
+	sight, own := inSight(self, table, leftOut)
 	living := 0
 	for _, g := range sight {
 		if !g.gone {
@@ -110,12 +108,13 @@ type sighted struct {
 	gone, looks bool
 }
 
-// inSight appends this gateway, its neighbors and theirs in id order, and says where this one is.
-func inSight(sight []sighted, self *base.Self, table *overlay.Table, leftOut absence) (_ []sighted, own int) {
+// inSight lists this gateway, its neighbors and theirs in id order, and says where this one is.
+func inSight(self *base.Self, table *overlay.Table, leftOut absence) (sight []sighted, own int) {
 	hints, tick, looksOut := table.Hints.Entries, overlay.TickOf(self.Now), lookingOut(table)
 	hinted := func(h *overlay.Hint) sighted {
 		return sighted{top: h.TopBits, gone: leftOut == suspected && h.Shunned(tick)}
 	}
+	sight = make([]sighted, 0, len(hints)+len(table.Neighbors)+1)
 	addHintsBefore := func(id skipplus.ID) {
 		for ; len(hints) > 0 && hints[0].ID <= id; hints = hints[1:] {
 			if h := hints[0]; h.ID != id && (len(hints) == 1 || hints[1].ID != h.ID) {
@@ -159,17 +158,21 @@ func lookingOut(table *overlay.Table) func(*overlay.Neighbor) bool {
 // countBeyond estimates how many gateways lie past the one at a place in a list.
 func countBeyond(sight []sighted, own int) (sum float64) {
 	watching := make(lookouts, 0, maxLookouts)
-	chance := uint32(0)
+	chance := uint32(0) // zero while it is out of date
 	for i, g := range sight {
+		counts := i > own && !g.gone
+		if counts && chance == 0 {
+			chance = watching.covered()
+		}
 		noticed, narrowed := watching.pass(g.top)
-		if noticed && i > own && !g.gone {
+		if noticed && counts {
 			sum += allTops / float64(chance)
 		}
-		if narrowed > 0 && i > own {
-			chance -= watching.unwatched(g.top, narrowed)
+		if narrowed {
+			chance = 0
 		}
 		if g.looks && (len(watching) < maxLookouts || i == own) {
-			watching, chance = watching.with(g.top), allTops
+			watching, chance = watching.with(g.top), 0
 		}
 	}
 	return sum
@@ -189,44 +192,20 @@ type lookouts []lookout
 func bitsOf(top uint16) skipplus.Bits { return skipplus.Bits(top) << 48 }
 
 func (ls lookouts) with(top uint16) lookouts {
-	return slices.Insert(ls, ls.below(uint32(top)), lookout{top: uint32(top), span: allTops, walk: skipplus.NewWalk(bitsOf(top))})
+	at, _ := slices.BinarySearchFunc(ls, uint32(top), func(l lookout, top uint32) int { return cmp.Compare(l.top, top) })
+	return slices.Insert(ls, at, lookout{top: uint32(top), span: allTops, walk: skipplus.NewWalk(bitsOf(top))})
 }
 
-// pass moves all walks past a gateway, and reports whether any has noticed it.
-// narrowed is the widest span that held it, or zero if one as wide still does.
-func (ls lookouts) pass(top uint16) (noticed bool, narrowed uint32) {
-	// Few notice it. Listing those first takes no branch, on which the processor would often guess wrong.
-	var noticing [maxLookouts + 1]uint8
-	count := uint32(0)
+// pass moves all walks past a gateway, and reports whether any has noticed it, and whether any span has narrowed.
+func (ls lookouts) pass(top uint16) (noticed, narrowed bool) {
 	for i := range ls {
-		noticing[count] = uint8(i)
-		count += (ls[i].top ^ uint32(top) - ls[i].span) >> 31
+		if l := &ls[i]; l.top^uint32(top) < l.span {
+			l.walk.Pass(bitsOf(top))
+			span := uint32(overlay.TopBits(l.walk.Spread())) + 1
+			l.span, noticed, narrowed = span, true, narrowed || span != l.span
+		}
 	}
-	var before, after uint32
-	for _, i := range noticing[:count] {
-		l := &ls[i]
-		l.walk.Pass(bitsOf(top))
-		before, l.span = max(before, l.span), uint32(overlay.TopBits(l.walk.Spread()))+1
-		after = max(after, l.span)
-	}
-	if after == before {
-		return count > 0, 0
-	}
-	return true, before
-}
-
-// unwatched is how many of a span's top bits no lookout would notice. No wider span may hold it.
-func (ls lookouts) unwatched(top uint16, span uint32) uint32 {
-	first := uint32(top) &^ (span - 1)
-	return span - ls[ls.below(first):ls.below(first+span)].covered()
-}
-
-// below counts the lookouts with lower bits.
-func (ls lookouts) below(top uint32) (count int) {
-	for i := range ls {
-		count += int((ls[i].top - top) >> 31)
-	}
-	return count
+	return noticed, narrowed
 }
 
 // covered is how many top bits some lookout would notice. Of two spans, either one holds the other or they do not overlap.
