@@ -9,7 +9,7 @@ import (
 
 func TestALagThatBeginsDuringARequestEndsItALittleEarly(t *testing.T) {
 	const ms = time.Millisecond
-	for lag, lead := range map[time.Duration]time.Duration{0: 0, 100 * ms: 300 * ms, time.Second: 400 * ms} {
+	for lag, lead := range map[time.Duration]time.Duration{0: 0, 100 * ms: 300 * ms, time.Second: 360 * ms} { // one pause counts as 120 ms
 		a := lookingUp(t, stranger())
 		deadline := a.Self.Now + timeout
 		for a.f.run(timeout / 2); len(a.answers) == 0; a.f.run(hop) {
