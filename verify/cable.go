@@ -16,7 +16,11 @@ import (
 const (
 	coresPerSocket   = 2
 	cableBufferBytes = 4 << 20
+	sourceOffset     = 12 // In an IPv4 header.
 )
+
+// bySender gives all packets from one address to the same socket. They must reach its link's queue in order, so that a full one drops the last.
+var bySender = []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sourceOffset}, {Code: unix.BPF_RET | unix.BPF_A}}
 
 // cable is the router's end of the virtual cable. It carries whole IPv4 packets.
 type cable struct {
@@ -45,7 +49,8 @@ func openCable() (*cable, error) {
 			unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: ipv4, Ifindex: own.Index}),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, cableBufferBytes),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
-			unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_FANOUT, 1|unix.PACKET_FANOUT_HASH<<16),
+			unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_FANOUT, 1|unix.PACKET_FANOUT_CBPF<<16),
+			unix.SetsockoptSockFprog(fd, unix.SOL_PACKET, unix.PACKET_FANOUT_DATA, &unix.SockFprog{Len: uint16(len(bySender)), Filter: &bySender[0]}),
 		)
 		if err != nil {
 			return nil, fmt.Errorf("setting up a packet socket: %w", err)
