@@ -7,15 +7,20 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	cableSockets     = 20
+	coresPerSocket   = 2
 	cableBufferBytes = 4 << 20
+	sourceOffset     = 12 // In an IPv4 header.
 )
+
+// bySender gives all packets from one address to the same socket. They must reach its link's queue in order, so that a full one drops the last.
+var bySender = []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: sourceOffset}, {Code: unix.BPF_RET | unix.BPF_A}}
 
 // cable is the router's end of the virtual cable. It carries whole IPv4 packets.
 type cable struct {
@@ -35,7 +40,7 @@ func openCable() (*cable, error) {
 	ipv4 := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, unix.ETH_P_IP))
 	c := &cable{gateways: unix.SockaddrLinklayer{Protocol: ipv4, Ifindex: own.Index, Halen: uint8(len(far.HardwareAddr))}}
 	copy(c.gateways.Addr[:], far.HardwareAddr)
-	for range cableSockets {
+	for range 1 + runtime.NumCPU()/coresPerSocket {
 		fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 		if err != nil {
 			return nil, fmt.Errorf("opening a packet socket: %w", err)
@@ -44,7 +49,8 @@ func openCable() (*cable, error) {
 			unix.Bind(fd, &unix.SockaddrLinklayer{Protocol: ipv4, Ifindex: own.Index}),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, cableBufferBytes),
 			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
-			unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_FANOUT, 1|unix.PACKET_FANOUT_HASH<<16),
+			unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_FANOUT, 1|unix.PACKET_FANOUT_CBPF<<16),
+			unix.SetsockoptSockFprog(fd, unix.SOL_PACKET, unix.PACKET_FANOUT_DATA, &unix.SockFprog{Len: uint16(len(bySender)), Filter: &bySender[0]}),
 		)
 		if err != nil {
 			return nil, fmt.Errorf("setting up a packet socket: %w", err)
@@ -54,14 +60,14 @@ func openCable() (*cable, error) {
 	return c, nil
 }
 
-// listen hands over each packet of one socket, with the kernel's note of when it was sent. The packet is valid
-// only during the call.
-func (c *cable) listen(fd int, handle func(packet []byte, sent time.Time)) error {
-	packet, control := make([]byte, 1<<16), make([]byte, unix.CmsgSpace(16))
+// drain hands over each packet that waits in one socket, with the kernel's note of when it was sent. The packet is valid
+// only during the call. It never waits: each send of an agent would then have to wake it, and lose its core to it.
+func (c *cable) drain(fd int, packet []byte, handle func(packet []byte, sent time.Time)) error {
+	control := make([]byte, unix.CmsgSpace(16))
 	for {
-		n, _, _, _, err := unix.Recvmsg(fd, packet, control, 0)
-		if errors.Is(err, unix.EINTR) {
-			continue
+		n, _, _, _, err := unix.Recvmsg(fd, packet, control, unix.MSG_DONTWAIT)
+		if errors.Is(err, unix.EAGAIN) {
+			return nil
 		}
 		if err != nil {
 			return fmt.Errorf("reading the cable: %w", err)

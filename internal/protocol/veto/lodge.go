@@ -46,7 +46,7 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 			if c.firstHeardAt == base.Never {
 				v.OnVouched(c.id) // its verdict would not wait for the proof
 			}
-			if heardAt > c.heardAt {
+			if c.walled = c.walled || m.Walled; heardAt > c.heardAt {
 				c.way = from.Address
 			}
 			c.firstHeardAt, c.heardAt = min(c.firstHeardAt, heardAt), max(c.heardAt, heardAt)
@@ -110,11 +110,11 @@ func (v *Vetoes) proved(named wire.Named) bool {
 func (v *Vetoes) lodgeHoles() {
 	now, word := v.Self.Now, wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts)}
 	for i := range v.crossings {
-		if c := &v.crossings[i]; v.stranded && c.unanswered() || c.unexplained && c.proves() {
+		if c := &v.crossings[i]; v.Stranded() && c.unanswered() || c.unexplained && c.proves() {
 			word.Age, word.Named = max(word.Age, wire.SpanOf(now-c.since)), append(word.Named, wire.Named{ID: c.id, Ago: wire.SpanOf(now - c.at)})
 		}
 	}
-	if len(word.Named) >= wallCrossings && !v.mending() || v.stranded {
+	if len(word.Named) >= wallCrossings && !v.mending() || v.Stranded() {
 		v.spreadBeyond(&word, v.Self.ID, nil)
 	}
 }
