@@ -38,7 +38,7 @@ func explain(w base.Warning) Warning {
 		warning.NextStep = "If that gateway is yours, give it the current key file. If it was lost or stolen, it is locked out, and nothing more needs doing here. Keep the old key retired."
 	case base.WarnOtherVersion:
 		warning.Explanation = "This gateway cannot talk to " + peer + ", which speaks another wire version. Each version sees only its own part of the fleet."
-		warning.NextStep = "The two versions must run on different ports, as the manual's page on upgrading describes. Until then, not-found may be wrong about gateways of the other version."
+		warning.NextStep = "Upgrade the older of the two gateways. Until then, not-found may be wrong about gateways of the other version."
 	case base.WarnDuplicateID:
 		warning.Explanation = "This gateway has the same id as " + peer + ". Only one of them can be found."
 		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause. If the other was stolen, rotate the fleet key, or revoke its certificate if it has one."

@@ -24,11 +24,11 @@ remove_data() {
 	if [ -L "$1" ]; then
 		folder=$(follow "$1") hex='[0-9a-f][0-9a-f]'
 		tag=$hex$hex$hex$hex
-		for name in fleet link lock outage peers removed roster runs sightings; do
+		for name in fleet group.key link lock outage peers removed roster runs sightings; do
 			rm -f "$folder/$name" "$folder/$name".v2-* "$folder/.$name"[0-9]* || true
 		done
 		rm -f "$folder"/outage.* "$folder"/.outage.* "$folder"/.permit-* || true
-		for name in history retirements not-retired; do
+		for name in history retirements revocations not-retired; do
 			rm -f "$folder/$name"-$tag "$folder/$name"-$tag-* "$folder/.$name"-$tag* || true
 		done
 		rm "$1"

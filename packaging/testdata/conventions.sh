@@ -40,7 +40,7 @@ for target in /card ../../card/; do
 	mkdir -p /image/card /card
 	ln -sT $target /image/var/lib/fernmoor
 	for card in /card /image/card; do
-		(cd $card && touch peers roster outage outage.v2-AB outage.damaged .peers123 photos)
+		(cd $card && touch peers roster outage outage.v2-AB outage.damaged .peers123 group.key revocations-0123abcd photos)
 	done
 	$image --purge fernmoor
 	[ "$(ls -A /image/card)" = photos ]
