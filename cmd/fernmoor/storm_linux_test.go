@@ -138,6 +138,29 @@ func (m *machine) awaitStored(query string, kind fernmoor.EventKind, count int) 
 	return cursor, delay
 }
 
+// awaitOutage waits until the outage list has exactly the dead, and is complete.
+// A loss of over a third looks like a split, and the list may then say that instead.
+func (m *machine) awaitOutage(fleet liveFleet, dead []fernmoor.ID) {
+	for began := fleet.do(func() {}); ; time.Sleep(time.Second) {
+		var outage fernmoor.Outage
+		must(m.t, json.Unmarshal([]byte(m.get("/v1/watch/outage")), &outage))
+		exact := slices.EqualFunc(outage.Dark, dead, func(d fernmoor.Dark, id fernmoor.ID) bool { return d.Gateway.ID == id })
+		counted := strings.Contains(m.get("/metrics"), fmt.Sprintf("\nfernmoor_dark_gateways %d\n", len(dead)))
+		split := outage.Partitioned && !outage.Since.IsZero() && 3*len(dead) > *liveGateways
+		waited := fleet.do(func() {}) - began
+		state := fmt.Sprintf("after %v by the fleet's clock, %d of %d are listed (complete: %t, partitioned: %t, watched: %t)",
+			waited, len(outage.Dark), len(dead), outage.Complete, outage.Partitioned, !outage.Since.IsZero())
+		if exact && (outage.Complete && counted || split) {
+			m.t.Log(state)
+			m.agent.checkPeakMemory(m.t)
+			return
+		}
+		if waited > 2*time.Minute {
+			m.t.Fatal(state)
+		}
+	}
+}
+
 // The flags make this a benchmark.
 func TestAStormThatAnAgentSeesIsStoredAndReplayed(t *testing.T) {
 	t.Parallel()
@@ -146,24 +169,16 @@ func TestAStormThatAnAgentSeesIsStoredAndReplayed(t *testing.T) {
 	host.sh("ip addr add 192.168.0.1/24 dev wan; ip route add local 10.0.0.0/8 dev lo")
 	center.sh("ip addr add %v/24 dev wan; ip route add default via 192.168.0.1", centerAddress.Addr())
 	fleet := startLiveFleet(t, host)
-	awaitDark := func(count int) {
-		began := fleet.do(func() {})
-		for !strings.Contains(center.get("/metrics"), fmt.Sprintf("\nfernmoor_dark_gateways %d\n", count)) {
-			if time.Sleep(100 * time.Millisecond); fleet.do(func() {})-began > 2*time.Minute {
-				t.Fatalf("the picture does not become complete with %d dark", count)
-			}
-		}
-		t.Logf("the picture is complete after %v by the fleet's clock", fleet.do(func() {})-began)
-		center.agent.checkPeakMemory(t)
-	}
 	center.start(1, sim.FleetKey, "--seed", fleet.Address(0).String(), "--picture", "0/0", "--budget", *centerBudget)
 	calm, _ := center.awaitStored("", "up", *liveGateways+1)
-	awaitDark(0)
+	center.awaitOutage(fleet, nil)
 
+	var dead []fernmoor.ID
 	struck := time.Now()
 	struckAt := fleet.do(func() {
 		for _, n := range fleet.Nodes()[(*liveGateways-*liveDeaths)/2:][:*liveDeaths] {
 			n.PowerCut()
+			dead = append(dead, n.ID())
 		}
 	})
 	_, delay := center.awaitStored("&after="+calm, "down", *liveDeaths)
@@ -171,9 +186,9 @@ func TestAStormThatAnAgentSeesIsStoredAndReplayed(t *testing.T) {
 	asked := time.Now()
 	history := slices.Collect(center.events(""))
 	t.Logf("replaying %d events took %v", len(history), time.Since(asked))
-	if dark := forwardtest.Dark(history); len(dark) != *liveDeaths {
-		t.Errorf("it adds up to %d dark", len(dark))
+	if dark := forwardtest.Dark(history); !slices.Equal(dark, dead) {
+		t.Errorf("it adds up to %d dark, which are not the dead", len(dark))
 	}
 	center.agent.checkPeakMemory(t)
-	awaitDark(*liveDeaths)
+	center.awaitOutage(fleet, dead)
 }
