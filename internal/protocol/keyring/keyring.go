@@ -68,7 +68,7 @@ type Keyring struct {
 // Init readies a keyring where it lies, and gives the port its keys.
 func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	*k = Keyring{Parts: parts, fileKeys: fileKeys, public: wire.NewSealer(parts.Self.Network, []wire.Key{{}}), decoder: new(wire.Decoder)}
-	k.revocations = register.New(parts.Parts, register.Config{Topic: topic, Admits: parts.Own.Trust.Admits}, saved.Revocations)
+	k.revocations = register.New(parts.Parts, register.Config{Topic: topic, Admits: parts.Own.Trust.Admits, Urgent: true}, saved.Revocations)
 	k.exchange = exchange{outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now, greetings: pace{base.LongAgo}, arrivals: pace{base.LongAgo}}
 	seed := k.drawSecret()
 	k.private, _ = kem.DeriveKeyPair(seed[:]) // X25519 takes any seed.

@@ -25,6 +25,8 @@ const (
 	showFor, showOneIn = 10 * time.Second, 8
 	// entryRoom is what a message has for its entries.
 	entryRoom = session.MaxMessageBytes - 32
+	// fewNews take about as many bytes as fetching them would.
+	fewNews = 3
 	// maxFar are enough for a random graph to hold together.
 	maxFar = 8
 )
@@ -107,7 +109,7 @@ func (r *Register) tell() base.Time {
 		switch n := r.Overlay.Draw(); {
 		case n.Revision < since:
 			r.postFar(&full)
-		case n.Slowed:
+		case n.Slowed && (!r.config.Urgent || len(full.News) > fewNews):
 			r.Pacer.Post(pacer.Notices, n.Address, &bare)
 		default:
 			r.Pacer.Post(pacer.Notices, n.Address, &full)

@@ -89,10 +89,20 @@ func (r *Register) advancePull() base.Time {
 		r.changeSource()
 		return r.advancePull()
 	}
-	if p.dueAt = now + r.patience(); r.Pacer.State() < pacer.Full {
+	if p.dueAt = now + r.patience(); !r.yields() {
 		r.fetch()
 	}
 	return p.dueAt
+}
+
+// yields reports whether fetching must wait for the lookups.
+func (r *Register) yields() bool { return !r.config.Urgent && r.Pacer.State() >= pacer.Full }
+
+func (r *Register) lane() pacer.Lane {
+	if r.config.Urgent {
+		return pacer.Notices
+	}
+	return pacer.Queries
 }
 
 // changeSource goes on with a neighbor, as the first source may have died. With none that has a register, the pull ends.
@@ -119,7 +129,7 @@ func (r *Register) fetch() {
 		sum, count = sum+i.hash(), count+1
 	}
 	m.Ends, m.Sums = append(m.Ends, skipplus.MaxID), append(m.Sums, sum)
-	r.Pacer.Post(pacer.Queries, p.source, &m)
+	r.Pacer.Post(r.lane(), p.source, &m)
 }
 
 // differing returns the first pieces in a row that differ.
@@ -141,20 +151,20 @@ func (r *Register) differing(m *wire.Fetch) (keys skipplus.Range, found bool) {
 }
 
 func (r *Register) onFetch(from netip.AddrPort, m *wire.Fetch) {
-	if r.Pacer.State() >= pacer.Full {
+	if r.yields() {
 		return
 	}
 	rest, differs := r.differing(m)
 	answer := wire.Excerpt{Topic: r.config.Topic, Keys: skipplus.Range{From: m.From, To: skipplus.MaxID}}
 	if !differs {
-		r.Pacer.Post(pacer.Queries, from, &answer)
+		r.Pacer.Post(r.lane(), from, &answer)
 		return
 	}
 	for left := min(m.Excerpts, maxExcerpts); ; left-- {
 		var part skipplus.Range
 		answer.Entries, part = r.fitting(r.table.items(rest), rest)
 		answer.Keys.To, answer.More = part.To, left > 1 && part.To < rest.To && r.Pacer.Afford(maxExcerpts)
-		if r.Pacer.Post(pacer.Queries, from, &answer); !answer.More {
+		if r.Pacer.Post(r.lane(), from, &answer); !answer.More {
 			return
 		}
 		answer.Keys.From, rest.From = part.To+1, part.To+1

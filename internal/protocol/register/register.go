@@ -33,6 +33,8 @@ type Config struct {
 	Topic wire.Topic
 	// Admits is asked about each entry from outside that would change the table. Its answer must be the same on every gateway.
 	Admits func(Entry) bool
+	// Urgent entries go ahead of lookups, however full the link. A gateway that lacks a revocation gets no further key.
+	Urgent bool
 }
 
 // Register is one gateway's copy.
