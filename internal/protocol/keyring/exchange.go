@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// After a burst, greetings are greetingGap apart.
-	greetingGap, greetingBurst = 100 * time.Millisecond, 8
+	// Greetings are greetingGap apart, and at most one datagram in greetingShare.
+	greetingGap, greetingShare = 100 * time.Millisecond, 8
+	// greetingBurst may go at once. One answer is enough, and each costs its giver a key agreement.
+	greetingBurst = 2
 	// lonelyAfter is how long a gateway goes without neighbors before it doubts its key.
 	lonelyAfter = 3 * time.Second
 	// visitLasts is how long revocations are exchanged with an address under the public key.
@@ -100,7 +102,7 @@ func (k *Keyring) greetAgainAfter() base.Time { return max(k.Pacer.Timeout(0), 2
 func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 	e, now := &k.exchange, k.Self.Now
 	at, found := e.greeted.Get(to, maxStrangers)
-	if found && (now-at).Abs() < k.greetAgainAfter() || k.Revoked(k.Own.Number) || !e.greetings.allows(now, max(greetingGap, k.Pacer.Takes(greetingBurst)), greetingBurst) {
+	if found && (now-at).Abs() < k.greetAgainAfter() || k.Revoked(k.Own.Number) || !e.greetings.allows(now, max(greetingGap, k.Pacer.Takes(greetingShare)), greetingBurst) {
 		return
 	}
 	e.greeted.Put(to, now, maxStrangers)
@@ -139,13 +141,21 @@ func (k *Keyring) onKeying(from netip.AddrPort, m *wire.Keying) {
 		k.Refuse(from, number)
 	case err != nil && !errors.Is(err, proof.ErrNotShown):
 		k.exchange.outbox.Post(from, &wire.Keying{Step: wire.Refusal})
-	case err != nil || !k.statement(*m, answered).SignedBy(key, m.Signature) || k.Revoked(k.Own.Number):
+	case err != nil || k.settled(m) || !k.statement(*m, answered).SignedBy(key, m.Signature) || k.Revoked(k.Own.Number):
 	case m.Step == wire.Handout:
 		k.noteFiler(m)
 		k.onHandout(from, m)
 	default:
 		k.onHello(from, m)
 	}
+}
+
+// settled reports whether a step would change nothing, as when another gateway has answered first. It then needs no check.
+func (k *Keyring) settled(m *wire.Keying) bool {
+	if m.Set != k.set.digest || m.Lenient || k.Lenient() {
+		return false
+	}
+	return m.Key.ID == k.ring.best().ID || m.Step == wire.Handout && !k.wants(m.Key)
 }
 
 // Refuse shows a gateway its revocation.
