@@ -26,7 +26,7 @@ func (r *Router) speak(q *wire.Query) {
 	}
 	r.count(q)
 	m := wire.Report{Finding: wire.OwnWord, Range: skipplus.Only(r.Self.ID), Living: []wire.Pointer{q.To}, Twin: r.Self.TwinAt()}
-	m.Welcome = !r.Table.Shielded(r.Self.ID) && !r.Pacer.Slowed()
+	m.Welcome = r.welcomesCalls()
 	if q.Purpose == wire.Locate {
 		m.Profile = r.Profile
 		r.Replier.Reply(&m, reply.AskerOf(q))
@@ -54,6 +54,12 @@ func (r *Router) speak(q *wire.Query) {
 	}
 	m.Called = m.Collectors == 0 && r.callFor(q, m.Near)
 	r.Replier.Reply(r.View.Qualify(&m), reply.AskerOf(q))
+}
+
+// welcomesCalls goes by this gateway's own cost where others mark it as narrow. A busy moment leaves such marks for a whole sweep.
+func (r *Router) welcomesCalls() bool {
+	narrow := r.Pacer.Slowed() || r.Pacer.Flooded() || r.Pacer.Cost() > r.Pacer.RoundTrip()+base.UsualCost && r.narrow(r.Self.ID)
+	return !narrow && !r.Table.Spares(r.Self.ID)
 }
 
 // membersNear returns the known members of a range that lie nearest to this gateway and fit in room bytes, in order.

@@ -17,7 +17,7 @@ const (
 )
 
 // book has the addresses at which gateways have answered a control center, and have welcomed its calls. It only says where to call first.
-// An entry that fails is dropped, so junk costs one call.
+// An entry that fails is emptied, so junk costs one call. Only a word at first hand fills it again, since a block may be the cause.
 //
 // Only centers keep one. They are few, and each shares one search among its lookups of an id, so their calls make no crowd.
 type book map[skipplus.ID]netip.AddrPort
@@ -25,8 +25,11 @@ type book map[skipplus.ID]netip.AddrPort
 // noteWord takes in a gateway's own word, and whom that came from.
 func (a *asker) noteWord(from wire.Pointer, m *wire.Report) {
 	speaker := m.Living[0]
-	if !m.Welcome || m.Collectors > 0 || from.ID != speaker.ID || !a.Center() {
+	if !m.Welcome || m.Collectors > 0 || !a.Center() {
 		delete(a.book, speaker.ID)
+		return
+	}
+	if address, booked := a.book[speaker.ID]; booked && !address.IsValid() && from.ID != speaker.ID {
 		return
 	}
 	if a.book == nil || len(a.book) >= maxBooked {
@@ -42,17 +45,17 @@ func (a *asker) callBooked(s *search, e *entry, q *wire.Query) bool {
 	if !booked || s.purpose != wire.Locate || s.role != origin || s.trace {
 		return false
 	}
-	if e.tries > 0 || !base.Usable(address) || a.Table.Shielded(e.ID) {
-		delete(a.book, e.ID)
+	if e.tries > 0 || !base.Usable(address) || a.Table.Spares(e.ID) {
+		a.book[e.ID] = netip.AddrPort{}
 		return false
 	}
-	if e.likely() || !a.Pacer.Afford(1) {
+	if e.likely() && e.Address != address || !e.likely() && !a.Pacer.Afford(1) {
 		return false
 	}
 	a.Call(q, wire.Pointer{ID: e.ID, Address: address}, true)
 	takes := a.waits.callTakes(s)
 	// The copy has a dead gateway's kin deny it as soon as they would have.
-	if s.lavish {
+	if s.lavish && !e.likely() {
 		q.Copy, takes = 1, a.waits.routeTakes(s)
 		a.Launch(q)
 	}
@@ -70,7 +73,7 @@ func (a *asker) callBookedMembers(s *search) {
 	for i := range min(len(s.entries), s.limit) {
 		e := &s.entries[i]
 		address := a.book[e.ID]
-		if delete(a.book, e.ID); base.Usable(address) && !a.Table.Shielded(e.ID) {
+		if delete(a.book, e.ID); base.Usable(address) && !a.Table.Spares(e.ID) {
 			q.Subject = e.ID
 			a.Call(q, wire.Pointer{ID: e.ID, Address: address}, true)
 			if !e.opens {
@@ -83,7 +86,7 @@ func (a *asker) callBookedMembers(s *search) {
 // restOf is the least time between a search's rounds. Lookups of a nearby gateway that welcomes calls need not gather for long.
 func (a *asker) restOf(s *search) base.Time {
 	rest := a.waits.betweenRounds(s)
-	if _, booked := a.book[s.want.From]; booked && s.purpose == wire.Locate {
+	if a.book[s.want.From].IsValid() && s.purpose == wire.Locate {
 		return min(rest, max(bookedRest, a.Pacer.RoundTrip()))
 	}
 	return rest

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // callsInALookup returns how many of a lookup's queries went straight to its subject.
@@ -49,5 +50,26 @@ func TestACenterForgetsAnAddressThatHasFailed(t *testing.T) {
 	f.callsInALookup(g, id, search.NotFound)
 	if f.gateways[id] = subject; f.callsInALookup(g, id, search.NotFound) > 0 {
 		t.Error("it has called again")
+	}
+}
+
+func TestACenterSoonStopsCallingThroughABlock(t *testing.T) {
+	f := newFleet(t)
+	g, id := f.farPair()
+	calls := 0
+	f.lost = func(from, to skipplus.ID, _ wire.Message) bool {
+		if from == g.Self.ID && to == id {
+			calls++
+			return true
+		}
+		return from == id && to == g.Self.ID
+	}
+	for range 6 {
+		g.lookUpMany(id, 1, 5)
+		f.answer(g.Self.ID, search.Found)
+		f.run(10 * time.Second)
+	}
+	if calls > 1 {
+		t.Errorf("it made %d calls", calls)
 	}
 }

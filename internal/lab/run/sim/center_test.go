@@ -31,3 +31,32 @@ func TestAControlCenterWithARaisedBudgetGetsThousandsOfAnswersASecond(t *testing
 		t.Error("a field gateway passed its budget")
 	}
 }
+
+// Those marks sent its lookups through keepers, which rest between their calls.
+func TestACenterIsNotHeldUpByTheMarksThatABusyMomentLeaves(t *testing.T) {
+	t.Parallel()
+	f, nodes := newFleet(t, Settings{Seed: 1}, 60)
+	center, busy := nodes[0], nodes[30:35]
+	center.Config.Budget = 1024
+	f.must(f.Converge(nodes))
+	for _, n := range busy {
+		for range 10 {
+			n.Pause()
+			f.RunFor(700 * time.Millisecond)
+			n.Resume()
+			f.RunFor(10 * time.Millisecond)
+		}
+	}
+	f.RunFor(10 * time.Second)
+	for _, n := range busy {
+		f.mustFind(center, n)
+		var waits []time.Duration
+		for _, call := range f.finish(f.schedule(time.Second, 20, nodes[:1], *LookupCall(n.ID()))) {
+			waits = append(waits, call.Ended-call.Began)
+		}
+		const twoRoundTrips = 180 * time.Millisecond
+		if slices.Sort(waits); waits[len(waits)/2] > twoRoundTrips {
+			t.Errorf("lookups of %v took %v", n.ID(), waits)
+		}
+	}
+}
