@@ -25,9 +25,12 @@ These are simulated fleets of 36 with three revocations. Five gateways had poor 
 |---|---|---|---|---|
 | Before | 24 | 7 | 58 s | 4 |
 | Fetching goes first | 90 | 2 | 13 s | 0 |
-| And a few entries are sent outright (kept) | 90 | 1 | 2.4 s | 0 |
+| And a few entries are sent outright | 90 | 1 | 2.4 s | 0 |
+| And two greetings at once in place of eight, which saves CPU | 90 | 2 | 11 s | 0 |
+| And another neighbor is asked each second (kept) | 240 | 0 | | 0 |
 
-That last gateway had a round trip of 2.8 s. The exchange takes it 6 s, so two lost datagrams use up the rest of the 12.
+The late ones of the third and fourth rows had a round trip of 2.8 s. They asked once a round trip, and a try was wasted if a revocation overtook it.
+On real agents the checker's three scenes now deny nobody, from the third row on.
 
 ## Not built
 

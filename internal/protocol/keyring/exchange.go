@@ -24,8 +24,8 @@ const (
 	// visitLasts is how long revocations are exchanged with an address under the public key.
 	visitLasts   = 15 * time.Second
 	maxStrangers = 512
-	// leadTries are made after word of a better key.
-	leadTries = 8
+	// leadTries are made after word of a better key, at most leadGap apart. The longest path has time for few round trips before that seals.
+	leadTries, leadGap = 8, time.Second
 )
 
 // exchange is the state of asking others for keys. Giving one needs none.
@@ -91,7 +91,7 @@ func (k *Keyring) followLead() base.Time {
 			to = n.Address
 		}
 		k.greet(k.Port.NextHop(to), wire.Hello) // Behind a block it asks the relay, which passes on nothing under the public key.
-		l.tries, l.dueAt = l.tries-1, k.Self.Now+k.greetAgainAfter()
+		l.tries, l.dueAt = l.tries-1, k.Self.Now+min(k.greetAgainAfter(), leadGap)
 	}
 	return l.dueAt
 }
