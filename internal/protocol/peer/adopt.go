@@ -7,10 +7,13 @@ import (
 
 // Adopt takes in another gateway's verdict, whose trial has lasted so long. That counts as this gateway's own
 // if it gave the neighbor all the allowance that is known here, and there was no word of it here meanwhile.
-func (t Trial) Adopt(waited wire.Span) {
+func (t Trial) Adopt(waited wire.Span, brief bool) {
 	w := t.w
 	w.Report()
 	needs := w.WordTakes()
+	if brief {
+		needs = w.usualWordTakes()
+	}
 	if waited == 0 {
 		waited = wire.SpanOf(needs) // an ordinary trial of the last release
 	}
@@ -22,7 +25,7 @@ func (t Trial) Adopt(waited wire.Span) {
 	}
 	switch lasted := min(waited.Duration(), t.c.Now-max(w.heardAt, w.excusedUntil)); {
 	case lasted >= needs:
-		w.condemned, w.waited = true, min(waited, wire.SpanOf(lasted))
+		w.condemned, w.waited, w.brief = true, min(waited, wire.SpanOf(lasted)), brief
 	case w.Accused() && !w.indirect():
 		w.evidence.firstCallAt = min(w.evidence.firstCallAt, t.c.Now-lasted) // the witnesses have been trying since then
 	}

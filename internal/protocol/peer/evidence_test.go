@@ -39,10 +39,10 @@ func TestAVerdictComesNoSoonerThanItsEvidence(t *testing.T) {
 		}), safety.FloodExcuse + safety.LongestFade},
 		"another's verdict on one that has said that it lags": {once(0, func(w *Watch, c *Conditions) {
 			w.Synced(c.Now-time.Minute, &wire.Sync{Lag: uint8(NotableLag / wire.SlackUnit)})
-			c.Trial(w).Adopt(0)
+			c.Trial(w).Adopt(0, false)
 		}), safety.LongestFade},
 		"another's verdict, and then its own Sync": {once(0, func(w *Watch, c *Conditions) {
-			c.Trial(w).Adopt(0)
+			c.Trial(w).Adopt(0, false)
 			w.Synced(c.Now, &wire.Sync{})
 		}), safety.LongestFade},
 	} {

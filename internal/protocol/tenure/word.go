@@ -42,7 +42,7 @@ func (t *Tenure) OnVeto(from *session.Sender, m *wire.Veto) {
 		f := t.find(named.ID)
 		return f != nil && f.left && t.Self.Now-f.at < safety.Verdict
 	})
-	if m.Awaited {
+	if m.Awaited && !m.Untried {
 		t.OnAwaited(m)
 	} else {
 		t.Vetoes.OnVeto(from, m, t.lostWithin)

@@ -65,8 +65,9 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 	for _, named := range m.Named {
 		heardAt, until := v.spanOf(m, named)
 		// Word that claims no hearing holds however long the silence here has lasted.
-		news := named.ID == from || !m.Untried && v.isNews(named.ID, heardAt)
-		if named.ID == v.Self.ID || until <= v.Self.Now || !news && (!m.Untried || !v.isNews(named.ID, base.Never)) {
+		own := named.ID == from
+		news := !m.Untried && (own || v.isNews(named.ID, heardAt))
+		if named.ID == v.Self.ID || until <= v.Self.Now || !news && !own && (!m.Untried || !v.isNews(named.ID, base.Never)) {
 			continue
 		}
 		id, bits := named.ID, v.Self.BitsOf(named.ID)
@@ -74,14 +75,15 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 		if !wanted {
 			held = min(until, v.Self.Now+safety.Verdict) // its range may be about to grow, and a renewal will say so
 		}
-		l := v.renew(id, held)
+		l, term := v.hold(id, held, m.Awaited)
+		v.stayTrial(m, named)
 		if m.Bridged {
 			v.onBridged(id, m, from)
 		}
 		if wanted && news {
 			l.apartSince, l.wordUntil = min(l.apartSince, heardAt), max(min(l.wordUntil, l.until), until)
 		}
-		if m.Beyond || !v.passes(m, until, &l.passedUntil) {
+		if m.Beyond || !v.passes(m, until, &term.passedUntil) {
 			continue
 		}
 		for _, next := range v.nextFor(id, bits, v.ways(m, wanted), from) {

@@ -65,6 +65,8 @@ type Vetoes struct {
 	blockedAt, bridgedAt, bridgingUntil base.Time
 	// reviewedAt, pleadedAt and maydayAt are when each was last done.
 	reviewedAt, pleadedAt, maydayAt base.Time
+	// A pledged mayday was last sent at pledgeKeptAt, and a neighbor that is owed one last stood presumed dead at forsakenAt.
+	pledgeKeptAt, forsakenAt base.Time
 }
 
 // New returns no vetoes.
@@ -74,6 +76,7 @@ func New(parts Parts) Vetoes {
 		CutOff:   func() bool { return false },
 		load:     load{swampedUntil: base.LongAgo, drownedUntil: base.LongAgo, drowningSince: base.Never},
 		mendedAt: base.LongAgo, blockedAt: base.LongAgo, bridgedAt: base.LongAgo, bridgingUntil: base.LongAgo, reviewedAt: base.LongAgo, pleadedAt: base.LongAgo, maydayAt: base.LongAgo,
+		pledgeKeptAt: base.LongAgo, forsakenAt: base.LongAgo,
 	}
 }
 
@@ -82,6 +85,7 @@ func (v *Vetoes) Review(share pacer.Share) {
 	now := v.Self.Now
 	v.testify()
 	v.mayday()
+	v.keepPledges()
 	v.reviewLoad()
 	if len(v.complaints)+len(v.crossings)+len(v.testimonies) == 0 || !v.Pacer.MaySend(min(v.reviewedAt, now)+reviewEvery, share) {
 		return
@@ -100,7 +104,7 @@ func (v *Vetoes) Review(share pacer.Share) {
 func (v *Vetoes) Audit() {
 	now := v.Self.Now
 	v.leases = append([]lease(nil), slices.DeleteFunc(v.leases, func(l lease) bool {
-		end := max(l.until, l.passedUntil, max(l.missedAt, l.sentAt)+safety.LongestVeto)
+		end := max(l.end(), l.passedUntil, l.awaiting.passedUntil, max(l.missedAt, l.sentAt)+safety.LongestVeto)
 		return end <= now || end > now+safety.LongestVeto
 	})...)
 	for _, n := range v.Table.Neighbors {

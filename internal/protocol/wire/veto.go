@@ -10,7 +10,7 @@ import (
 type Veto struct {
 	// Lasts is that while. It counts from when each was heard.
 	Lasts Span
-	// Awaited: they have not been heard, but word of them may yet come through a slow witness. Such a veto is not passed on.
+	// Awaited: they have not been heard, but word of them may yet come through a slow witness. Such a veto is passed on only if it is also Untried.
 	Awaited bool
 	// Untried: they have not been heard either, and the one that may yet hear them is trying them. It is passed on.
 	Untried bool
