@@ -29,7 +29,7 @@ func (a *said) usualWordTakes() base.Time {
 // wordTakes is how long word of a suspect may take through its witnesses, from the first call.
 func (t Trial) wordTakes() base.Time {
 	w, q := t.w, t.seen()
-	if !w.Pledged() || q.indirect || q.helper.IsValid() {
+	if !w.Pledged() || q.indirect {
 		return w.WordTakes()
 	}
 	sentAt := max(max(w.heardAt, w.excusedUntil)+safety.MaydayAfter, q.firstCallAt+safety.MaydayTries)

@@ -132,8 +132,12 @@ func (v *Vetoes) misses(id skipplus.ID) bool {
 }
 
 // tethered reports whether a neighbor answers only through a relay, while others have been lost. That relay may have no room for those.
+// Where there are many ways, a loss that came well after the relay has another cause.
 func (v *Vetoes) tethered(n *overlay.Neighbor) bool {
-	return n != nil && !n.Doubted() && v.Detector.Ways().Relayed(n) && slices.ContainsFunc(v.leases, func(l lease) bool { return l.unexplained })
+	ways := v.Detector.Ways()
+	return n != nil && !n.Doubted() && ways.Relayed(n) && slices.ContainsFunc(v.leases, func(l lease) bool {
+		return l.unexplained && (ways.Few() || !v.Port.NeedsRelay(n.Address, l.missedAt-safety.Verdict))
+	})
 }
 
 // reviewCrossings drops those that have ended, and asks for testimony where that is due.

@@ -23,6 +23,8 @@ type lease struct {
 	// missedAt is the first try that it left unanswered here, if it has been presumed dead since. Otherwise it is long ago.
 	missedAt base.Time
 	address  netip.AddrPort
+	// directAt is when it last echoed directly, if it has been missed.
+	directAt base.Time
 	// sentAt is when a datagram of its last came, while this gateway was swamped.
 	sentAt base.Time
 	// unexplained: no narrow link or lag accounts for that.
@@ -66,7 +68,7 @@ func (v *Vetoes) Lift(id skipplus.ID) {
 func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
 	l := v.renew(n.ID, base.LongAgo)
 	l.missedAt, l.unexplained = v.Self.Now-safety.Verdict, !n.Slowed && !v.late(n) && !v.Pacer.Slowed()
-	if l.address, l.awaited = n.Address, v.awaitsItself(n.ID); n.Probing() {
+	if l.address, l.directAt, l.awaited = n.Address, n.DirectAt, v.awaitsItself(n.ID); n.Probing() {
 		l.missedAt = n.Challenge().FirstAt
 	}
 	// Those who gain its range know nothing of a distant witness, so this side lodges for that one. A late trial adds no time.

@@ -84,11 +84,11 @@ func (v *Vetoes) lodge() {
 		if (now-t.lodgedAt).Abs() < renewEvery || !t.Proved && !slices.ContainsFunc(t.Heard, v.proved) {
 			continue
 		}
-		word := wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Walled: t.Walled, Bridge: t.from.Address, Age: wire.SpanOf(now - t.at), Named: []wire.Named{{ID: t.from.ID, Ago: t.ago(wire.Named{}, now)}}}
+		word := wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Walled: t.Walled, Bridge: t.from.Address, Age: wire.SpanOf(now - t.at), Named: []wire.Named{{ID: t.from.ID}}}
 		word.Awaited = v.hastened(t)
-		word.Untried = word.Awaited
+		word.Untried, word.Stood = word.Awaited, v.stood(t)
 		for _, named := range t.Heard {
-			word.Named = append(word.Named, wire.Named{ID: named.ID, Ago: t.ago(named, now)})
+			word.Named = append(word.Named, wire.Named{ID: named.ID})
 		}
 		t.since, t.lodgedAt = min(t.since, now), now
 		v.spread(&word, v.Self.ID)
@@ -100,15 +100,6 @@ func (v *Vetoes) lodge() {
 func (v *Vetoes) hastened(t *testimony) bool {
 	prompt := func(named wire.Named) bool { return named.Ago.Duration() < distant }
 	return !t.Weak && !t.Unpaced && !t.Walled && !slices.ContainsFunc(t.Heard, prompt) && !slices.ContainsFunc(t.Heard, v.proved)
-}
-
-// ago dates the veto on one that a bridge hears. All count as just heard, until a sound bridge of a small block has had time to try each.
-// One that then dies beside that block is not kept by it.
-func (t *testimony) ago(named wire.Named, now base.Time) wire.Span {
-	if t.Weak || t.Unpaced || t.Walled || t.Proved || t.since > t.at-safety.VetoEvery {
-		return 0
-	}
-	return wire.SpanOf(named.Ago.Duration() + now - t.at)
 }
 
 // belies reports whether another has just heard a gateway that this one has lost for no known reason.

@@ -63,6 +63,9 @@ func (v *Vetoes) OnEcho(n *overlay.Neighbor) {
 func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 	told := map[*overlay.Neighbor][]wire.Named{}
 	for _, named := range m.Named {
+		if v.onThisSide(named.ID, m) {
+			continue
+		}
 		heardAt, until := v.spanOf(m, named)
 		// Word that claims no hearing holds however long the silence here has lasted.
 		own := named.ID == from

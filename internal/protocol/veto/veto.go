@@ -63,6 +63,8 @@ type Vetoes struct {
 	load
 	// blockedAt is when a complaint last stood proved, and bridgedAt when a veto last came that rests on such proof.
 	blockedAt, bridgedAt, bridgingUntil base.Time
+	// blockedSince is when the first of those complaints was proved, with no long pause after it.
+	blockedSince base.Time
 	// reviewedAt, pleadedAt and maydayAt are when each was last done.
 	reviewedAt, pleadedAt, maydayAt base.Time
 	// A pledged mayday was last sent at pledgeKeptAt, and a neighbor that is owed one last stood presumed dead at forsakenAt.

@@ -21,6 +21,8 @@ type Veto struct {
 	Walled bool
 	// Age is how long the block has been known, if Beyond, and how old the testimony is, if Bridged.
 	Age Span
+	// Stood, if Bridged, is how long the block has stood at least.
+	Stood Span
 	// Bridge, if Bridged, has given the testimony.
 	Bridge netip.AddrPort
 	// Hops is how many gateways have passed it on.
@@ -41,6 +43,7 @@ func (m *Veto) fields(c *codec) {
 	integer(c, &m.Hops, 1)
 	c.named(&m.Named)
 	c.address(&m.Bridge)
+	optional(c, m.Bridged, &m.Stood, 1, 0)
 }
 
 func (c *codec) named(list *[]Named) {
@@ -74,6 +77,8 @@ type Testimony struct {
 	Proved bool
 	// Every is how often the sender can give a few.
 	Every Span
+	// Stood is how long it has seen a block.
+	Stood Span
 	Heard []Named
 }
 
@@ -81,4 +86,5 @@ func (m *Testimony) fields(c *codec) {
 	c.flags(&m.Weak, &m.Proved, &m.Unpaced, &m.Walled)
 	integer(c, &m.Every, 1)
 	c.named(&m.Heard)
+	integer(c, &m.Stood, 1)
 }
