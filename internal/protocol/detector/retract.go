@@ -3,6 +3,7 @@ package detector
 import (
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
@@ -35,7 +36,7 @@ func CaveatsOf(m *wire.Sync) (said overlay.Caveats) {
 	return said
 }
 
-// restateCaveats probes those who were told of trouble that has ended, or have yet to learn that this gateway is a slow way.
+// restateCaveats probes those who were told of trouble that has ended, or have yet to learn how slow a way this gateway is.
 // Unlike a plain Sync, a probe is repeated if it is lost.
 func (o *Own) restateCaveats() {
 	if o.health() >= fragile {
@@ -49,7 +50,9 @@ func (o *Own) restateCaveats() {
 		news |= holds & narrowWord
 	}
 	for _, n := range o.table.Neighbors {
-		if n.ToldCaveats&^holds|news&^n.ToldCaveats != 0 && !n.Probing() {
+		// The first figure may be that of an echo which was half-way as the link lengthened.
+		grown := o.statedDelay() > max(base.Time(n.ToldSlack)*wire.SlackUnit*9/8, safety.UsualRoundTrip)
+		if (grown || n.ToldCaveats&^holds|news&^n.ToldCaveats != 0) && !n.Probing() {
 			n.ToldCaveats &= holds
 			o.Probe(n)
 		}

@@ -10,6 +10,8 @@ type LinkNotes struct {
 	Remeasured base.Time
 	// ToldSlowest is the Slowest of the last Sync that it was sent.
 	ToldSlowest uint8
+	// ToldSlack is the slack that it was last told of.
+	ToldSlack uint8
 	// ToldCaveats are those that it was told of, and that have not been taken back.
 	ToldCaveats Caveats
 }
