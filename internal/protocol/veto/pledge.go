@@ -1,6 +1,8 @@
 package veto
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
@@ -8,10 +10,20 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// maxOwed has room for the neighbor on each side, and for the one that takes its place.
+const maxOwed = 4
+
+// debt is a pledged mayday that a gateway is owed until a time.
+type debt struct {
+	to    wire.Pointer
+	until base.Time
+}
+
 // keepPledges sends a mayday through the distant neighbors while this gateway misses one to which it has pledged that.
-// It goes on after it has given that one up, until a call could have come back.
+// It goes on for a while after it has given that one up, whose own trial may have begun later.
 func (v *Vetoes) keepPledges() {
-	now, due := v.Self.Now, false
+	now := v.Self.Now
+	v.owed = slices.DeleteFunc(v.owed, func(d debt) bool { return d.until <= now || d.until > now+safety.Verdict })
 	for _, side := range base.BothSides {
 		n := v.Table.Adjacent(side)
 		if n == nil || !v.Detector.Own.Pledged(n) {
@@ -19,26 +31,54 @@ func (v *Vetoes) keepPledges() {
 		}
 		switch dueAt := n.HeardAt() + safety.MaydayAfter; {
 		case n.PresumedDead():
-			v.forsakenAt = now
+			v.owe(debt{n.Pointer, now + safety.Verdict})
 		case now >= dueAt || n.Challenge().Tries >= base.BriefTries:
-			due = true
+			v.owe(debt{n.Pointer, now})
 		default:
 			v.Self.RepairBy(dueAt)
 		}
 	}
-	if !due && (now-v.forsakenAt).Abs() >= safety.Verdict {
+	if len(v.owed) == 0 {
 		return
 	}
 	if (now - v.pledgeKeptAt).Abs() >= safety.MaydayEvery {
-		word := only(v.Self.ID)
-		v.pledgeKeptAt, word.Untried = now, true // it may leave before anybody misses this gateway
-		for _, n := range v.Table.Neighbors {
-			if detector.Distant(n) {
-				v.post(n.Address, word)
-			}
-		}
+		v.pledgeKeptAt = now
+		v.sendPledged()
 	}
 	v.Self.RepairBy(v.pledgeKeptAt + safety.MaydayEvery)
+}
+
+func (v *Vetoes) owe(d debt) {
+	v.owed = slices.DeleteFunc(v.owed, func(old debt) bool { return old.to == d.to })
+	v.owed = append(v.owed[max(len(v.owed)+1-maxOwed, 0):], d)
+}
+
+func (v *Vetoes) sendPledged() {
+	word := only(v.Self.ID)
+	word.Untried = true // it may leave before anybody misses this gateway
+	for _, d := range v.owed {
+		word.Owed = append(word.Owed, d.to)
+	}
+	for _, n := range v.Table.Neighbors {
+		if detector.Distant(n) {
+			v.post(n.Address, word)
+		}
+	}
+}
+
+// deliver hands a pledged mayday to those who wait for it, since narrow links may keep it from spreading that far.
+// The next hop does so too, in case the distant gateway is blocked from them.
+func (v *Vetoes) deliver(m *wire.Veto) {
+	word := *m
+	word.Hops, word.Owed = min(m.Hops, maxHops)+1, nil
+	for _, to := range m.Owed[:min(len(m.Owed), maxOwed)] {
+		if to.ID != v.Self.ID && base.Usable(to.Address) {
+			v.post(to.Address, &word)
+		}
+	}
+	if m.Hops > 0 {
+		m.Owed = m.Owed[:0]
+	}
 }
 
 // stayTrial keeps a brief trial from ending under a veto. One that is newer than the silence leaves only the full trial, so no renewal need arrive.
@@ -58,7 +98,7 @@ func (v *Vetoes) stayTrial(m *wire.Veto, named wire.Named) {
 // One that has a pledge holds it all the same. It may have missed the mayday, so its brief verdict counts only where a second has had none.
 func (v *Vetoes) awaitsItself(id skipplus.ID) bool {
 	if n := v.Table.Neighbors.Find(id); n != nil {
-		return n.Slowest() >= distant && !n.Pledged()
+		return max(n.Slowest(), v.Detector.Own.Delay()) >= distant && !n.Pledged()
 	}
 	l := v.find(id)
 	return l != nil && l.awaited

@@ -27,6 +27,7 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.R
 	for i := range m.Named {
 		m.Named[i].Ago = wire.SpanOf(m.Named[i].Ago.Duration() + transit)
 	}
+	v.deliver(m)
 	if m.Beyond {
 		v.spreadBeyond(m, from.ID, lost)
 	} else {

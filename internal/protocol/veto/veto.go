@@ -67,8 +67,9 @@ type Vetoes struct {
 	blockedSince base.Time
 	// reviewedAt, pleadedAt and maydayAt are when each was last done.
 	reviewedAt, pleadedAt, maydayAt base.Time
-	// A pledged mayday was last sent at pledgeKeptAt, and a neighbor that is owed one last stood presumed dead at forsakenAt.
-	pledgeKeptAt, forsakenAt base.Time
+	// Those who are owed a pledged mayday were last sent one at pledgeKeptAt.
+	owed         []debt
+	pledgeKeptAt base.Time
 }
 
 // New returns no vetoes.
@@ -78,7 +79,7 @@ func New(parts Parts) Vetoes {
 		CutOff:   func() bool { return false },
 		load:     load{swampedUntil: base.LongAgo, drownedUntil: base.LongAgo, drowningSince: base.Never},
 		mendedAt: base.LongAgo, blockedAt: base.LongAgo, bridgedAt: base.LongAgo, bridgingUntil: base.LongAgo, reviewedAt: base.LongAgo, pleadedAt: base.LongAgo, maydayAt: base.LongAgo,
-		pledgeKeptAt: base.LongAgo, forsakenAt: base.LongAgo,
+		pledgeKeptAt: base.LongAgo,
 	}
 }
 

@@ -28,6 +28,8 @@ type Veto struct {
 	// Hops is how many gateways have passed it on.
 	Hops  uint8
 	Named []Named
+	// Owed are to be handed it. It is the mayday that they were pledged.
+	Owed []Pointer
 }
 
 // Named is a gateway that was heard some time ago.
@@ -44,6 +46,7 @@ func (m *Veto) fields(c *codec) {
 	c.named(&m.Named)
 	c.address(&m.Bridge)
 	optional(c, m.Bridged, &m.Stood, 1, 0)
+	c.pointers(&m.Owed)
 }
 
 func (c *codec) named(list *[]Named) {
