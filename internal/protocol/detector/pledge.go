@@ -27,7 +27,7 @@ func (o *Own) Pledge(to *overlay.Neighbor, m *wire.Sync) {
 	}
 	queues := func(n *overlay.Neighbor) bool { return Distant(n) && (narrow(n) || n.Lagging()) }
 	hindered := m.Slack|m.Cost > 0 || m.Flooded || m.Fragile || o.self.Lagging()
-	if !hindered && !o.Ways().Few() && !o.table.BesideOlder() && !slices.ContainsFunc(o.table.Neighbors, queues) {
+	if o.self.Joined && !hindered && !o.Ways().Few() && !o.table.BesideOlder() && !slices.ContainsFunc(o.table.Neighbors, queues) {
 		m.Pledge, o.pledges[side] = true, pledge{to.ID, o.self.Now}
 	}
 }

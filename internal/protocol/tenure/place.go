@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -158,6 +159,25 @@ func (p *Place) Acknowledge() {
 
 // Contested reports whether some in range may still hold this id at another address. No wait makes up for their consent.
 func (p *Place) Contested() bool {
-	withholds := func(n *overlay.Neighbor) bool { return !n.InOrder() }
-	return p.Contacts.Twin.Contested() && (p.Obstructed() || p.Contacts.Wanting() || slices.ContainsFunc(p.Table.Neighbors, withholds))
+	if !p.Contacts.Twin.Contested() {
+		return false
+	}
+	late := p.lateToConsent()
+	withholds := func(n *overlay.Neighbor) bool { return !n.InOrder() && !slices.Contains(late, n.ID) }
+	obstructs := func(o obstacle) bool { return !slices.Contains(late, o.id) }
+	return slices.ContainsFunc(p.obstacles, obstructs) || p.Contacts.Wanting() || slices.ContainsFunc(p.Table.Neighbors, withholds)
+}
+
+// lateToConsent returns the distant neighbors, if they are few. The others' verdicts on the old address have waited for word through those.
+func (p *Place) lateToConsent() (late []skipplus.ID) {
+	const oneIn = 5
+	for _, n := range p.Table.Neighbors {
+		if n.Slack() > safety.UsualRoundTrip {
+			late = append(late, n.ID)
+		}
+	}
+	if len(late)*oneIn > len(p.Table.Neighbors) {
+		return nil
+	}
+	return late
 }
