@@ -68,7 +68,7 @@ func (v *Vetoes) Lift(id skipplus.ID) {
 func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
 	l := v.renew(n.ID, base.LongAgo)
 	l.missedAt, l.unexplained = v.Self.Now-safety.Verdict, !n.Slowed && !v.late(n) && !v.Pacer.Slowed()
-	if l.address, l.directAt, l.awaited = n.Address, n.DirectAt, v.awaitsItself(n.ID); n.Probing() {
+	if l.address, l.directAt, l.awaited = n.Address, n.DirectAt, v.awaitsDistant(n); n.Probing() {
 		l.missedAt = n.Challenge().FirstAt
 	}
 	// Those who gain its range know nothing of a distant witness, so this side lodges for that one. A late trial adds no time.
@@ -83,26 +83,6 @@ func (v *Vetoes) find(id skipplus.ID) *lease {
 		return &v.leases[i]
 	}
 	return nil
-}
-
-// hold takes a veto, and returns its lease and its term there.
-func (v *Vetoes) hold(id skipplus.ID, until base.Time, awaited bool) (*lease, *term) {
-	if !awaited {
-		l := v.renew(id, until)
-		return l, &l.term
-	}
-	l := v.renew(id, base.LongAgo)
-	if !v.awaitsItself(id) {
-		l.awaiting.until = max(l.awaiting.until, until)
-	}
-	return l, &l.awaiting
-}
-
-// OnVerdict ends the wait for a distant witness where a whole trial has waited for it.
-func (v *Vetoes) OnVerdict(m *wire.Verdict) {
-	if l := v.find(m.ID); l != nil && !m.Brief && m.Waited.Duration() >= safety.Call(distant) && v.Table.Neighbors.Find(m.ID) == nil {
-		l.awaiting.until, l.awaited = base.LongAgo, true
-	}
 }
 
 // renew returns the lease of an id, which now lasts until a time at least. A full table gives up the one that is nearest its end.

@@ -6,7 +6,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -92,14 +91,4 @@ func (v *Vetoes) stayTrial(m *wire.Veto, named wire.Named) {
 		until += safety.LongestVeto
 	}
 	n.Vetoed(until)
-}
-
-// awaitsItself reports whether this gateway's own trial of another allows for a distant witness, so that it need not hold a veto for that.
-// One that has a pledge holds it all the same. It may have missed the mayday, so its brief verdict counts only where a second has had none.
-func (v *Vetoes) awaitsItself(id skipplus.ID) bool {
-	if n := v.Table.Neighbors.Find(id); n != nil {
-		return max(n.Slowest(), v.Detector.Own.Delay()) >= distant && !n.Pledged()
-	}
-	l := v.find(id)
-	return l != nil && l.awaited
 }

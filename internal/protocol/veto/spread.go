@@ -79,7 +79,7 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 		if !wanted {
 			held = min(until, v.Self.Now+safety.Verdict) // its range may be about to grow, and a renewal will say so
 		}
-		l, term := v.hold(id, held, m.Awaited)
+		l, term := v.hold(id, held, m)
 		v.stayTrial(m, named)
 		if m.Bridged {
 			v.onBridged(id, m, from)
