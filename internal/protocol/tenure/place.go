@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
-	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -159,25 +158,19 @@ func (p *Place) Acknowledge() {
 
 // Contested reports whether some in range may still hold this id at another address. No wait makes up for their consent.
 func (p *Place) Contested() bool {
-	if !p.Contacts.Twin.Contested() {
-		return false
-	}
-	late := p.lateToConsent()
-	withholds := func(n *overlay.Neighbor) bool { return !n.InOrder() && !slices.Contains(late, n.ID) }
-	obstructs := func(o obstacle) bool { return !slices.Contains(late, o.id) }
-	return slices.ContainsFunc(p.obstacles, obstructs) || p.Contacts.Wanting() || slices.ContainsFunc(p.Table.Neighbors, withholds)
+	withholds := func(n *overlay.Neighbor) bool { return !n.InOrder() }
+	return p.Contacts.Twin.Contested() && (p.Obstructed() || p.Contacts.Wanting() || slices.ContainsFunc(p.Table.Neighbors, withholds)) && !p.mostConsent()
 }
 
-// lateToConsent returns the distant neighbors, if they are few. The others' verdicts on the old address have waited for word through those.
-func (p *Place) lateToConsent() (late []skipplus.ID) {
-	const oneIn = 5
+// mostConsent reports whether many acknowledged gateways hold this one, and few do not. Each of the many has had a verdict
+// on the other address, which waited for word through the few. Those are then only slow, or in trouble of their own.
+func (p *Place) mostConsent() bool {
+	const many, forEachOther = 8, 4
+	count := 0
 	for _, n := range p.Table.Neighbors {
-		if n.Slack() > safety.UsualRoundTrip {
-			late = append(late, n.ID)
+		if n.InOrder() && !n.Joining {
+			count++
 		}
 	}
-	if len(late)*oneIn > len(p.Table.Neighbors) {
-		return nil
-	}
-	return late
+	return count >= max(many, forEachOther*len(p.obstacles))
 }
