@@ -126,7 +126,8 @@ func (v *Vetoes) cross(id skipplus.ID, way netip.AddrPort) *crossing {
 // misses reports whether a gateway should be a neighbor that answers, and is not.
 func (v *Vetoes) misses(id skipplus.ID) bool {
 	if n := v.Table.Neighbors.Find(id); n != nil {
-		return n.Doubted() && !n.Joining || v.tethered(n)
+		deaf := n.Deaf(v.Self.Now) && n.Slowest() >= distant // a distant gateway hears it for seconds before it misses it, and is no bridge
+		return n.Doubted() && !n.Joining && !deaf || v.tethered(n)
 	}
 	return id != v.Self.ID && v.Table.Rule().Wants(id, v.Self.BitsOf(id))
 }
