@@ -37,8 +37,8 @@ func (v *Vetoes) keepPledges() {
 			v.Self.RepairBy(dueAt)
 		}
 	}
-	if len(v.owed) == 0 {
-		return
+	if len(v.owed) == 0 || v.Detector.Own.Deaf() {
+		return // those that it has sent last until a distant way has reached it
 	}
 	if (now - v.pledgeKeptAt).Abs() >= safety.MaydayEvery {
 		v.pledgeKeptAt = now
