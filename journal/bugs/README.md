@@ -259,3 +259,4 @@ Some came from the fixes above, and were in no release.
 | [A revoked gateway can choose the next group key](n-revoked-gateway-plants-a-key.md) | fixed |
 | [One lost reply had a distant gateway's lookup refused](n-lost-reply-refuses-a-distant-gateway.md) | fixed |
 | [Ranges that cross a busy bridge are refused](n-busy-bridge-refuses-ranges.md) | open |
+| [A busy gateway on a narrow link missed the next group key, and was denied](n-busy-radio-misses-the-key.md) | fixed |
