@@ -78,6 +78,11 @@ func (d *Detector) TellLag() (urgent bool) {
 	return false
 }
 
+// Foretold reports whether a stall was one that all neighbors had been told to allow for.
+func (d *Detector) Foretold(stall base.Time) bool {
+	return stall < safety.Stall+min(d.Own.toldLag.Stall, safety.LoneStall)
+}
+
 // tellLagIsOver takes its time with neighbors that have lagged too. They may share this core, and all their news at once would fill it again.
 func (p parts) tellLagIsOver() {
 	at := p.self.Now + p.self.Jitter(lagOverToldIn)

@@ -18,7 +18,7 @@ func (t Trial) Adopt(waited wire.Span) {
 		needs = max(needs, t.takes())
 	}
 	if !w.Accused() {
-		needs = max(needs, t.longestSilence()) // no tries from here can make up the rest
+		needs = max(needs, t.longestSilence()-t.stall()) // no tries from here can make up the rest, but a stall leaves time for some
 	}
 	switch lasted := min(waited.Duration(), t.c.Now-max(w.heardAt, w.excusedUntil)); {
 	case lasted >= needs:
@@ -33,8 +33,11 @@ func (t Trial) longestSilence() base.Time { return t.stall() + t.w.unresolved() 
 
 // adoptAt is when another's verdict holds here. If its trial was shorter than the longest silence, the tries from here must outlast that.
 func (t Trial) adoptAt() base.Time {
-	if t.w.waited.Duration() >= t.longestSilence() || !t.w.Accused() {
+	switch {
+	case t.w.waited.Duration() >= t.longestSilence():
 		return t.c.Now
+	case !t.w.Accused():
+		return base.Never
 	}
 	return t.w.SilentSince() + t.longestSilence() + t.wait()
 }

@@ -19,6 +19,9 @@ const (
 	seatsPerLoop = 64
 	// ringEvery keeps the urgent alarms near their time, though one visit may take a thousand times as long as another.
 	ringEvery = time.Millisecond
+	// In a long pass they ring only ringsPerAge times in a time as long as it has lasted. Each deadline and each new request is a whole turn,
+	// so on a full core the nodes that have clients would take nearly all of it, and the others be given up for dead.
+	ringsPerAge = 32
 	// staleAfter is how long a poll is trusted to say which sockets are empty.
 	staleAfter = 5 * time.Millisecond
 	// yieldEvery lets the process's other goroutines run while every thread is in a busy loop.
@@ -142,7 +145,7 @@ func (l *loop) run() {
 		now := l.ringUrgent()
 		for _, v := range line {
 			v.occupant.Visit(v.readable || now-began > staleAfter)
-			if node.Clock()-now >= ringEvery {
+			if node.Clock()-now >= max(ringEvery, (now-began)/ringsPerAge) {
 				now = l.ringUrgent()
 			}
 		}
