@@ -62,8 +62,9 @@ func (o *Own) Slowest(told *overlay.Neighbor) uint8 {
 
 // asWitness is the round trip to allow a neighbor if it is the only way to this gateway.
 // A narrow link is quick while it idles, but then has the calls of all the accusers to carry.
+// Word through one that is short of CPU takes two of its turns.
 func asWitness(n *overlay.Neighbor) base.Time {
-	if n.Slowed && n.Cost() > base.UsualCost { // one low reading of a good link does not count
+	if n.Shortage().Grave() || n.Slowed && n.Cost() > base.UsualCost { // one low reading of a good link does not count
 		return max(n.Slack(), safety.CrowdedRelay)
 	}
 	return n.Slack()

@@ -79,6 +79,7 @@ func (d *Detector) TellLag() (urgent bool) {
 }
 
 // Foretold reports whether a stall was one that all neighbors had been told to allow for.
+// Its proofs and trials outlast such a one, or a gateway that keeps stalling would do nothing but begin them anew.
 func (d *Detector) Foretold(stall base.Time) bool {
 	return stall < safety.Stall+min(d.Own.toldLag.Stall, safety.LoneStall)
 }

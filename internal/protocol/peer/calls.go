@@ -21,7 +21,7 @@ func (t Trial) CallAt() base.Time {
 	case q.calls == 0 && !link.WorkedAfter(firstAt):
 		return base.Never
 	case q.calls == 0 && link.since > firstAt+2*t.wait()+longestGap:
-		return link.since + longestGap + t.wait() - min(t.w.Shortage().Lag, base.MaxLag)
+		return link.since + longestGap + t.wait() - t.statedLag() // the next proof would put a longer wait off again
 	case closesAt > t.c.Now+safety.Verdict:
 		return closesAt - safety.Verdict // it has said that its link is full
 	case q.calls == 0:

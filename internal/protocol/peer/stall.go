@@ -90,7 +90,9 @@ func (w *Watch) forgetLag(now base.Time) {
 }
 
 // lag is how long a try and its echo may wait for the two processors.
-func (t Trial) lag() base.Time { return t.c.Lag + min(period(t.w.said.lag), base.MaxLag) }
+func (t Trial) lag() base.Time { return t.c.Lag + t.statedLag() }
+
+func (t Trial) statedLag() base.Time { return min(period(t.w.said.lag), base.MaxLag) }
 
 // lagGap is the least time between tries, which would only pile up in a socket. It does not hold up the few that a verdict
 // still needs once the stall has been waited out, here or by another, or the lag would count again at each of them.

@@ -208,6 +208,7 @@ func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
 	// A member that is looked up only because the roster names it is likely dead.
 	q.Doubt, q.Twice = e.tries > 0 || purpose == wire.Call, false
 	s.recoverLostWord(q, a.Self.Now)
+	a.varyLateRetry(s, q)
 	switch {
 	case e.denier.Address.IsValid():
 		q.Way = wire.Last

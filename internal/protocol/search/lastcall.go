@@ -79,7 +79,7 @@ func (a *asker) callSilent(s *search) base.Time {
 
 // awaitCall returns when the wait for a gateway's last call ends. It begins one if that is due.
 func (a *asker) awaitCall(s *search, id skipplus.ID) base.Time {
-	now, takes := a.Self.Now, min(max(a.waits.callTakes(s), a.Tenure.Link().LastCall())+a.Pacer.Backlog(), safety.Patience)
+	now, takes := a.Self.Now, min(a.waits.lastCallTakes(s)+a.Pacer.Backlog(), safety.Patience)
 	call, made := a.lastCalls[id]
 	if !made && len(a.lastCalls) >= maxUnanswered {
 		maps.DeleteFunc(a.lastCalls, func(_ skipplus.ID, old lastCall) bool { return old.endsAt < now || old.endsAt > now+takes })

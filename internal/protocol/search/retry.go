@@ -36,9 +36,9 @@ type expiry struct {
 	attempts
 }
 
-// noteExpiry remembers a range whose client may ask again.
+// noteExpiry remembers a range whose client may ask again. An origin that is far behind remembers lookups too.
 func (a *asker) noteExpiry(s *search) {
-	if !s.collectable() {
+	if !s.collectable() && !a.Self.Starved() {
 		return
 	}
 	a.expired = slices.DeleteFunc(a.expired, func(e expiry) bool { return e.want == s.want })

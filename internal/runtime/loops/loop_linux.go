@@ -19,9 +19,8 @@ const (
 	seatsPerLoop = 64
 	// ringEvery keeps the urgent alarms near their time, though one visit may take a thousand times as long as another.
 	ringEvery = time.Millisecond
-	// In a long pass they ring only ringsPerAge times in a time as long as it has lasted. Each deadline and each new request is a whole turn,
-	// so on a full core the nodes that have clients would take nearly all of it, and the others be given up for dead.
-	ringsPerAge = 32
+	// They wait for no more than the age of a pass over fewestBreaks.
+	fewestBreaks = 8
 	// staleAfter is how long a poll is trusted to say which sockets are empty.
 	staleAfter = 5 * time.Millisecond
 	// yieldEvery lets the process's other goroutines run while every thread is in a busy loop.
@@ -142,14 +141,25 @@ func (l *loop) run() {
 		}
 		began := node.Clock()
 		line = l.lineUp(line[:0], tokens, began)
-		now := l.ringUrgent()
-		for _, v := range line {
-			v.occupant.Visit(v.readable || now-began > staleAfter)
-			if node.Clock()-now >= max(ringEvery, (now-began)/ringsPerAge) {
-				now = l.ringUrgent()
-			}
-		}
+		l.serve(line, began)
 		clear(line)
+	}
+}
+
+// serve makes one pass along the line, with breaks for the urgent alarms and for other goroutines. In a long pass, the line gets
+// as much time as the breaks do. Each deadline and each new request is a whole turn, so on a full core the nodes
+// that have clients would otherwise take nearly all of it, and the others be given up for dead.
+func (l *loop) serve(line []visit, began base.Time) {
+	l.ringUrgent()
+	now := node.Clock()
+	breakAt := now + ringEvery
+	for _, v := range line {
+		v.occupant.Visit(v.readable || now-began > staleAfter)
+		if brokeAt := node.Clock(); brokeAt >= breakAt {
+			l.ringUrgent()
+			now = node.Clock()
+			breakAt = now + max(ringEvery, min(now-brokeAt, (now-began)/fewestBreaks))
+		}
 	}
 }
 
@@ -176,8 +186,8 @@ func (l *loop) lineUp(line []visit, readable []int, now base.Time) []visit {
 	return slices.DeleteFunc(line, func(v visit) bool { return v.occupant == nil })
 }
 
-// ringUrgent rings the alarms that do not wait in line, and returns the time.
-func (l *loop) ringUrgent() base.Time {
+// ringUrgent rings the alarms that do not wait in line.
+func (l *loop) ringUrgent() {
 	now := node.Clock()
 	for _, a := range [...]node.Alarm{node.LinkAlarm, node.DeadlineAlarm} {
 		l.mu.Lock()
@@ -192,7 +202,6 @@ func (l *loop) ringUrgent() base.Time {
 		l.yieldedAt = now
 		runtime.Gosched()
 	}
-	return now
 }
 
 // poll returns the seats whose sockets have datagrams. It waits for one only while no alarm is due.

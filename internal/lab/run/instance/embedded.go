@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/judge/record"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
@@ -78,11 +79,12 @@ func (e *embedded) await(ctx context.Context, ask Attempt) (search.Answer, error
 			return search.Answer{}, ctx.Err()
 		}
 	}
-	inbox := node.NewInbox()
+	// As over HTTP, the time that the request took to leave the client is gone.
+	inbox, timeout := node.NewInbox(), max(time.Until(ask.Due), time.Millisecond)
 	if ask.IsRange {
-		e.node.Range(search.RangeRequest{Range: ask.Range, Limit: record.PageLimit, Timeout: ask.Timeout, Streamed: ask.Streamed}, inbox.Put)
+		e.node.Range(search.RangeRequest{Range: ask.Range, Limit: record.PageLimit, Timeout: timeout, Streamed: ask.Streamed}, inbox.Put)
 	} else {
-		e.node.Lookup(search.LookupRequest{ID: ask.Range.From, Timeout: ask.Timeout}, inbox.Put)
+		e.node.Lookup(search.LookupRequest{ID: ask.Range.From, Timeout: timeout}, inbox.Put)
 	}
 	for ctx.Err() == nil {
 		for _, answer := range inbox.Take(ctx.Done()) {

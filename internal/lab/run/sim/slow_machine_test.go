@@ -1,0 +1,130 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/lab/judge/record"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+)
+
+// rareTurn is about the least often that the promises let a machine run its gateways.
+const rareTurn = 1450 * time.Millisecond
+
+// runRarely gives some gateways one moment in each turn, as a full loop does that has half a core.
+func (f fleet) runRarely(machine []*Node, turn, period time.Duration) {
+	for range period / turn {
+		for _, n := range machine {
+			n.Pause()
+		}
+		f.RunFor(turn - time.Millisecond)
+		for _, n := range machine {
+			n.core.(*gateway.Gateway).Ran(n.clock(), n.clock()/2)
+			n.Resume()
+		}
+		f.RunFor(time.Millisecond)
+	}
+}
+
+// slowDown has a machine fall behind by degrees, so that its gateways have warned their neighbors.
+func (f fleet) slowDown(machine []*Node, turn time.Duration) {
+	for _, part := range []time.Duration{4, 2, 1} {
+		f.runRarely(machine, turn/part, 3*turn)
+	}
+}
+
+func cutPower(nodes []*Node) {
+	for _, n := range nodes {
+		n.PowerCut()
+	}
+}
+
+// edgesTo counts how often some gateways hold others.
+func edgesTo(others, holders []*Node) (edges int) {
+	for _, n := range holders {
+		edges += len(slices.DeleteFunc(slices.Clone(others), func(other *Node) bool { return !holds(n, other) }))
+	}
+	return edges
+}
+
+func TestASlowMachineDropsTheDeadThatOthersHaveCondemned(t *testing.T) {
+	const turn = 2200 * time.Millisecond
+	f, nodes := convergedFleet(t, 300)
+	slow, dead := nodes[100:130], nodes[130:190]
+	f.slowDown(slow, turn)
+	cutPower(dead)
+	f.runRarely(slow, turn, 30*time.Second)
+	if left := edgesTo(dead, slow); left > 0 {
+		t.Errorf("it still holds the dead %d times", left)
+	}
+}
+
+func TestMostVerdictsOnASlowMachineFallWithinAClientsPatience(t *testing.T) {
+	f, nodes := convergedFleet(t, 300)
+	slow := nodes[100:130]
+	f.slowDown(slow, 1900*time.Millisecond)
+	cutPower(slow)
+	all := edgesTo(slow, f.Up())
+	f.RunFor(record.Patience)
+	late := edgesTo(slow, f.Up())
+	f.RunFor(record.Patience)
+	if left := edgesTo(slow, f.Up()); late > all/10 || left > 0 {
+		t.Errorf("of %d verdicts, %d were late, and %d took twice as long", all, late, left)
+	}
+}
+
+func TestAnOriginThatLagsStillDeniesTheDead(t *testing.T) {
+	f, nodes := convergedFleet(t, 300)
+	slow, dead := nodes[10:40], nodes[130:190]
+	cutPower(dead)
+	f.RunFor(10 * time.Second)
+	f.slowDown(slow, rareTurn)
+	var calls []*Call
+	for i, n := range dead {
+		calls = append(calls, LookupCall(n.ID()))
+		calls[i].Timeout = record.Patience
+		slow[i%len(slow)].Ask(f.Now(), calls[i])
+	}
+	f.runRarely(slow, rareTurn, record.Patience+2*rareTurn)
+	refused := slices.DeleteFunc(f.finish(calls), func(c *Call) bool { return c.Answer.Outcome == search.NotFound })
+	if len(refused) > len(dead)/20 {
+		t.Errorf("%d of %d lookups were refused", len(refused), len(dead))
+	}
+}
+
+// deniedBehindALaggingBridge counts the runs in which a gateway is denied after a block has left it one neighbor, which lags.
+func deniedBehindALaggingBridge(t *testing.T, runs int) (denied int) {
+	for i := range runs {
+		f, nodes := newFleet(t, Settings{Seed: 1}, 100)
+		f.must(f.Converge(nodes))
+		target := nodes[40+i]
+		neighbors := neighborsOf(target, nodes)
+		bridge := neighbors[2*i%len(neighbors)]
+		f.slowDown([]*Node{bridge}, rareTurn)
+		f.cut([]*Node{target}, except(nodes, target, bridge))
+		calls := f.schedule(20*time.Second, 10, except(nodes, target), *LookupCall(target.ID()))
+		f.runRarely([]*Node{bridge}, rareTurn, 24*time.Second)
+		if slices.ContainsFunc(f.finish(calls), func(c *Call) bool { return c.Answer.Outcome == search.NotFound }) {
+			denied++
+		}
+	}
+	return denied
+}
+
+func TestABridgeThatLagsGetsNobodyDenied(t *testing.T) {
+	t.Parallel()
+	const runs = 16
+	var shown error
+	denied := deniedBehindALaggingBridge(t, runs)
+	if denied > 0 {
+		shown = fmt.Errorf("denied in %d runs of %d", denied, runs)
+	}
+	if denied > runs/2 {
+		t.Error(shown) // without word of its lag, it is all of them
+	}
+	knownbug.Always(t, "n-lagging-bridge-comes-too-late", shown)
+}
