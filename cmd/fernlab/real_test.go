@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -30,10 +31,16 @@ func TestRealRuns(t *testing.T) {
 	}
 	p := buildPrograms(t)
 	var cases sync.WaitGroup
+	// This one's agents must be up by an agreed time, and would yield to the compilers of the others.
+	launching, launched := context.WithCancel(t.Context())
+	cases.Go(func() {
+		defer launched()
+		t.Run("machines lost and back", func(t *testing.T) { testMachines(t, p, launched) })
+	})
+	<-launching.Done()
 	for name, test := range map[string]func(*testing.T){
 		"every fault on agents":     func(t *testing.T) { testEveryFault(t, p) },
 		"every fault in workers":    func(t *testing.T) { testEveryFault(t, p, "--per-process", "5") },
-		"machines lost and back":    func(t *testing.T) { testMachines(t, p) },
 		"the full-size script":      func(t *testing.T) { testFullSizeScript(t, p) },
 		"a later build and back":    func(t *testing.T) { testRollout(t, p) },
 		"from 0.5.0 and back":       func(t *testing.T) { testUpgrade(t, p) },
@@ -79,7 +86,7 @@ func testEveryFault(t *testing.T, p programs, flags ...string) {
 }
 
 // testMachines has three machines. One loses power and plays again, and one's record is then lost.
-func testMachines(t *testing.T, p programs) {
+func testMachines(t *testing.T, p programs, launched func()) {
 	site, claim, err := layout.ClaimLoopback()
 	if err != nil {
 		t.Fatal(err)
@@ -97,6 +104,8 @@ func testMachines(t *testing.T, p programs) {
 		}, flags...)...)
 	}
 	machines := []*running{play(0), play(1, "--per-process", "2"), play(2)}
+	time.Sleep(time.Until(start))
+	launched()
 	await(t, "the last machine has recorded a while", func() bool {
 		parts, err := record.Open(records(2))
 		return err == nil && parts[0].Until > 2*time.Second
