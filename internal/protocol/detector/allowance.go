@@ -64,7 +64,7 @@ func (o *Own) Slowest(told *overlay.Neighbor) uint8 {
 // A narrow link is quick while it idles, but then has the calls of all the accusers to carry.
 // Word through one that is short of CPU takes two of its turns.
 func asWitness(n *overlay.Neighbor) base.Time {
-	if n.Shortage().Grave() || n.Slowed && n.Cost() > base.UsualCost { // one low reading of a good link does not count
+	if 2*n.Shortage().Lag >= safety.LongestFade || n.Slowed && n.Cost() > base.UsualCost { // one low reading of a good link does not count
 		return max(n.Slack(), safety.CrowdedRelay)
 	}
 	return n.Slack()

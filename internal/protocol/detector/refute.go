@@ -69,7 +69,7 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() && !m.Stray && (!h.oneWay(n) || m.Answering && h.inReach(from.Pointer)) {
 		known := n.FoundBehindBlock()
-		if n.HeardBy(h.self.Now, from.Address); !known && n.FoundBehindBlock() {
+		if n.HeardBy(h.self.Now, h.self.Lag, from.Address); !known && n.FoundBehindBlock() {
 			h.spreadWord(n)
 		}
 	}

@@ -37,6 +37,16 @@ func (f fleet) slowDown(machine []*Node, turn time.Duration) {
 	}
 }
 
+// askPatiently looks each of the dead up once, and waits as long as a client would.
+func (f fleet) askPatiently(origins, dead []*Node) (calls []*Call) {
+	for i, n := range dead {
+		calls = append(calls, LookupCall(n.ID()))
+		calls[i].Timeout = record.Patience
+		origins[i%len(origins)].Ask(f.Now(), calls[i])
+	}
+	return calls
+}
+
 func cutPower(nodes []*Node) {
 	for _, n := range nodes {
 		n.PowerCut()
@@ -69,6 +79,7 @@ func TestMostVerdictsOnASlowMachineFallWithinAClientsPatience(t *testing.T) {
 	f.slowDown(slow, 1900*time.Millisecond)
 	cutPower(slow)
 	all := edgesTo(slow, f.Up())
+	f.askPatiently(nodes[:100], slow)
 	f.RunFor(record.Patience)
 	late := edgesTo(slow, f.Up())
 	f.RunFor(record.Patience)
@@ -83,12 +94,7 @@ func TestAnOriginThatLagsStillDeniesTheDead(t *testing.T) {
 	cutPower(dead)
 	f.RunFor(10 * time.Second)
 	f.slowDown(slow, rareTurn)
-	var calls []*Call
-	for i, n := range dead {
-		calls = append(calls, LookupCall(n.ID()))
-		calls[i].Timeout = record.Patience
-		slow[i%len(slow)].Ask(f.Now(), calls[i])
-	}
+	calls := f.askPatiently(slow, dead)
 	f.runRarely(slow, rareTurn, record.Patience+2*rareTurn)
 	refused := slices.DeleteFunc(f.finish(calls), func(c *Call) bool { return c.Answer.Outcome == search.NotFound })
 	if len(refused) > len(dead)/20 {
