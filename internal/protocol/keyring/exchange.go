@@ -37,6 +37,8 @@ type exchange struct {
 	// greeted and visitors have when each address last was, or was one.
 	greeted, visitors   proof.Cache[netip.AddrPort, base.Time]
 	greetings, arrivals pace
+	// ahead has the addresses that have the next key and may lack the current one, with that key's id.
+	ahead proof.Cache[netip.AddrPort, uint64]
 	// accompaniedAt is when the gateway last had a neighbor.
 	accompaniedAt base.Time
 }
@@ -52,6 +54,7 @@ type lead struct {
 func (e *exchange) audit(now base.Time) {
 	e.greeted.Age()
 	e.visitors.Age()
+	e.ahead.Age()
 	e.lead.tries, e.lead.dueAt = min(e.lead.tries, leadTries), min(e.lead.dueAt, now+visitLasts)
 }
 
@@ -155,7 +158,7 @@ func (k *Keyring) settled(m *wire.Keying) bool {
 	if m.Set != k.set.digest || m.Lenient || k.Lenient() {
 		return false
 	}
-	return m.Key.ID == k.ring.best().ID || m.Step == wire.Handout && !k.wants(m.Key)
+	return m.Key.ID == k.ring.current.ID && k.ring.next.ID == 0 || m.Step == wire.Handout && !k.wants(m.Key)
 }
 
 // Refuse shows a gateway its revocation.
@@ -177,6 +180,9 @@ func (k *Keyring) onRefusal(from netip.AddrPort, m *wire.Keying) {
 func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 	if r := &k.ring; r.current.Rank == lone && m.Key.Rank == lone && m.Key.ID != r.current.ID {
 		r.current.Rank = shared // or a seed would take the key of every second caller
+	}
+	if m.Key.ID == k.ring.next.ID && m.Step == wire.Hello {
+		k.exchange.ahead.Put(from, m.Key.ID, maxStrangers) // It needs no key, so it could not open a datagram from here.
 	}
 	own := k.ring.best().KeyName
 	switch {

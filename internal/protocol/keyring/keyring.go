@@ -60,6 +60,8 @@ type Keyring struct {
 
 	// public seals what needs no group key. Anybody can open that.
 	public *wire.Sealer
+	// early seals with the next key, if there is one, for those who are ahead.
+	early *wire.Sealer
 	// private opens what is handed to this run.
 	private hpke.PrivateKey
 	decoder *wire.Decoder
@@ -159,6 +161,9 @@ func (k *Keyring) Keys() (keys []wire.Key) {
 func (k *Keyring) tellPort() {
 	if keys := k.Keys(); len(keys) > 0 {
 		k.Port.SetKeys(keys)
+	}
+	if k.early = nil; k.ring.next.ID != 0 {
+		k.early = wire.NewSealer(k.Self.Network, []wire.Key{k.ring.next.Secret})
 	}
 }
 

@@ -85,7 +85,7 @@ func (k *Keyring) Accompany(n *overlay.Neighbor) {
 }
 
 // SealerFor is shown each datagram as it leaves. It returns the public sealer if the receiver may have no key in common with this gateway,
-// and the messages are no secret. Otherwise it returns nil.
+// and the messages are no secret. It returns the next key's for one that is ahead, as after a heal, and otherwise nil.
 func (k *Keyring) SealerFor(to netip.AddrPort, messages []byte) *wire.Sealer {
 	if k.exchange.sending {
 		return k.public
@@ -98,6 +98,9 @@ func (k *Keyring) SealerFor(to netip.AddrPort, messages []byte) *wire.Sealer {
 	}
 	if k.ring.current.Rank == lone || (k.Self.Now-k.exchange.accompaniedAt).Abs() > lonelyAfter {
 		k.greet(to, wire.Hello)
+	}
+	if id, found := k.exchange.ahead.Get(to, maxStrangers); found && id == k.ring.next.ID && k.Port.NextHop(to) == to {
+		return k.early
 	}
 	return nil
 }

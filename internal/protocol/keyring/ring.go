@@ -167,6 +167,9 @@ func (k *Keyring) Opened(from *session.Sender) {
 		r.current.Rank = established
 		k.changed()
 	}
+	if r.next.ID != 0 && secret == r.next.Secret && !from.Via.IsValid() {
+		k.exchange.ahead.Put(from.Address, r.next.ID, maxStrangers)
+	}
 	// A key was overtaken here just as it began to seal elsewhere, where the current one is now about to end.
 	if i := slices.IndexFunc(r.former, func(t timed) bool { return t.at == base.Never && t.Secret == secret }); i >= 0 {
 		r.seal(k.Self.Now, r.former[i].Key)

@@ -70,3 +70,21 @@ func TestABusyRadioThatHasMissedAKeyCatchesUp(t *testing.T) {
 		}
 	}
 }
+
+// They sealed with their old key until all of them could have the new one, and meanwhile the rest could not read them.
+func TestASiteThatHasMissedAKeyIsFoundAsSoonAsItHasIt(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 36)
+	site, other := nodes[10:16], nodes[30]
+	heal := f.Partition(site)
+	other.Revoke(f.Authority.Revocation(1))
+	f.RunFor(time.Minute)
+	heal()
+	f.mustAll(site, f.Now(), repairLimit, "the key is accepted", func(n *Node) bool { return !lacksKeyOf(other)(n) })
+	f.RunFor(4 * time.Second)
+	var calls []*Call
+	for _, n := range site {
+		calls = append(calls, f.schedule(time.Minute, 1, []*Node{other, site[0], site[5]}, *LookupCall(n.ID()))...)
+	}
+	f.mustAnswer(calls)
+	f.mustShareOneKey(nodes)
+}
