@@ -24,7 +24,12 @@ func (o *Own) Describe(m *wire.Sync) {
 	if cost := o.pacer.Cost(); cost >= 2*base.UsualCost {
 		m.Cost = inUnits(cost)
 	}
-	m.Deaf = o.unansweredAt < o.self.Now-safety.Deaf-o.link.Delay()-o.self.Lag && slices.ContainsFunc(o.table.Neighbors, (*overlay.Neighbor).Doubted)
+	m.Deaf = o.Deaf()
+}
+
+// Deaf reports whether this gateway has heard nobody for longer than a fade, though it keeps asking.
+func (o *Own) Deaf() bool {
+	return o.unansweredAt < o.self.Now-safety.Deaf-o.link.Delay()-o.self.Lag && slices.ContainsFunc(o.table.Neighbors, (*overlay.Neighbor).Doubted)
 }
 
 // statedDelay leaves out a delay that no peer need be warned of.
@@ -62,8 +67,9 @@ func (o *Own) Slowest(told *overlay.Neighbor) uint8 {
 
 // asWitness is the round trip to allow a neighbor if it is the only way to this gateway.
 // A narrow link is quick while it idles, but then has the calls of all the accusers to carry.
+// Word through one that is short of CPU takes two of its turns.
 func asWitness(n *overlay.Neighbor) base.Time {
-	if n.Slowed && n.Cost() > base.UsualCost { // one low reading of a good link does not count
+	if 2*n.Shortage().Lag >= safety.LongestFade || n.Slowed && n.Cost() > base.UsualCost { // one low reading of a good link does not count
 		return max(n.Slack(), safety.CrowdedRelay)
 	}
 	return n.Slack()

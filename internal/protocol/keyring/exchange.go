@@ -15,15 +15,17 @@ import (
 )
 
 const (
-	// After a burst, greetings are greetingGap apart.
-	greetingGap, greetingBurst = 100 * time.Millisecond, 8
+	// Greetings are greetingGap apart, and at most one datagram in greetingShare.
+	greetingGap, greetingShare = 100 * time.Millisecond, 8
+	// greetingBurst may go at once. One answer is enough, and each costs its giver a key agreement.
+	greetingBurst = 2
 	// lonelyAfter is how long a gateway goes without neighbors before it doubts its key.
 	lonelyAfter = 3 * time.Second
 	// visitLasts is how long revocations are exchanged with an address under the public key.
 	visitLasts   = 15 * time.Second
 	maxStrangers = 512
-	// leadTries are made after word of a better key.
-	leadTries = 8
+	// leadTries are made after word of a better key, at most leadGap apart. The longest path has time for few round trips before that seals.
+	leadTries, leadGap = 8, time.Second
 )
 
 // exchange is the state of asking others for keys. Giving one needs none.
@@ -35,6 +37,8 @@ type exchange struct {
 	// greeted and visitors have when each address last was, or was one.
 	greeted, visitors   proof.Cache[netip.AddrPort, base.Time]
 	greetings, arrivals pace
+	// ahead has the addresses that have the next key and may lack the current one, with that key's id.
+	ahead proof.Cache[netip.AddrPort, uint64]
 	// accompaniedAt is when the gateway last had a neighbor.
 	accompaniedAt base.Time
 }
@@ -50,6 +54,7 @@ type lead struct {
 func (e *exchange) audit(now base.Time) {
 	e.greeted.Age()
 	e.visitors.Age()
+	e.ahead.Age()
 	e.lead.tries, e.lead.dueAt = min(e.lead.tries, leadTries), min(e.lead.dueAt, now+visitLasts)
 }
 
@@ -89,7 +94,7 @@ func (k *Keyring) followLead() base.Time {
 			to = n.Address
 		}
 		k.greet(k.Port.NextHop(to), wire.Hello) // Behind a block it asks the relay, which passes on nothing under the public key.
-		l.tries, l.dueAt = l.tries-1, k.Self.Now+k.greetAgainAfter()
+		l.tries, l.dueAt = l.tries-1, k.Self.Now+min(k.greetAgainAfter(), leadGap)
 	}
 	return l.dueAt
 }
@@ -100,7 +105,7 @@ func (k *Keyring) greetAgainAfter() base.Time { return max(k.Pacer.Timeout(0), 2
 func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 	e, now := &k.exchange, k.Self.Now
 	at, found := e.greeted.Get(to, maxStrangers)
-	if found && (now-at).Abs() < k.greetAgainAfter() || k.Revoked(k.Own.Number) || !e.greetings.allows(now, max(greetingGap, k.Pacer.Takes(greetingBurst)), greetingBurst) {
+	if found && (now-at).Abs() < k.greetAgainAfter() || k.Revoked(k.Own.Number) || !e.greetings.allows(now, max(greetingGap, k.Pacer.Takes(greetingShare)), greetingBurst) {
 		return
 	}
 	e.greeted.Put(to, now, maxStrangers)
@@ -139,13 +144,21 @@ func (k *Keyring) onKeying(from netip.AddrPort, m *wire.Keying) {
 		k.Refuse(from, number)
 	case err != nil && !errors.Is(err, proof.ErrNotShown):
 		k.exchange.outbox.Post(from, &wire.Keying{Step: wire.Refusal})
-	case err != nil || !k.statement(*m, answered).SignedBy(key, m.Signature) || k.Revoked(k.Own.Number):
+	case err != nil || k.settled(m) || !k.statement(*m, answered).SignedBy(key, m.Signature) || k.Revoked(k.Own.Number):
 	case m.Step == wire.Handout:
 		k.noteFiler(m)
 		k.onHandout(from, m)
 	default:
 		k.onHello(from, m)
 	}
+}
+
+// settled reports whether a step would change nothing, as when another gateway has answered first. It then needs no check.
+func (k *Keyring) settled(m *wire.Keying) bool {
+	if m.Set != k.set.digest || m.Lenient || k.Lenient() {
+		return false
+	}
+	return m.Key.ID == k.ring.current.ID && k.ring.next.ID == 0 || m.Step == wire.Handout && !k.wants(m.Key)
 }
 
 // Refuse shows a gateway its revocation.
@@ -167,6 +180,9 @@ func (k *Keyring) onRefusal(from netip.AddrPort, m *wire.Keying) {
 func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 	if r := &k.ring; r.current.Rank == lone && m.Key.Rank == lone && m.Key.ID != r.current.ID {
 		r.current.Rank = shared // or a seed would take the key of every second caller
+	}
+	if m.Key.ID == k.ring.next.ID && m.Step == wire.Hello {
+		k.exchange.ahead.Put(from, m.Key.ID, maxStrangers) // It needs no key, so it could not open a datagram from here.
 	}
 	own := k.ring.best().KeyName
 	switch {

@@ -60,6 +60,8 @@ type Keyring struct {
 
 	// public seals what needs no group key. Anybody can open that.
 	public *wire.Sealer
+	// early seals with the next key, if there is one, for those who are ahead.
+	early *wire.Sealer
 	// private opens what is handed to this run.
 	private hpke.PrivateKey
 	decoder *wire.Decoder
@@ -68,7 +70,7 @@ type Keyring struct {
 // Init readies a keyring where it lies, and gives the port its keys.
 func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	*k = Keyring{Parts: parts, fileKeys: fileKeys, public: wire.NewSealer(parts.Self.Network, []wire.Key{{}}), decoder: new(wire.Decoder)}
-	k.revocations = register.New(parts.Parts, register.Config{Topic: topic, Admits: parts.Own.Trust.Admits}, saved.Revocations)
+	k.revocations = register.New(parts.Parts, register.Config{Topic: topic, Admits: parts.Own.Trust.Admits, Urgent: true}, saved.Revocations)
 	k.exchange = exchange{outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now, greetings: pace{base.LongAgo}, arrivals: pace{base.LongAgo}}
 	seed := k.drawSecret()
 	k.private, _ = kem.DeriveKeyPair(seed[:]) // X25519 takes any seed.
@@ -159,6 +161,9 @@ func (k *Keyring) Keys() (keys []wire.Key) {
 func (k *Keyring) tellPort() {
 	if keys := k.Keys(); len(keys) > 0 {
 		k.Port.SetKeys(keys)
+	}
+	if k.early = nil; k.ring.next.ID != 0 {
+		k.early = wire.NewSealer(k.Self.Network, []wire.Key{k.ring.next.Secret})
 	}
 }
 
