@@ -16,12 +16,13 @@ func (c *candidate) noteSilence(n *overlay.Neighbor, why overlay.Removal) {
 }
 
 // SilentSince returns the latest time at which a gateway that would be a neighbor, and is none, can have fallen silent.
-// For one that is not among the lost peers, that is the last loss of any.
+// That is the last loss of any peer, unless it was lost with that one. After an earlier loss it may have run elsewhere, out of this gateway's range.
 func (ks *Knocks) SilentSince(id skipplus.ID) base.Time {
+	last := ks.candidates.lastLoss.Get()
 	for _, k := range slices.Backward(ks.candidates.lost) {
-		if k.ID == id && !k.elsewhere && k.silentSince.Held() {
+		if k.ID == id && !k.elsewhere && k.silentSince.Held() && (last-k.lostAt).Abs() < lostTogether {
 			return k.silentSince.Get()
 		}
 	}
-	return ks.candidates.lastLoss.Get()
+	return last
 }

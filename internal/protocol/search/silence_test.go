@@ -1,6 +1,7 @@
 package search_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,5 +41,39 @@ func TestADenialOfAKnownIDSaysHowLongItHasBeenSilent(t *testing.T) {
 	}
 	if got := origin.Lookup(1); got.Outcome != search.NotFound || got.SilentFor != 0 {
 		t.Errorf("an id that never ran got %+v", got)
+	}
+}
+
+func TestTheSilenceOfAGatewayThatHasMovedIsNotCountedFromItsEarlierDeath(t *testing.T) {
+	t.Parallel()
+	world := sim.NewWorld(sim.Settings{Seed: 1})
+	for id := range skipplus.ID(100) {
+		world.Add(1000*(id+1), sim.FieldLink)
+	}
+	if err := world.Converge(world.Nodes()); err != nil {
+		t.Fatal(err)
+	}
+	origin, district := world.Nodes()[0], world.Nodes()[30:70]
+	movers, around := district[16:24], slices.Concat(district[:16], district[24:])
+	step := func(nodes []*sim.Node, do func(*sim.Node)) {
+		for _, n := range nodes {
+			do(n)
+		}
+		world.RunFor(30 * time.Second)
+	}
+	// The movers die last and return last, so most who lose them do not meet them again.
+	step(around, (*sim.Node).PowerCut)
+	step(movers, (*sim.Node).PowerCut)
+	step(around, func(n *sim.Node) { n.Start(origin.Address()) })
+	step(movers, func(n *sim.Node) {
+		n.Readdress(world.Address(len(world.Nodes()) + n.Index()))
+		n.Start(origin.Address())
+	})
+	endedAt := world.Now()
+	step(district, (*sim.Node).PowerCut)
+	for _, n := range movers {
+		if got := origin.Lookup(n.ID()); got.Outcome != search.NotFound || got.SilentFor > world.Now()-endedAt {
+			t.Errorf("after %v, got %v and a silence of %v", world.Now()-endedAt, got.Outcome, got.SilentFor)
+		}
 	}
 }
