@@ -92,6 +92,9 @@ Seed 418207 was run once, on a machine that other work kept busy. It had 33 viol
 
 An earlier build at 300, seed 730114, shared its cores with a test suite. It had 912 late answers and 23 other violations, again none of them a wrong answer.
 
+## After the heal, and on mixed links
+Seed 8428212 had 61 violations there. [They were traced](../checks-own-network.md) to two faults of the check's own router, a stall of the check that is not explained, and last calls that went on too long.
+
 ## Test
 That command, which is expected to fail. So is `TestTroubleOfSingleGatewaysHoldsUpNoAnswer`. The part that is fixed has `TestADistantGatewayDoesNotHoldUpAnswersAboutThoseItIsNoWayTo` and `detector/sight_test.go`.
 
