@@ -186,31 +186,32 @@ func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 	}
 	own := k.ring.best().KeyName
 	switch {
+	case m.Set != k.set.digest && m.Weight > k.summary.Weight: // It has nothing to fetch from here yet.
 	case m.Set != k.set.digest, k.Lenient() && m.Key.ID == own.ID:
 		k.post(from, wire.Handout, nil, m.Content)
 	case k.fits(own) && !k.behind() && (!k.fits(m.Key) || better(own, m.Key)):
 		k.post(from, wire.Handout, k.sealRing(m.Content), m.Content)
 	}
-	if m.Step == wire.Hello && (k.wants(m.Key) || m.Set != k.set.digest && m.Weight >= k.summary.Weight) {
+	if k.fetchRevocations(from, m); m.Step == wire.Hello && k.wants(m.Key) {
 		k.greet(from, wire.HelloBack)
 	}
 }
 
-func (k *Keyring) onHandout(from netip.AddrPort, m *wire.Keying) {
-	e := &k.exchange
-	if m.Set != k.set.digest {
-		if m.Weight >= k.summary.Weight { // the lighter of two fetches first
-			e.visitors.Put(from, k.Self.Now, maxStrangers)
-			e.lead.address, e.lead.set = from, m.Set
-			k.revocations.Hear(&session.Sender{Pointer: wire.Pointer{Address: from}}, &wire.Digest{Topic: topic, Sum: m.Sum, Weight: m.Weight, Bulk: true})
-		}
-		return
+// fetchRevocations does so if another gateway's differ. The lighter of two fetches first.
+func (k *Keyring) fetchRevocations(from netip.AddrPort, m *wire.Keying) {
+	if e := &k.exchange; m.Set != k.set.digest && m.Weight >= k.summary.Weight {
+		e.visitors.Put(from, k.Self.Now, maxStrangers)
+		e.lead.address, e.lead.set = from, m.Set
+		k.revocations.Hear(&session.Sender{Pointer: wire.Pointer{Address: from}}, &wire.Digest{Topic: topic, Sum: m.Sum, Weight: m.Weight, Bulk: true})
 	}
-	if !k.wants(m.Key) {
+}
+
+func (k *Keyring) onHandout(from netip.AddrPort, m *wire.Keying) {
+	if k.fetchRevocations(from, m); m.Set != k.set.digest || !k.wants(m.Key) {
 		return
 	}
 	if given, ok := k.openRing(m.Content); ok && k.wants(given.best().KeyName) {
-		e.lead = lead{}
+		k.exchange.lead = lead{}
 		k.takeRing(given)
 	}
 }
