@@ -104,6 +104,9 @@ func (k *Keyring) greetAgainAfter() base.Time { return max(k.Pacer.Timeout(0), 2
 // greet shows another gateway this one's certificate and key, unless that was done just now.
 func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 	e, now := &k.exchange, k.Self.Now
+	if k.revocations.Fetching() {
+		return // It would be given no key yet, and on a jammed link its greetings would leave the fetch no room.
+	}
 	at, found := e.greeted.Get(to, maxStrangers)
 	if found && (now-at).Abs() < k.greetAgainAfter() || k.Revoked(k.Own.Number) || !e.greetings.allows(now, max(greetingGap, k.Pacer.Takes(greetingShare)), greetingBurst) {
 		return
@@ -181,8 +184,8 @@ func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 	if r := &k.ring; r.current.Rank == lone && m.Key.Rank == lone && m.Key.ID != r.current.ID {
 		r.current.Rank = shared // or a seed would take the key of every second caller
 	}
-	if m.Key.ID == k.ring.next.ID && m.Step == wire.Hello {
-		k.exchange.ahead.Put(from, m.Key.ID, maxStrangers) // It needs no key, so it could not open a datagram from here.
+	if m.Key.ID == k.ring.next.ID && m.Key.Rank >= established {
+		k.exchange.ahead.Put(from, m.Key.ID, maxStrangers) // It seals with that already.
 	}
 	own := k.ring.best().KeyName
 	switch {
