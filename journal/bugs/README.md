@@ -261,3 +261,4 @@ Some came from the fixes above, and were in no release.
 | [Ranges that cross a busy bridge are refused](n-busy-bridge-refuses-ranges.md) | open |
 | [A busy gateway on a narrow link missed the next group key, and was denied](n-busy-radio-misses-the-key.md) | fixed |
 | [A gateway whose only way is a neighbor short of CPU is denied](n-lagging-bridge-comes-too-late.md) | open |
+| [A denial counted the silence from an earlier death](n-silence-counted-from-an-earlier-death.md) | fixed |
