@@ -2,7 +2,7 @@
 
 Status: open.
 
-**Found by** a model's [independent check](../independent-check-0.6.md) on real agents.
+**Found by** a model's [independent check](../last-check-0.6.md) on real agents.
 
 **How it shows.** A district of 12, in a fleet of 36, is blocked from the rest in one direction. One of the 12 is not blocked, and has always had a round trip of 1.4 or 2 s.
 From 2.7 to 5.5 s after the block begins, each side denies running gateways of the other. The large side's denials have no mark, and its watches say `down`. Later answers are right.
