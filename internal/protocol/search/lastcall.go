@@ -15,8 +15,6 @@ import (
 const (
 	// A search calls the first mostLastCalls of its silent. Any that answers names those around it.
 	mostLastCalls = 8
-	// doubtedTries is the least number of last calls over a link that may drop them.
-	doubtedTries = 2
 	// maxUnanswered caps the calls that are remembered.
 	maxUnanswered = 4096
 )
@@ -28,8 +26,8 @@ type lastCalls map[skipplus.ID]lastCall
 type lastCall struct {
 	// The last try is awaited until endsAt. Tries go on until doubtedUntil where one shows little, and anywhere until heardUntil.
 	endsAt, doubtedUntil, heardUntil base.Time
-	// owed is how many more it gets where one shows little, however long each takes.
-	owed uint8
+	// owed: the first try came during the trial, when the vetoes of a block are still to come, and alone outlasts doubtedUntil.
+	owed bool
 	// answeredFrom is valid once a call has been answered.
 	answeredFrom netip.AddrPort
 }
@@ -64,7 +62,7 @@ func (a *asker) callSilent(s *search) base.Time {
 		if gateway.ID == a.Self.ID || !base.Usable(gateway.Address) || a.Roster.Lacks(gateway.ID) || retried && !a.hasCalled(s, gateway.ID) {
 			continue
 		}
-		if a.hasCalled(s, gateway.ID) && s.awaitsTrial(gateway.ID) {
+		if a.hasCalled(s, gateway.ID) && s.awaitsTrial(gateway.ID) && !a.lastCalls[gateway.ID].owed {
 			until = max(until, a.lastCalls[gateway.ID].endsAt) // it may only be jammed, and one call ahead of the verdict is enough
 			continue
 		}
@@ -93,10 +91,10 @@ func (a *asker) awaitCall(s *search, id skipplus.ID) base.Time {
 	}
 	switch {
 	case !a.hasCalled(s, id):
-		call = lastCall{endsAt: now + takes, doubtedUntil: now + slowRetry, heardUntil: now, owed: doubtedTries - 1}
+		call = lastCall{endsAt: now + takes, doubtedUntil: now + slowRetry, heardUntil: now, owed: takes >= slowRetry && s.awaitsTrial(id)}
 	case now < call.endsAt:
-	case a.Tenure.Vetoes.MayBeBridge(), call.endsAt < call.heardUntil, (call.endsAt < call.doubtedUntil || call.owed > 0) && (s.opinion.healing || a.Tenure.Vetoes.Unreliable()):
-		call.endsAt, call.owed = now+takes, min(max(call.owed, 1), doubtedTries)-1
+	case a.Tenure.Vetoes.MayBeBridge(), call.endsAt < call.heardUntil, (call.endsAt < call.doubtedUntil || call.owed) && (s.opinion.healing || a.Tenure.Vetoes.Unreliable()):
+		call.endsAt, call.owed = now+takes, false
 	}
 	a.lastCalls[id] = call
 	return call.endsAt
