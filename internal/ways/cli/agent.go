@@ -20,8 +20,9 @@ func newAgentCommand() *cobra.Command {
 		Long: "Run a gateway until it is interrupted.\n\n" +
 			"Each flag can also be set in the environment (--key-file as FERNMOOR_KEY_FILE) or in the\n" +
 			"config file (as key_file). A flag outranks the environment, which outranks the file.",
-		Example: "  fernmoor agent --id 0102000000000007 --key-file fleet.key --data ./data --seed 10.1.0.1:7470",
-		Args:    cobra.NoArgs,
+		Example: "  fernmoor agent --credentials ./gateway --data ./data --seed 10.1.0.1:7470\n" +
+			"  fernmoor agent --id 0102000000000007 --key-file fleet.key --data ./data --seed 10.1.0.1:7470",
+		Args: cobra.NoArgs,
 	}
 	settings := config.Declare(command.Flags())
 	command.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -75,7 +75,8 @@ func (f *enrollFlags) run(cmd *cobra.Command) error {
 	if err = issuer.Enroll(cmd.Context(), orders...); errors.Is(err, context.Canceled) {
 		return errors.New("interrupted: run it again to enroll the rest")
 	}
-	return tell(cmd, err, "Enrolled %d in %s, where %d had their folders already. Give each gateway only its own.", len(orders), f.out, listed-len(orders))
+	return tell(cmd, err, "Enrolled %d in %s, where %d had their folders already. Give each gateway only its own.\n"+
+		"To enroll a revoked id anew, remove its folder first.", len(orders), f.out, listed-len(orders))
 }
 
 func (f *enrollFlags) orders(issuer *authority.Authority) (orders []authority.Order, err error) {

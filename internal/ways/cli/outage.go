@@ -53,14 +53,16 @@ func newOutageCommand() *cobra.Command {
 	return command
 }
 
-func (f *outageFlags) checkArguments(cmd *cobra.Command, args []string) error {
+func (f *outageFlags) checkArguments(_ *cobra.Command, args []string) error {
 	switch {
 	case f.history:
 		return nil
 	case f.csv || f.since != "":
 		return errors.New("--csv and --since go with --history")
+	case len(args) == 0:
+		return errors.New("give a prefix or a range, such as 0/0 for the whole fleet")
 	}
-	return cobra.MinimumNArgs(1)(cmd, args)
+	return nil
 }
 
 func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []string) error {

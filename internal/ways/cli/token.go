@@ -49,7 +49,7 @@ func addCaller(path, line string) error {
 		line = "\n" + line
 	}
 	if _, err := access.Parse(text + line); err != nil {
-		return invalid.Errorf("%s: %w", path, err)
+		return invalid.Errorf("%s is left as it is, since with this caller added: %w", path, err)
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
 	if err != nil {
