@@ -59,6 +59,29 @@ With certificates the agent waits for something, and does not fill its core: 684
 
 DNS listed a wide range over UDP, found that it did not fit, and listed it again over TCP: 1.74 s against HTTP's 0.93. It now goes by the roster: 1.36 against 0.91, and 0.75 against 0.91 with fewer at once. Five samples leave the rest unexplained.
 
+## Marks that a busy moment leaves
+With certificates, a fleet's first start on shared cores left a quarter of its gateways marked as narrow, though none had a slow link. Neighbors take a stated cost, less their own round trip, for time to send, and it had lag and an old mean in it.
+Lookups of those went through keepers, which rest between calls, and all the center's clients ended up waiting for them.
+
+| HTTP lookups a second, 300 gateways on three busy cores, single runs | |
+|---|---|
+| Before | 3,300 and 4,200 |
+| The gateway welcomes calls if its own cost is low, and a keeper's word is booked if it came at the first try | 1,300 and 2,000 |
+| Its cost less its round trip | 1,900. A keeper's notice counts as further tries, and a few slow ids are enough |
+| A keeper's word is booked unless a call has failed, and a booked address is called whatever its mark (kept) | 10,100 and 10,300 |
+
+Not built: marking only links that say they are slow, or taking marks back at once. Each changes every gateway's routing, where this changes only a center's.
+On the scoreboard at 300 only `storm-random`, which has centers, changed: it gave up 3,169 against 3,064, with 45 violations against 67.
+
+Three alternating pairs followed, with certificates, while the machine's load average was about 200. None reaches 20,000, and it has not been measured on a quiet machine since.
+
+| Thousands a second | Before | After |
+|---|---|---|
+| HTTP | 5.3, 1.1, 2.9 | 4.7, 6.5, 8.7 |
+| With uneven ids | 7.9, 2.4, 5.9 | 8.0, 8.9, 10.8 |
+| Pipelined | 1.9, 1.6, 1.2 | 10.7, 8.6, 12.6 |
+| In batches | 4.0, 1.9, 3.5 | 21.4, 16.8, 32.7 |
+
 ## Whole-fleet listings (kept)
 Go and the command asked for pages of 256. They now ask for 4,096, and the core shortens a page that it and its neighbors could not finish.
 Simulated, 12,000 gateways take 3.7 to 6.6 s in place of 37 s. By that rate 60,000 take 20 to 30 s. Reaching 10 s needs several pages at once, which was not tried.

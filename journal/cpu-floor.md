@@ -83,3 +83,9 @@ The build before these changes was not run at that size. Warming is 15% of the p
 | Lookups for a CPU-second | 7,569, 8,485, 8,378 | 5,068, 5,436, 5,314 | 0.65 |
 
 So it misses the target of 1.0, and **lookups are still dearer.** The protocol is about a ninth of that benchmark's CPU. Most is waking, three times for each datagram on a modeled link.
+
+## Lookups for a CPU-second
+
+The standing benchmark's figure fell from 8,630 on 0.5.0 to 6,689. Among 1,000 on three busy cores, 0.5.0 gave 8,750 to 9,230, and this build 6,530 to 7,790, from 10 s after the join.
+Part of that is the start's tail: in one run a window of 50,000 lookups had 254,000 datagrams at first, and 164,000 once calm, as on 0.5.0. Calm windows gave 7,680 and 8,560.
+The profile is flat, with 35% in system calls and 13% in warming. Without warming calm windows gave 8,150 and 8,250, with the gateway alone 8,470 and 8,590, and with its hints too 7,520 and 7,670. Nothing was changed.

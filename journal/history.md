@@ -50,7 +50,8 @@ Three cores could not start more than about 5,000 real gateways. So in `TestASto
 It found that a raised budget let the heap grow to five times a wide watch. The history added up to 12,000 dark in each run.
 
 It does not time the verdicts. Two cores simulate that storm six to ten times slower than it happens, so the agent had all after three to five minutes, which were 20 to 47 s by the fleet's clock.
-With nearly half of the fleet dead the agent also counts as cut off, so the test's last step, a complete picture, was not reached at that size. It has not been run among 60,000.
+The test's last step, a complete picture, failed at that size. That was no loss of data, and came from the share and not the size: it fails among 2,000 with 920 dead, and passes with 400.
+With 920, both the history and the outage list had exactly the dead. Under three fifths were left, so the list said `partitioned`, which is never `complete`. The test now compares ids, and accepts that mark after a loss of over a third.
 
 `outage --history` holds its outages, to print them in the order of their start. For 195,000 it took 276 MB, and 166 MB without their ports.
 

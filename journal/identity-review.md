@@ -35,3 +35,24 @@ The reviewer read the fixes too, and found no other way to plant a key.
 - Anybody can use up the allowance for datagrams under the public key. 500 a second did not keep a simulated gateway from being found after a change of key. More was not tried.
 - On demand, a gateway signs for any address of its machine. Where sites share a subnet, a member at another site may hold the same one.
 - Every CA below a trusted root may issue, whatever its dates or key usages. So a utility should trust only a CA that serves the fleet.
+
+## A second reading
+
+Another model read what changed afterwards: the short certificate's form, the guard's partial decoding, holding one message in place of a datagram, the word of a key file, the ceiling on versions, the timeline, and enrolling again.
+It found no way in those to speak for another id, to get a later key, or to undo a revocation.
+
+| Change | Verdict |
+|---|---|
+| The form | Sound. The authority's signature covers the whole rebuilt text, with this id and network, and each blank has a fixed length |
+| Decoding only some kinds | Sound. `Admit` still sees every message, so a proof that is skipped can only delay one |
+| Holding one message | Sound. Each later message is judged by itself, and a Standing counts only after an admitted Sync |
+| The word of a key file | A Handout's signature covers it and the asker's run, so it cannot be replayed. But an agent with no key file asks only its neighbors. If none of those has one, it lets `revoke` pass while others still do |
+| The ceiling | Sound. It rises only once every accepted key was made after the revocation |
+| The timeline | Any member can move it, which gives no more than writing an entry does |
+| Enrolling again | It takes a folder with a revoked certificate for done, and now says how to replace one |
+
+| Finding | Now |
+|---|---|
+| A purge left the group key and the revocations in a linked data folder | Fixed |
+| [A busy radio missed the next key](bugs/n-busy-radio-misses-the-key.md), and [could stay out](bugs/n-return-after-a-missed-key.md). Both readings missed these, and a trial on real agents found them | Fixed by this reader, so nobody else has read those fixes |
+| [An undone retirement needs no proof](bugs/n-retirements-need-no-proof.md) | **Still missed.** No simple mend was found while any agent may run `outage --unretire` |

@@ -130,6 +130,27 @@ In that run, checking signatures took 19% of all CPU, signing 2%, putting certif
 `fernlab bench --gateways 150 --seed 691152` was run once each on two cores, after only the first change. Storm p99 was 2.65 s with a key and 2.56 s with certificates. CPU was 168 and 210 s, which is **25.6% more, and a miss**.
 Its lookups are nearly all an origin's first of that gateway, so those for a CPU-second fell from 4,680 to 2,235.
 
+Counted by cause, in `storm` among 300 on real sockets, with the fleet's first start:
+
+| Cause | Checks | Signatures | Key agreements |
+|---|---|---|---|
+| Certificates, once for each pair | 24,400 | | |
+| Addresses, for an origin's first word of a gateway | 14,100 | 375 | |
+| Answers of new neighbors | 10,700 | 12,700 | |
+| Agreeing on the first key | 12,600 | 13,000 | 5,700 sealed, and 1,300 opened |
+
+Only the last row had much that proves nothing new.
+
+| Change | Its own gain |
+|---|---|
+| A step that would change nothing is not checked | Simulated at 300, 9,250 such checks became 6,270 |
+| Two greetings at once in place of eight | At 700 on real sockets, 16,600 sealed keys became 8,500, and 22,800 checks 14,600. In the simulator, more answers made up for that |
+| Lost: one greeting at once | 7,000 sealed keys, but more answers were signed, and the start was slower |
+| Not adopted: curve25519-voi | A check takes 33 to 37 µs against 61 to 95. Its last version is of 2023, and the aim is the standard library |
+
+`fernlab bench --mixed=false --gateways 200` on three cores took 24% more CPU with certificates before these changes, in one pair. After them, on an overloaded machine, it took 95, 83, 110 s against 62, 81, 101 with a key.
+Storm p99 was 2.42, 2.18, 3.20 s against 2.50, 2.88, 2.88. So no gain showed in the whole, and **the limit of 25% is still missed**.
+
 ### A center
 
 On a quiet machine, `fernlab cost --center --gateways 600` gave 20,000 and 25,000 uneven lookups a second with a key, and **12,700 and 12,500** with certificates, with the center partly idle.
@@ -142,7 +163,7 @@ By reading, neighbors then mark them as narrow until the next sweep, and the lab
 | Certificates, three runs | 3,300 to 5,700 | 630 to 830 | 2,400 to 4,600 |
 | Certificates, 170 s after the join | 8,100 | 8,000 | 15,100 |
 
-Untried: a gateway that finds itself marked, and is quick again, could tell those who mark it at once.
+[A center now goes by the gateway's own word](busy-agent.md#marks-that-a-busy-moment-leaves).
 
 ## Left open
 

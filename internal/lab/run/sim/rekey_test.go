@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 const radioSeeds = 2
@@ -87,4 +90,44 @@ func TestASiteThatHasMissedAKeyIsFoundAsSoonAsItHasIt(t *testing.T) {
 	}
 	f.mustAnswer(calls)
 	f.mustShareOneKey(nodes)
+}
+
+// Greetings, and the answers to them, left a radio no room to fetch the revocation.
+func TestWeakGatewaysThatMissedAKeyReturnTogether(t *testing.T) {
+	t.Parallel()
+	deep, thin, lossy, far := FieldLink, FieldLink, FieldLink, FieldLink
+	deep.KbitS, deep.QueueMs, thin.KbitS, lossy.Loss, far.DelayMs = 64, 2000, 64, 0.15, 320
+	links := []link.Profile{deep, deep, thin, lossy, far, deep, thin, lossy}
+	for _, seed := range []uint64{7, 29} {
+		f, weak := fleet{NewWorld(Settings{Seed: seed, Certificates: true}), t}, make([]*Node, len(links))
+		seeds := []netip.AddrPort{f.Add(idSpacing, FieldLink).Address(), f.Add(2*idSpacing, FieldLink).Address()}
+		for i, kind := range rand.New(rand.NewPCG(seed, 1)).Perm(34) {
+			if id := skipplus.ID((i + 3) * idSpacing); kind < len(links) {
+				weak[kind] = f.Add(id, links[kind])
+			} else {
+				f.Add(id, FieldLink)
+			}
+		}
+		nodes, faded, off := f.Nodes(), weak[:5], weak[5:]
+		f.must(f.warmUp(nodes))
+		f.RunFor(10 * time.Second)
+		endFade := f.Degrade(faded, link.Profile{Loss: 1})
+		for _, n := range off {
+			n.PowerCut()
+		}
+		f.RunFor(5 * time.Second)
+		nodes[0].Revoke(f.Authority.Revocation(1))
+		f.RunFor(50 * time.Second)
+		endFade()
+		for _, n := range off {
+			n.Start(seeds...)
+		}
+		f.load(nodes, repairLimit)
+		f.load(nodes[1:], repairLimit)
+		f.schedule(repairLimit, 2, nodes, *RangeCall(skipplus.WholeLine))
+		f.mustAll(weak, f.Now(), 30*time.Second, "the key is accepted", func(n *Node) bool { return !lacksKeyOf(nodes[0])(n) })
+		if !f.RunUntil(time.Minute, f.Exact) {
+			t.Errorf("seed %d:\n%s", seed, f.Differences())
+		}
+	}
 }
