@@ -36,12 +36,15 @@ func (t *Tenure) Calls(id skipplus.ID, excused bool, slack base.Time) {
 	}
 }
 
+// JustLeft reports whether a neighbor has said goodbye within the time of a verdict.
+func (t *Tenure) JustLeft(id skipplus.ID) bool {
+	f := t.find(id)
+	return f != nil && f.left && t.Self.Now-f.at < safety.Verdict
+}
+
 // OnVeto takes in a veto, but for those who have just said goodbye: the word of them may be older than that.
 func (t *Tenure) OnVeto(from *session.Sender, m *wire.Veto) {
-	m.Named = slices.DeleteFunc(m.Named, func(named wire.Named) bool {
-		f := t.find(named.ID)
-		return f != nil && f.left && t.Self.Now-f.at < safety.Verdict
-	})
+	m.Named = slices.DeleteFunc(m.Named, func(named wire.Named) bool { return t.JustLeft(named.ID) })
 	if m.Awaited && !m.Untried {
 		t.OnAwaited(m)
 	} else {
