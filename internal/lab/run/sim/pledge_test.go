@@ -67,3 +67,20 @@ func TestAGatewayThatOnlyADistantOneReachesIsNotDenied(t *testing.T) {
 		}
 	}
 }
+
+// The distant neighbor consents only two round trips after the others' verdict.
+func TestAGatewayThatMovesBesideADistantOneIsFoundSoonAfterTheVerdict(t *testing.T) {
+	t.Parallel()
+	f, distant, mover := besideDistant(t, 0, 3*time.Second)
+	origin := except(f.Nodes(), distant, mover)[0]
+	mover.PowerCut()
+	mover.Readdress(f.Address(len(f.Nodes())))
+	mover.Start(origin.Address())
+	f.RunFor(6500 * time.Millisecond)
+	call := LookupCall(mover.ID())
+	call.Timeout = time.Second
+	origin.Ask(0, call)
+	if f.RunFor(2 * time.Second); call.Answer.Gateway != mover.Pointer() {
+		t.Errorf("%v, at %v", call.Answer.Outcome, call.Answer.Gateway)
+	}
+}
