@@ -94,6 +94,11 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 			told[next] = append(told[next], named)
 		}
 	}
+	v.passOn(m, told)
+}
+
+// passOn sends each neighbor its part of a veto.
+func (v *Vetoes) passOn(m *wire.Veto, told map[*overlay.Neighbor][]wire.Named) {
 	for _, n := range v.Table.Neighbors {
 		if len(told[n]) > 0 {
 			word := *m
