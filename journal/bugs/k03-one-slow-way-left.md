@@ -1,6 +1,6 @@
 # A blocked gateway with one slow way left was denied
 
-Status: open. Any one fault of the only way is fixed. A fade and then loss on that way denied in about 1 replay of 1,000, and lately in none of 3,000, though nothing was aimed at it.
+Status: open. If a narrow only way fades just as all of the gateway's other neighbors stop, it is denied in 6 replays of 80. A fade and then loss on that way denied in about 1 replay of 1,000, and lately in none of 3,100.
 
 **Found by** the fault search (`--vary lifelines`, 10 to 13 runs in 2,000). A model traced it, and wrote the first form of the fix.
 
@@ -28,7 +28,9 @@ In `walls` seed 52000670, the gateway fades and is then left one way that loses 
 
 **Since 0.5.0.** The subject, and whoever still hears it, now [lodge a veto](../vetoes.md). In large fleets that replaces the first, fourth and last of the fixes above, and their cost on mixed links.
 On earlier forms of it, `fade-then-one-lossy-way` denied in none of 14 replays, which is too few for a case so rare, and 350 runs of `lifelines` denied nobody.
-A fade and then loss are two faults on the only way, and [a wait only makes that rarer](../vetoes.md#what-no-wait-can-mend). P8 does not cover that case. `distant-way-to-a-full-link`, with a way of 64 kbit/s and 2.75 s, last denied in 1 replay of 80.
+A fade and then loss are two faults on the only way, and [a wait only makes that rarer](../vetoes.md#what-no-wait-can-mend). P8 does not cover that case. `distant-way-to-a-full-link`, with a way of 64 kbit/s and 2.75 s, denied in 1 replay of 200. The subject's [echoes overflowed its own link](../large-searches.md#each-cause-and-its-fix), which is mended.
 The traced case has one fade, and [is mended](../allowance.md#one-fault-of-the-only-way).
 
-**Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied`. With two faults, `TestTheHardestCasesKeepThePromises` may fail. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.
+**When all who lodge die.** In `walls` 99000179, 13 of 32 gateways stop 2 s into the block, as the only way, on 64 kbit/s, fades. Those who had had the veto now keep it. The four traced denials that are left came from one far gateway, which mostly never had it.
+
+**Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied`. With two faults, or those deaths, `TestTheHardestCasesKeepThePromises` may fail. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

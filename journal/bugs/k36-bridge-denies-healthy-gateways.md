@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open. With [pleas and last calls](../pleas.md) no known case denies, but the searches have been too short to call it fixed.
+Status: open. Fresh searches deny nobody whom the checker covers, but two saved cases do now and then. Behind a slow bridge, those that it does not hold are denied in most walls.
 
 **Found by** a model checking the recorded history of real agents.
 
@@ -47,13 +47,17 @@ Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had 
 
 **Slow bridges, and links that narrow as the wall begins.** [False walls](../false-walls.md#weak-bridges) has each traced cause and its fix.
 
-**What is left.** Each known case passed its last replays: 2 to 60, some of them on earlier builds. Several had denied in about 1 replay of 10, so that shows little.
-The last fresh searches had one denial in 1,108 runs of `walls`, since mended, and none in 589 of `lifelines` or 193 of `bridges`. Before pleas it was 8 in 1,500 of `walls`.
-Each of the earlier searches but one found a new cause, so a longer one likely will.
+**What is left.** [The large searches](../large-searches.md) have the counts, and four more causes that are mended.
+
+| Case | Denies | What was seen |
+|---|---|---|
+| `narrow-bridge-among-poor-links` | 1 replay of 60 | No veto from the bridge had been lodged when the first verdict came, 5 s into the block |
+| `bridge-has-no-neighbor-behind-the-wall`, with a round trip of 2.9 s | 11 of 120, 12 of 105, and last 2 of 36 | In one, the small side denied 7.6 s into the block, with no sign of it. In the other, a range that took 19 s left out a gateway of the origin's own side. Both were marked. No fix was tried |
+| A bridge with a round trip of 1.4 or 2 s, and gateways that are not its neighbors | 14 of 20 walls on real agents, and 21 of 24 simulated. The large side's are unmarked | [The cures that were tried](../large-searches.md#a-slow-bridges-strangers) hold the dead for 10 s. That page has the argument |
 
 A side that no datagram of a bridge reaches cannot tell its wall from a plain cut, and denies with the mark. Nobody else has checked that argument, and no search has shown such a run.
 Those behind a wall that the bridge does not hold are covered only by holes, and the checker excuses their denial.
 
 With half the fleet on 0.5.0, 2 of 300 runs of `walls` denied, and 4 of 400 on an earlier build. All six deny on 0.5.0 alone too, as do 8820079 and 8820188. Seed 7079 denied in none of 4 replays.
 
-**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied` (try it with other `-seed`s), `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, `search/lastcall_test.go`, and `fernlab chaos --vary walls`.
+**Test.** `TestTheHardestCasesKeepThePromises` may fail. The fixes have `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, `search/lastcall_test.go`, and `fernlab chaos --vary walls`.

@@ -2,10 +2,10 @@
 
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- The wide wall's test plays one seed, which went on passing while 9 of 12 others denied. With half of the fleet on 0.5.0, `walls` 70782472 denies; it fails on 0.5.0 alone too.
+- With half of the fleet on 0.5.0, `walls` 70782472 denies; it fails on 0.5.0 alone too.
 - `fades` 707827 gives up 422 requests at 1,000 gateways. The case `bridge-relays-stale-handshakes` missed its repair in 2 replays of 10. At 60,000, `loops` and `garbage` had a table wrong for a moment, 26 and 37 s after the fault.
 - With [fewer timers](../cpu-floor.md), which should change only their luck, `TestJunkPassesForWordOfASilentSeedOnlyForAMoment` and `TestTheSmallestBudgetIsRepairedAfterItsNeighborsDieAndMove` fail.
-- These deny the living, and are not traced: `walls` 100191 (16 replays of 16), 100251 (10 of 24), 100255 (7 of 24), 69115600024 and 700108, and `bridges` 8830106. So did `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, on a build whose Syncs were 10 bytes longer.
+- Wide seed 99002397 has a watch that stays unsynced for a minute.
 - `storm-random` seed 691153 gives up 98,471 requests at 1,000 gateways. `links-random` 850002 and 850004 each break P4 or P9 about 30 times, mostly with ranges on long paths. `fernlab jams` seeds 831030, 831057, 831062 and 832048 take 19 to 36 s to recover.
 - `fernlab bench` gives 6,328 lookups for a CPU-second at `375eaa49`, against 9,784 on 0.5.0.
 - Among 21 real agents with 68 requests a second and 56 watches, 80 to 93% of attempts were refused as overloaded for 20 s after a nearly even cut had healed, in 2 runs of 2. The last ended within the promised 30 s. 0.4.0 refused none there, but denied wrongly earlier in its one run. Two attempts to repeat it, at 68 and 220 requests a second, had no refusal after the heal on 0.5.0 either. It is probably one of [the jams](../jams.md).
@@ -25,7 +25,6 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - Opening 90 watches a second, of 200 ids, kept another watch stale for 60 s.
 - A gateway whose source address changed marked answers for seconds.
 - The agent's SERVFAIL takes 5.9 s through dnsmasq.
-- `walls` seed 700108, with bridges at round trips of 0.7 and 1.4 s, was the one of 300 runs that denied, against 6 on 0.5.0. On the next build 20 replays denied nobody. It was not traced.
 - `TestASpellOfPoorLink...` fails on 1 other seed of 60, untraced. `TestGatewaysThatRunOnlyEveryFade...` fails on 3 of 50, where a healthy neighbor warns of a lossy link. `only-a-slow-neighbor-is-left` has a refusal in 1 replay of 200.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.

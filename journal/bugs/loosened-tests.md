@@ -152,13 +152,13 @@ A model that wrote none of these read each change to an existing test, fixture, 
 | `watchTooWide` again waited for its watcher to join | The old fixture passes, and is back. **The slowdown behind it stays:** on a budget of 4, the median of eight joins went from 6.3 to 14.3 s, and the worst from 10 to 37 s. On 8, the least that an agent accepts, all take 1.0 to 1.2 s, as before |
 | The neighbor of `lag-shared` now states its stall, and is dead after 12.7 s | With the old script it states none, as 0.5.0 does, and **is dead after 17.3 s, where it took 13.8**. That script is back as `lag-unstated`, with the later times |
 | Three tests that storms, fades and outages show no wall, and two of the three cases of a hole's anchor | They went with [disputes](../pleas.md), though their rules still hold. All are back, with a test that vetoes stop after a repair. `tenure` again tests the hole of a bridge's own veto |
-| A bridge lodges vetoes unasked within a fade, hands them to strangers, and renews a mayday | Gone with their code. Pleas have tests of their own, but none limits the time from a block to the first veto. Only whole fleets, as in `walled`, cover that |
-| A swamped bridge that saw the wall begin vouches for the unheard after three leases | It now stops after two at most, and no test pins that time |
+| A bridge lodges vetoes unasked within a fade, hands them to strangers, and renews a mayday | Gone with their code. Pleas have tests of their own, and one again allows only a fade from the first word across a block to its vetoes |
+| A swamped bridge that saw the wall begin vouches for the unheard after three leases | It now stops after two at most, which a test pins |
 | `TestADistantNeighborLetsGoOfACrashedGatewayThatIsBackElsewhere` no longer demands that the mover has joined after 16 s | Kept. It joins after 16.7 s. The new check does fail without the fix that it is for |
 | `TestNoAgeOverrulesTheTimeline` waits until every sighting is on the timeline | Kept. Its author says that [a leap](../returns.md) still misplaces the others, and no expected failure shows that |
-| The rig of `veto` now lists a fleet of 1,000 | Kept, as the price of a keener rule in small fleets. There, testimony vetoes a wanted stranger with no proof of a block, and four tests fail on the old rig. No unit test limits false vetoes in a small fleet |
+| The rig of `veto` now lists a fleet of 1,000 | Kept, as the price of a keener rule in small fleets. There, testimony vetoes a wanted stranger with no proof of a block, and four tests fail on the old rig. A test now limits those vetoes to one lease, and keeps them off the dead |
 | On a poor link, first testimony may veto the lost gateways at once | Kept. That rule has a test and a mutation of its own |
-| [False denials at a bridge](k36-bridge-denies-healthy-gateways.md) are open, with no expected failure left | No test plays the new cases `full-link-loses-its-last-calls` and `distant-way-to-a-full-link`. Three replays of each had no denial |
+| [False denials at a bridge](k36-bridge-denies-healthy-gateways.md) are open, with no expected failure left | Four cases that no test played are now in `walled`. Three of them [did deny](../large-searches.md), and begin with a seed that did. The bug has expected failures again |
 
 | Test | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # A pair that a restart merges with a fleet is denied for a moment
 
-Status: open. Until word of its first datagram has spread, the fleet denies the pair. Only a wait before every range cures that, which was built and lost. The later denials are fixed.
+Status: open. Until word of its first datagram has spread, the fleet denies the pair. Only a wait before every range cures that, which was built and lost. Later ones are fixed, unless the tie also joins slowly and is blocked from the other of its pair.
 
 **Found by** the fault search, once a model had put back an input that its generator had dropped: `--mode clean --shapes merges --vary none`, seeds 104 and 227, 2 runs of 150.
 
@@ -38,5 +38,10 @@ It took the denials of eight cases from 69 of 80 replays to 1. To cover round tr
 
 36918000036 was a bug. The fleet's roster had one of the pair as a dead id, so it doubted only the other, and denied that one for over a second. All who are named with a fleet that is at least half new are now doubted.
 It failed 10 replays of 10, and now none of 20. Its case is `merging-fleet-lists-the-other-as-dead`.
+
+**A thousand more merges** had 11 denials. In eight the origin had had no word of the pair yet, and in two that came within the same 50 ms. All ten came within 0.6 s of the start. The other [is mended](../large-searches.md#each-cause-and-its-fix).
+
+**A tie that joins slowly.** In seed 92000992 it has 8 datagrams a round and 8,000 junk ids, and cannot send to the other of its pair. The doubt lapses after 4 s, and that one is found only after 15. The late denials that we read were marked.
+That is a bug and no limit. [Renewing the doubt](../large-searches.md#what-failed-and-wrong-guesses) mended only some replays, and added refusals. `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` is expected to fail.
 
 **Test.** `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.

@@ -88,14 +88,15 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		bug   string
 		seeds uint64
 	}{
-		"all-who-lodge-die-as-the-way-fades":  {"k03-one-slow-way-left", 10},
-		"fade-then-one-lossy-way":             {"k03-one-slow-way-left", 100},
-		"narrow-bridge-among-poor-links":      {"k36-bridge-denies-healthy-gateways", 4},
-		"only-tie-is-deaf-and-loses-its-disk": {"k04-fleets-whose-only-tie-is-blocked", 20},
+		"rare/all-who-lodge-die-as-the-way-fades":       {"k03-one-slow-way-left", 10},
+		"rare/fade-then-one-lossy-way":                  {"k03-one-slow-way-left", 100},
+		"rare/narrow-bridge-among-poor-links":           {"k36-bridge-denies-healthy-gateways", 4},
+		"rare/only-tie-is-deaf-and-loses-its-disk":      {"k04-fleets-whose-only-tie-is-blocked", 20},
+		"walled/bridge-has-no-neighbor-behind-the-wall": {"k36-bridge-denies-healthy-gateways", 12},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.Sometimes(t, c.bug, denialIn(readScript(t, "testdata/rare/"+name+".txt"), c.seeds))
+			knownbug.Sometimes(t, c.bug, denialIn(readScript(t, "testdata/"+name+".txt"), c.seeds))
 		})
 	}
 }
