@@ -127,3 +127,18 @@ Nobody was denied. So the utility's rig should run one process on each machine.
 ## Real cuts and power loss
 
 9. Does `trial-outside` hold with 60 gateways in one process on each one-core machine, when machines are really cut off and lose their unsynced writes? One machine has no power to lose. We take 36, which also rehearses the steps for the utility's rig.
+
+The cuts and the power loss held, but the run failed. It was `trial-outside:2160:54111` on 5aeb6939, and cost 6 core-hours.
+
+| Gave up | Storm p99, s | Exact again, s | Living evicted | False denials | Broken |
+|---|---|---|---|---|---|
+| 18 of 406,774 | 4.1 | 4.2; 1.1; 3.5; 2.4 | 9 | 0 | P1 (23 late), P9 (10) |
+
+Both promises broke when one machine froze for over a second. [Slow machines](slow-machines.md) has the causes and the fixes. The record of a machine that loses power lacks its usage notes.
+
+## The final code
+
+These were written before the machines were borrowed.
+
+10. Do `storm`, `rejoin`, `partition`, `loops` and `garbage` keep every promise at 60,000 on the final code? Each is played once, with seeds 54121 to 54125, on 150 machines of 4 cores as before.
+11. Does `trial-outside` hold on the utility's own rig, 1,000 one-core machines with 60 gateways each, with real cuts and power loss? It is played once, with seed 54131, unless one of those five gives a wrong answer or collapses.
