@@ -74,3 +74,15 @@ The simulator did the same once the feeders had junk among their lost peers, as 
 
 With the first change alone, on the three seeds of six that showed it, the returned watchers that took 20 s or more to be synced went from 40 to 5. Those runs also had no false proof, which may be chance.
 The scoreboard at 300 did not change. Not tried: a quicker pull of the roster on narrow links, where it waits until the link is under half full.
+
+## The whole check afterwards
+
+Each was run once, on seven cores. Simulations at the lowest priority shared those.
+
+| Agents, seed | Violations | The host took over a fifth of the cores for |
+|---|---|---|
+| 220, 615243. That is the usual density | 0 | 8 s of 545 |
+| 300, 903377 | 14,967 | 224 s of 795 |
+
+In the second, 14,621 came in the merge, while the host took over 60% of the cores. All but 14 were marked as made on a loaded machine, and none was a wrong gateway or an unexcused denial.
+Its garbage took 72 s, though the host then took little: neighbors were exact after 28 s, and most gateways stayed unsettled for 25 s more. The cores were full, and the simulations had a seventh or more of them. That is not traced.
