@@ -26,6 +26,8 @@ const (
 	slowCost, slowFactor = 500 * time.Millisecond, 2
 	// A narrow one takes narrowSending just to send a feeder's calls.
 	narrowSending = 400 * time.Millisecond
+	// It is marked where over one neighbor in wideShare has a link that carries its budget, as some beyond a narrow feeder do.
+	wideShare = 8
 )
 
 // paced is a gateway of a view that is not Usual.
@@ -36,21 +38,23 @@ type paced struct {
 
 // reviewPaces judges the neighbors by what they state, and has them all told if any has become slower.
 func (t *Table) reviewPaces() {
-	costs := make([]base.Time, 0, 64)
+	costs, wide := make([]base.Time, 0, 64), 0
 	for _, n := range t.Neighbors {
-		costs = append(costs, n.Cost())
+		if costs = append(costs, n.Cost()); !n.Slowed {
+			wide++
+		}
 	}
 	slices.Sort(costs)
 	news := false
 	for _, n := range t.Neighbors {
 		before := n.pace
 		switch {
-		case n.Cost() < max(slowCost, slowFactor*costs[len(costs)/4]):
-			n.pace = Usual
-		case before != Narrow && n.Cost() < n.RoundTrip()+narrowSending: // a crowd's queue lengthens the round trip
+		case n.seemsNarrow() && wideShare*wide > len(costs):
+			n.pace = Narrow
+		case n.Cost() >= max(slowCost, slowFactor*costs[len(costs)/4]):
 			n.pace = Slow
 		default:
-			n.pace = Narrow
+			n.pace = Usual
 		}
 		news = news || n.pace > before && !n.Lagging() && !t.self.Lagging() // on a full core, telling of one would slow the next
 	}
@@ -59,6 +63,11 @@ func (t *Table) reviewPaces() {
 			n.TellAt = min(n.TellAt, t.self.Now+t.self.Jitter(base.Soon))
 		}
 	}
+}
+
+// seemsNarrow goes by a neighbor's own word, since weather also puts its cost above the round trip from here. A crowd's queue lengthens that.
+func (n *Neighbor) seemsNarrow() bool {
+	return n.Slowed && n.Cost() >= slowCost && (n.pace == Narrow || n.Cost() >= n.RoundTrip()+narrowSending)
 }
 
 // DescribePaces marks those that are not Usual in the view that a neighbor was told.

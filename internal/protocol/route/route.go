@@ -26,8 +26,8 @@ import (
 const (
 	// maxHops backs up the rule that each hop gets strictly closer.
 	maxHops = 24
-	// repeatsKept is plenty, since a repeat leaves right behind the first.
-	repeatsKept = 16
+	// repeatsKept is how many queries of a crowd can come between one and its repeat, under jitter.
+	repeatsKept = 128
 )
 
 // Parts are the layers that routing works with.
@@ -326,7 +326,7 @@ func (r *Router) forward(q *wire.Query, to wire.Pointer, ownFirst bool) {
 	} else if ownFirst && r.Pacer.Waiting(pacer.Queries) > 0 && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
 		lane = pacer.Notices // this gateway's own few queries could be shut out for good by others'
 	}
-	r.Replier.Post(lane, to.Address, &sent, sent.Twice && q.Weight <= 1)
+	r.Replier.Post(lane, to.Address, &sent, sent.Twice && (q.Weight <= 1 || !r.narrow(to.ID)))
 }
 
 func (r *Router) keep(q *wire.Query) {

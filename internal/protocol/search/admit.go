@@ -38,7 +38,7 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	l.pay(ss.asker.behind())
 	t.class = ss.classOf(t, tag)
 	s, w := &search{topic: t}, waiter{since: now, deadline: now + min(timeout, MaxTimeout), tag: tag}
-	s.shared = s.purpose == wire.Locate && !s.trace && ss.Center()
+	s.shared = s.purpose == wire.Locate && !s.trace
 	switch {
 	case ss.stopped:
 		ss.server.deliver(Answer{Tag: tag, Reason: ReasonStopping})
@@ -116,10 +116,10 @@ func (ss *Searches) begin(s *search) {
 }
 
 // ride adds a lookup to a shared search for the same id, and reports whether there is one.
-// It waits for the next round, whose word serves all who came before it was asked for.
+// It waits for the next round, whose word serves all who came before it was asked for. Only a center gains by that where answers are prompt.
 func (ss *Searches) ride(t topic, w waiter) bool {
 	s := ss.table.byTopic[t]
-	if s == nil || w.since-s.began > longestLife {
+	if s == nil || w.since-s.began > longestLife || w.since-s.began < ridersAfter && !ss.Center() {
 		return false
 	}
 	s.waiters = append(s.waiters, w)

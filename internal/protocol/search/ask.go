@@ -6,7 +6,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
-	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -44,13 +43,6 @@ func (s *search) backdate(q *wire.Query, now base.Time) {
 	q.Ticket.Stamp, q.Age = s.stamp(since), max(wire.SpanOf(surely(now-since)), 1)-1
 }
 
-// recoverLostWord backdates a lookup's retry once a slow gateway's promised word is overdue. A new one would take two of its round trips.
-func (s *search) recoverLostWord(q *wire.Query, now base.Time) {
-	if s.role == origin && s.purpose == wire.Locate && s.promised >= longestPromise && now-s.roundAt > safety.LongestRoundTrip {
-		s.backdate(q, now)
-	}
-}
-
 // query returns a query of a search, dated now.
 func (p parts) query(s *search, purpose wire.Purpose, way wire.Way) *wire.Query {
 	now := p.Self.Now
@@ -79,6 +71,7 @@ func (a *asker) pursue(s *search) base.Time {
 		next = min(next, now+a.Self.Round)
 	}
 	s.behind = false
+	a.hastenForRiders(s)
 	since := s.roundAt
 	room, end, waiting := a.room(s), s.want.To, false
 	count, hopeful := 0, now < since+a.waits.routeTakes(s)
@@ -118,6 +111,14 @@ func (a *asker) pursue(s *search) base.Time {
 		next = min(next, a.askAboutHoles(s, end, since))
 	}
 	return next
+}
+
+// hastenForRiders has a lookup ask for its new waiters while the query for earlier ones is on its way. They would otherwise wait for both in turn.
+func (a *asker) hastenForRiders(s *search) {
+	if s.purpose == wire.Locate && s.roundAt > max(s.calledAt, s.began) && a.Pacer.Afford(1) {
+		e := s.enter(s.want.From)
+		e.dueAt = min(e.dueAt, s.calledAt+ridersBeat)
+	}
 }
 
 // mayBeDead reports whether a member of a range has missed a try, or only a roster names it.
@@ -181,6 +182,7 @@ func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
 		purpose = wire.Open
 	}
 	q := a.query(s, purpose, wire.ByKin)
+	s.calledAt = a.Self.Now
 	if q.Subject, q.Copy = e.ID, e.tries; a.Self.Now == s.began {
 		q.Calls = e.calls
 	}
@@ -207,7 +209,9 @@ func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	// A member that is looked up only because the roster names it is likely dead.
 	q.Doubt, q.Twice = e.tries > 0 || purpose == wire.Call, false
-	s.recoverLostWord(q, a.Self.Now)
+	if q.Doubt && purpose == wire.Locate {
+		s.backdate(q, a.Self.Now) // a keeper may have the word that was lost
+	}
 	switch {
 	case e.denier.Address.IsValid():
 		q.Way = wire.Last

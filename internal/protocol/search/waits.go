@@ -16,6 +16,8 @@ const (
 	slowRetry = time.Second
 	// A keeper promises word within viewTakes if only a view vetoes, laggedVerdictTakes if its suspect is short of CPU, and else at most longestPromise.
 	viewTakes, laggedVerdictTakes, longestPromise = slowRetry / 4, 4 * slowRetry, 2 * slowRetry
+	// A lookup takes riders once it has lasted ridersAfter, and asks for those that are new every ridersBeat.
+	ridersAfter, ridersBeat = slowRetry / 4, 2 * slowRetry / 5
 	// longestRest leaves a waiter several calls.
 	longestRest = 3 * slowRetry / 2
 	// jammedRest lets a full queue drain, in which a call would only wait.
@@ -61,7 +63,7 @@ func (w waits) routeTakes(s *search) base.Time {
 // rest is the least time between a keeper's calls. It is about what their subject needs to answer each neighbor once,
 // so the load on its link grows neither with the crowd nor with retries.
 func (w waits) rest(id skipplus.ID) base.Time {
-	if n := w.Table.Neighbors.Find(id); n != nil && n.Cost() > base.UsualCost && w.Table.Shielded(id) {
+	if n := w.Table.Neighbors.Find(id); n != nil && n.Slowed && n.Cost() > base.UsualCost && w.Table.Shielded(id) {
 		return max(w.Table.Rest(id), min(n.Cost()-n.RoundTrip(), longestRest))
 	}
 	return w.Table.Rest(id)
