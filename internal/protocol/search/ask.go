@@ -115,9 +115,9 @@ func (a *asker) pursue(s *search) base.Time {
 
 // hastenForRiders has a lookup ask for its new waiters while the query for earlier ones is on its way. They would otherwise wait for both in turn.
 func (a *asker) hastenForRiders(s *search) {
-	if s.purpose == wire.Locate && s.roundAt > max(s.calledAt, s.began) && a.Pacer.Afford(1) {
+	if s.purpose == wire.Locate && s.roundAt > max(s.calledAt, s.began) && !a.Pacer.AmongChannels() {
 		e := s.enter(s.want.From)
-		e.dueAt = min(e.dueAt, s.calledAt+ridersBeat)
+		e.dueAt = min(e.dueAt, s.calledAt+ridersBeat+a.Pacer.Queueing())
 	}
 }
 
