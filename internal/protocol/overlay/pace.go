@@ -26,7 +26,7 @@ const (
 	slowCost, slowFactor = 500 * time.Millisecond, 2
 	// A narrow one takes narrowSending just to send a feeder's calls.
 	narrowSending = 400 * time.Millisecond
-	// It is marked where over one neighbor in wideShare has a link that carries its budget, as some beyond a narrow feeder do.
+	// It is marked where over one neighbor in wideShare sends at full speed, as some beyond a narrow feeder do.
 	wideShare = 8
 )
 
@@ -40,7 +40,7 @@ type paced struct {
 func (t *Table) reviewPaces() {
 	costs, wide := make([]base.Time, 0, 64), 0
 	for _, n := range t.Neighbors {
-		if costs = append(costs, n.Cost()); !n.Slowed {
+		if costs = append(costs, n.Cost()); !n.SendsSlowly() {
 			wide++
 		}
 	}
@@ -65,9 +65,12 @@ func (t *Table) reviewPaces() {
 	}
 }
 
-// seemsNarrow goes by a neighbor's own word, since weather also puts its cost above the round trip from here. A crowd's queue lengthens that.
+// SendsSlowly reports whether a neighbor says that its link or its budget is small. Its cost does not show that, since weather raises it too.
+func (n *Neighbor) SendsSlowly() bool { return n.Slowed || n.Slack() > n.Cost() }
+
+// seemsNarrow lets a mark stand, since a crowd's queue lengthens the round trip.
 func (n *Neighbor) seemsNarrow() bool {
-	return n.Slowed && n.Cost() >= slowCost && (n.pace == Narrow || n.Cost() >= n.RoundTrip()+narrowSending)
+	return n.SendsSlowly() && n.Cost() >= slowCost && (n.pace == Narrow || n.Cost() >= n.RoundTrip()+narrowSending)
 }
 
 // DescribePaces marks those that are not Usual in the view that a neighbor was told.
