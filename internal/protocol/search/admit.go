@@ -38,7 +38,7 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	l.pay(ss.asker.behind())
 	t.class = ss.classOf(t, tag)
 	s, w := &search{topic: t}, waiter{since: now, deadline: now + min(timeout, MaxTimeout), tag: tag}
-	s.shared = s.purpose == wire.Locate && !s.trace
+	s.shared = s.purpose == wire.Locate && !s.trace && !ss.goesAlone(t)
 	switch {
 	case ss.stopped:
 		ss.server.deliver(Answer{Tag: tag, Reason: ReasonStopping})
@@ -115,11 +115,17 @@ func (ss *Searches) begin(s *search) {
 	ss.step(s)
 }
 
+// goesAlone reports whether the search for the same id is not yet overdue. Only a center then gains by sharing it.
+func (ss *Searches) goesAlone(t topic) bool {
+	s := ss.table.byTopic[t]
+	return s != nil && ss.Self.Now-s.began < ridersAfter && !ss.Center()
+}
+
 // ride adds a lookup to a shared search for the same id, and reports whether there is one.
-// It waits for the next round, whose word serves all who came before it was asked for. Only a center gains by that where answers are prompt.
+// It waits for the next round, whose word serves all who came before it was asked for.
 func (ss *Searches) ride(t topic, w waiter) bool {
 	s := ss.table.byTopic[t]
-	if s == nil || w.since-s.began > longestLife || w.since-s.began < ridersAfter && !ss.Center() {
+	if s == nil || w.since-s.began > longestLife {
 		return false
 	}
 	s.waiters = append(s.waiters, w)
