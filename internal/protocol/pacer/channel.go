@@ -77,7 +77,7 @@ func (p *Pacer) reviewCeiling() {
 		j.ceiling = 0 // the rate alone paces it
 	case c.slow() || c.measured != sharedRate:
 		if p.Shared() { // before that fades
-			p.sounding.dueAt = min(p.sounding.dueAt, now+firstSounding)
+			p.sounding.dueAt = min(p.sounding.dueAt, now+jamMemory)
 		}
 	case j.ceiling == 0 || j.ceiling > narrowestLink:
 		j.impose(now, narrowestLink)

@@ -51,7 +51,7 @@ func TestDelayThatAnIdleLinkHasTooIsNoQueue(t *testing.T) {
 
 func TestASharedChannelIsRememberedThroughCalmAndRestart(t *testing.T) {
 	p := onFastLink(MaxRate, fieldTrip+5*ms)
-	p.soundFor(10*time.Minute, steadily(50*ms, 0))
+	p.soundFor(2*time.Hour, steadily(50*ms, 0))
 	for range 1000 {
 		p.self.Now += 8 * time.Second
 		p.Audit()

@@ -42,7 +42,7 @@ func New(self *base.Self, port *session.Port) Pacer {
 		self: self, port: port, gate: newGate(self.Round, self.Budget),
 		timing: timing{floor: self.Round}, jam: newJam(self.Now), queue: newQueue(self.Now), fadedAt: base.LongAgo,
 		capacity:     capacity{most: float64(self.Budget*linkBytesPerDatagram) / self.Round.Seconds()},
-		floodedUntil: self.Now, sounding: sounding{dueAt: self.Now + firstSounding},
+		floodedUntil: self.Now, sounding: newSounding(self.Now, port.Boot()),
 	}
 	p.capacity.start(self.Now, 0)
 	p.gate.spend(self.Now)

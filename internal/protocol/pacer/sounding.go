@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// The first sounding comes before the ceilings of a start have faded. The gap then grows from soundingGap to soundEvery.
-	firstSounding, soundingGap, soundEvery = 4 * time.Minute, 5 * time.Second, time.Hour
+	// Soundings are soundingGap apart while there is doubt. The gap then grows to soundEvery.
+	soundingGap, soundEvery = 5 * time.Second, time.Hour
 	// Each that goes against what is believed adds one to the doubt, and any other takes doubtEased off. The belief changes at mostDoubt.
 	doubtEased, mostDoubt = 2, 8
 	// Each look at an idle link begins one that is due with a chance of one in soundingSpread, so that a feeder's do not coincide.
@@ -27,6 +27,11 @@ type sounding struct {
 	doubt      uint8
 }
 
+// newSounding spreads those of a fleet over the hour, by their boot numbers.
+func newSounding(now base.Time, boot uint64) sounding {
+	return sounding{dueAt: now + soundEvery - base.Time(boot%uint64(soundEvery-2*jamMemory)), gap: soundEvery}
+}
+
 // Scout is a neighbor to send one to.
 type Scout struct {
 	To        netip.AddrPort
@@ -35,8 +40,11 @@ type Scout struct {
 
 // WantsSounding reports whether one is to begin now.
 func (g Gauge) WantsSounding() bool {
-	c, wait := g.capacity, g.pacer.sounding.dueAt-g.self.Now
-	if wait > 0 && wait <= soundEvery || c.stated > 0 || c.measured == 0 || !g.pacer.mayBeShared() {
+	s, c, now := &g.pacer.sounding, g.capacity, g.self.Now
+	if (now - s.dueAt).Abs() > soundEvery {
+		*s = newSounding(now, g.pacer.port.Boot())
+	}
+	if now < s.dueAt || c.stated > 0 || c.measured == 0 || !g.pacer.mayBeShared() {
 		return false
 	}
 	return g.TrainDueAt() == base.Never && g.idle() && !g.pacer.Lossy() && g.self.Lag == 0 && g.self.Random.IntN(soundingSpread) == 0

@@ -50,8 +50,8 @@ func TestOnlyANearEchoThatWaitsBehindEachTrainShowsASharedChannel(t *testing.T) 
 		"a shared channel":  {steadily(30*ms, 0), true},
 	} {
 		p, count := onFastLink(MaxRate, fieldTrip), 0
-		for range 2 * 24 {
-			if count += p.soundFor(30*time.Minute, c.late); p.Shared() != c.shared {
+		for range 12 {
+			if count += p.soundFor(2*time.Hour, c.late); p.Shared() != c.shared {
 				t.Fatalf("%s: it has %+v", name, p.Link())
 			}
 		}
@@ -63,7 +63,7 @@ func TestOnlyANearEchoThatWaitsBehindEachTrainShowsASharedChannel(t *testing.T) 
 
 func TestALinkThatIsNoLongerSharedLosesItsCeiling(t *testing.T) {
 	p := onFastLink(sharedRate, fieldTrip)
-	if p.soundFor(20*time.Minute, steadily(0, 0)); p.Narrow() || p.Gauge().Measured() != MaxRate {
+	if p.soundFor(2*time.Hour, steadily(0, 0)); p.Narrow() || p.Gauge().Measured() != MaxRate {
 		t.Errorf("%+v", p.Link())
 	}
 }

@@ -115,10 +115,10 @@ func (ss *Searches) begin(s *search) {
 	ss.step(s)
 }
 
-// goesAlone reports whether the search for the same id is not yet overdue. Only a center then gains by sharing it.
+// goesAlone reports whether the search for the same id keeps nobody waiting long. Only a center then gains by sharing it.
 func (ss *Searches) goesAlone(t topic) bool {
 	s := ss.table.byTopic[t]
-	return s != nil && ss.Self.Now-s.began < ridersAfter && !ss.Center()
+	return s != nil && !ss.Center() && len(s.waiters) > 0 && ss.Self.Now-s.waiters[0].since < ridersAfter
 }
 
 // ride adds a lookup to a shared search for the same id, and reports whether there is one.

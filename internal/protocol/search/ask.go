@@ -43,6 +43,13 @@ func (s *search) backdate(q *wire.Query, now base.Time) {
 	q.Ticket.Stamp, q.Age = s.stamp(since), max(wire.SpanOf(surely(now-since)), 1)-1
 }
 
+// recoverLostWord backdates a lookup's retry, since a keeper may have the word that was lost.
+func (s *search) recoverLostWord(q *wire.Query, now base.Time) {
+	if q.Doubt && q.Purpose == wire.Locate {
+		s.backdate(q, now)
+	}
+}
+
 // query returns a query of a search, dated now.
 func (p parts) query(s *search, purpose wire.Purpose, way wire.Way) *wire.Query {
 	now := p.Self.Now
@@ -209,9 +216,7 @@ func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	// A member that is looked up only because the roster names it is likely dead.
 	q.Doubt, q.Twice = e.tries > 0 || purpose == wire.Call, false
-	if q.Doubt && purpose == wire.Locate {
-		s.backdate(q, a.Self.Now) // a keeper may have the word that was lost
-	}
+	s.recoverLostWord(q, a.Self.Now)
 	switch {
 	case e.denier.Address.IsValid():
 		q.Way = wire.Last

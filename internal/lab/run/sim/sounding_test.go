@@ -21,7 +21,7 @@ func TestAfterALongCalmOnlyThoseOnASharedChannelHaveACeiling(t *testing.T) {
 	}
 	nodes := slices.Clone(f.Nodes())
 	f.must(f.Converge(nodes))
-	f.RunFor(30 * time.Minute)
+	f.RunFor(70 * time.Minute)
 	held := func(nodes []*Node) int {
 		return len(slices.DeleteFunc(nodes, func(n *Node) bool { return n.Status().Link.Rate > ceiling }))
 	}
