@@ -1,7 +1,7 @@
 # Bugs
 
 Each page says who found a bug, how it showed, its cause, the fix and its cost, what was tried in vain, and its test. The finders were models.
-*Open* includes those that are partly fixed. *Impossible* means that the page argues that no whole fix exists. Both stand in the [known issues](../../README.md#known-issues).
+*Open* includes those that are partly fixed. *Impossible* means that the page argues that no whole fix exists. Both stand in the [known issues](../../docs/known-issues.md).
 
 [Loosened tests](loosened-tests.md) says what became of the tests and checkers that hid some of these. [Differences](differences.md) does so for the places where the manual said less than the brief, or contradicted itself. [Leads](leads.md) lists what nobody had time for.
 
@@ -259,3 +259,5 @@ Some came from the fixes above, and were in no release.
 | [A revoked gateway can choose the next group key](n-revoked-gateway-plants-a-key.md) | fixed |
 | [One lost reply had a distant gateway's lookup refused](n-lost-reply-refuses-a-distant-gateway.md) | fixed |
 | [Ranges that cross a busy bridge are refused](n-busy-bridge-refuses-ranges.md) | open |
+| [A busy gateway on a narrow link missed the next group key, and was denied](n-busy-radio-misses-the-key.md) | fixed |
+| [A gateway whose only way is a neighbor short of CPU is denied](n-lagging-bridge-comes-too-late.md) | open |

@@ -7,10 +7,13 @@ import (
 
 // Adopt takes in another gateway's verdict, whose trial has lasted so long. That counts as this gateway's own
 // if it gave the neighbor all the allowance that is known here, and there was no word of it here meanwhile.
-func (t Trial) Adopt(waited wire.Span) {
+func (t Trial) Adopt(waited wire.Span, brief bool) {
 	w := t.w
 	w.Report()
 	needs := w.WordTakes()
+	if brief {
+		needs = w.usualWordTakes()
+	}
 	if waited == 0 {
 		waited = wire.SpanOf(needs) // an ordinary trial of the last release
 	}
@@ -18,11 +21,11 @@ func (t Trial) Adopt(waited wire.Span) {
 		needs = max(needs, t.takes())
 	}
 	if !w.Accused() {
-		needs = max(needs, t.longestSilence()) // no tries from here can make up the rest
+		needs = max(needs, t.longestSilence()-t.stall()) // no tries from here can make up the rest, but a stall leaves time for some
 	}
 	switch lasted := min(waited.Duration(), t.c.Now-max(w.heardAt, w.excusedUntil)); {
 	case lasted >= needs:
-		w.condemned, w.waited = true, min(waited, wire.SpanOf(lasted))
+		w.condemned, w.waited, w.brief = true, min(waited, wire.SpanOf(lasted)), brief
 	case w.Accused() && !w.indirect():
 		w.evidence.firstCallAt = min(w.evidence.firstCallAt, t.c.Now-lasted) // the witnesses have been trying since then
 	}
@@ -33,8 +36,11 @@ func (t Trial) longestSilence() base.Time { return t.stall() + t.w.unresolved() 
 
 // adoptAt is when another's verdict holds here. If its trial was shorter than the longest silence, the tries from here must outlast that.
 func (t Trial) adoptAt() base.Time {
-	if t.w.waited.Duration() >= t.longestSilence() || !t.w.Accused() {
+	switch {
+	case t.w.waited.Duration() >= t.longestSilence():
 		return t.c.Now
+	case !t.w.Accused():
+		return base.Never
 	}
 	return t.w.SilentSince() + t.longestSilence() + t.wait()
 }

@@ -43,7 +43,9 @@ type crossing struct {
 	servedAt base.Time
 	// unexplained: no poor link or lag at either end accounts for its silence.
 	unexplained bool
-	lag         base.Time
+	// walled: its way hears several that several others miss, which poor links seldom explain.
+	walled bool
+	lag    base.Time
 }
 
 // unanswered reports whether the first direct tries have had their time.
@@ -59,7 +61,7 @@ func (c *crossing) proves() bool {
 	if c.firstHeardAt == base.Never || !c.unanswered() {
 		return false
 	}
-	return c.unexplained || c.tries > lastingTries && c.heardAt-c.firstHeardAt >= safety.VetoEvery+4*c.lag
+	return c.unexplained || c.walled || c.tries > lastingTries && c.heardAt-c.firstHeardAt >= safety.VetoEvery+4*c.lag
 }
 
 // sound reports whether a neighbor has told of nothing that could get it accused by chance.
@@ -126,14 +128,19 @@ func (v *Vetoes) cross(id skipplus.ID, way netip.AddrPort) *crossing {
 // misses reports whether a gateway should be a neighbor that answers, and is not.
 func (v *Vetoes) misses(id skipplus.ID) bool {
 	if n := v.Table.Neighbors.Find(id); n != nil {
-		return n.Doubted() && !n.Joining || v.tethered(n)
+		deaf := n.Deaf(v.Self.Now) && n.Slowest() >= distant // a distant gateway hears it for seconds before it misses it, and is no bridge
+		return n.Doubted() && !n.Joining && !deaf || v.tethered(n)
 	}
 	return id != v.Self.ID && v.Table.Rule().Wants(id, v.Self.BitsOf(id))
 }
 
 // tethered reports whether a neighbor answers only through a relay, while others have been lost. That relay may have no room for those.
+// Where there are many ways, a loss that came well after the relay has another cause.
 func (v *Vetoes) tethered(n *overlay.Neighbor) bool {
-	return n != nil && !n.Doubted() && v.Detector.Ways().Relayed(n) && slices.ContainsFunc(v.leases, func(l lease) bool { return l.unexplained })
+	ways := v.Detector.Ways()
+	return n != nil && !n.Doubted() && ways.Relayed(n) && slices.ContainsFunc(v.leases, func(l lease) bool {
+		return l.unexplained && (ways.Few() || !v.Port.NeedsRelay(n.Address, l.missedAt-safety.Verdict))
+	})
 }
 
 // reviewCrossings drops those that have ended, and asks for testimony where that is due.

@@ -46,7 +46,7 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 			if c.firstHeardAt == base.Never {
 				v.OnVouched(c.id) // its verdict would not wait for the proof
 			}
-			if heardAt > c.heardAt {
+			if c.walled = c.walled || m.Walled; heardAt > c.heardAt {
 				c.way = from.Address
 			}
 			c.firstHeardAt, c.heardAt = min(c.firstHeardAt, heardAt), max(c.heardAt, heardAt)
@@ -85,6 +85,8 @@ func (v *Vetoes) lodge() {
 			continue
 		}
 		word := wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Walled: t.Walled, Bridge: t.from.Address, Age: wire.SpanOf(now - t.at), Named: []wire.Named{{ID: t.from.ID}}}
+		word.Awaited = v.hastened(t)
+		word.Untried, word.Stood = word.Awaited, v.stood(t)
 		for _, named := range t.Heard {
 			word.Named = append(word.Named, wire.Named{ID: named.ID})
 		}
@@ -92,6 +94,12 @@ func (v *Vetoes) lodge() {
 		v.spread(&word, v.Self.ID)
 		v.onWalled(&word)
 	}
+}
+
+// hastened reports whether a testimony says only that a distant gateway has yet to try its neighbors.
+func (v *Vetoes) hastened(t *testimony) bool {
+	prompt := func(named wire.Named) bool { return named.Ago.Duration() < distant }
+	return !t.Weak && !t.Unpaced && !t.Walled && !slices.ContainsFunc(t.Heard, prompt) && !slices.ContainsFunc(t.Heard, v.proved)
 }
 
 // belies reports whether another has just heard a gateway that this one has lost for no known reason.
@@ -110,11 +118,11 @@ func (v *Vetoes) proved(named wire.Named) bool {
 func (v *Vetoes) lodgeHoles() {
 	now, word := v.Self.Now, wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts)}
 	for i := range v.crossings {
-		if c := &v.crossings[i]; v.stranded && c.unanswered() || c.unexplained && c.proves() {
+		if c := &v.crossings[i]; v.Stranded() && c.unanswered() || c.unexplained && c.proves() {
 			word.Age, word.Named = max(word.Age, wire.SpanOf(now-c.since)), append(word.Named, wire.Named{ID: c.id, Ago: wire.SpanOf(now - c.at)})
 		}
 	}
-	if len(word.Named) >= wallCrossings && !v.mending() || v.stranded {
+	if len(word.Named) >= wallCrossings && !v.mending() || v.Stranded() {
 		v.spreadBeyond(&word, v.Self.ID, nil)
 	}
 }

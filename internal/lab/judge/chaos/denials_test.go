@@ -50,6 +50,15 @@ func TestNobodyIsDeniedBehindAWeakBridge(t *testing.T) {
 	})
 }
 
+// These ask only once word of the other fleet can have come.
+func TestNobodyIsDeniedWhileFleetsMerge(t *testing.T) {
+	eachCase(t, "merging", func(t *testing.T, script *Script) {
+		if err := denialIn(script, 4); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // In these the deniers receive just what they would if the others were off. The one gateway that knows better is heard by nobody.
 func TestFleetsWhoseOnlyTieIsMuteAreJudgedApart(t *testing.T) {
 	eachCase(t, "unseen", func(t *testing.T, script *Script) {
@@ -69,6 +78,10 @@ func TestAPairThatARestartMergesWithAFleetIsNotDenied(t *testing.T) {
 	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-as-it-is-listed.txt"), 1))
 }
 
+func TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied(t *testing.T) {
+	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/tie-joins-slowly.txt"), 1))
+}
+
 // Each of these fails on some seeds, and which they are moves with every change to the gateways.
 func TestTheHardestCasesKeepThePromises(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -76,6 +89,7 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		seeds uint64
 	}{
 		"fade-then-one-lossy-way":             {"k03-one-slow-way-left", 100},
+		"narrow-bridge-among-poor-links":      {"k36-bridge-denies-healthy-gateways", 4},
 		"only-tie-is-deaf-and-loses-its-disk": {"k04-fleets-whose-only-tie-is-blocked", 20},
 	} {
 		t.Run(name, func(t *testing.T) {
