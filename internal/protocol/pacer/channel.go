@@ -13,8 +13,10 @@ const (
 	partRise, partFall, largestPart = 1.08, 0.9, 6000
 	// sharedLookupRate is what lookups may use there, in bytes a second. It calls a feeder in a third of a second.
 	sharedLookupRate = 2 * narrowestLink
-	// sharedRate stands for a fast link that soundings have shown to be shared.
-	sharedRate = MaxRate - 1
+	// Each try that failed to arrive adds missedPoints to a jam, which so mounts once over half do. Weather at both ends takes two in five.
+	missedPoints = 0.8
+	// sharedRate stands for a fast link that has proved shared. That is forgotten at one audit in sharedReviews, so after about a month.
+	sharedRate, sharedReviews = MaxRate - 1, 1 << 18
 	// An echo on an idle link counts for one part in scatterWeight. One that is steadyWithin the quickest halves the scatter.
 	scatterWeight, steadyWithin = 16, 15 * time.Millisecond
 	// These are shares of the neighbors.
@@ -68,6 +70,28 @@ func (p *Pacer) takesAfterNeighbors() bool {
 	return p.jam.sharingPeers > manySharing && p.ChannelFull() && p.jam.scatter < steadyWithin
 }
 
+// hearTry counts the tries that a neighbor has sent in vain before this one. A channel that is offered
+// several times its rate lets hardly an echo through, but a try has only half the way to go.
+func (p *Pacer) hearTry(e *Edge, nonce uint32) {
+	now, missed := p.self.Now, int(nonce&base.TryMask)
+	if nonce&^base.TryMask == e.lastTry&^base.TryMask {
+		missed -= int(e.lastTry&base.TryMask) + 1
+	}
+	if missed < -1 {
+		p.jam.queued = 0 // it was overtaken, and a queue keeps its order
+		return
+	}
+	if e.lastTry = nonce; p.Narrow() || !p.ChannelFull() {
+		return
+	}
+	p.jam.echoed(now, missedPoints*float64(min(missed, jamTries)), true, load(&p.sent, now), load(&p.received, now))
+	if p.Narrow() && p.self.Joined && p.capacity.measured > 0 {
+		p.capacity.keep(sharedRate)
+		p.capacity.gap = now - p.capacity.train.leftAt + p.self.Jitter(jamMemory/2) // a link that has narrowed looks the same
+		p.self.Notice(base.Event{Kind: base.EventRateChanged})
+	}
+}
+
 // reviewCeiling lets a ceiling fade, but not that of a link which is known to be shared. Without one, the probes of
 // the next alarm would offer the channel five times its rate within a second, and have the living given up.
 func (p *Pacer) reviewCeiling() {
@@ -76,9 +100,9 @@ func (p *Pacer) reviewCeiling() {
 	case c.slow() && j.ceiling > c.rate():
 		j.ceiling = 0 // the rate alone paces it
 	case c.slow() || c.measured != sharedRate:
-		if p.Shared() { // before that fades
-			p.sounding.dueAt = min(p.sounding.dueAt, now+jamMemory)
-		}
+	case p.self.Random.IntN(sharedReviews) == 0:
+		c.keep(MaxRate)
+		p.self.Notice(base.Event{Kind: base.EventRateChanged})
 	case j.ceiling == 0 || j.ceiling > narrowestLink:
 		j.impose(now, narrowestLink)
 	}

@@ -1,7 +1,6 @@
 package pacer
 
 import (
-	"net/netip"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ const fieldTrip = 90 * ms
 
 // onFastLink returns a member of a large fleet that has idled for a while with these round trips.
 func onFastLink(remembered int, trips ...base.Time) *Pacer {
-	p := newPacer(1, func(netip.AddrPort, []byte) {})
+	p := newPacer(1, nil)
 	p.self.Joined, p.self.Listed = true, 1000
 	p.Gauge().SetRate(0, remembered)
 	p.hearEchoes(100, 0, trips...)
@@ -25,8 +24,19 @@ func (p *Pacer) hearEchoes(count int, load float64, trips ...base.Time) {
 	for i := range count {
 		p.self.Now += 100 * ms
 		p.sent.Add(p.self.Now, load/10)
-		p.ReadSync(&wire.Sync{Neighbor: true, Fragile: p.Narrow(), Slowed: p.Narrow()})
+		p.ReadSync(new(Edge), &wire.Sync{Neighbor: true, Fragile: p.Narrow(), Slowed: p.Narrow()})
 		p.ObserveEcho(&base.Challenge{FirstAt: p.self.Now}, 0, trips[i%len(trips)], fieldTrip)
+	}
+}
+
+// hearTries has one try in so many arrive from a neighbor, behind a full queue.
+func (p *Pacer) hearTries(oneIn uint32) {
+	for challenge := range uint32(30) {
+		var edge Edge
+		for try := oneIn - 1; try < 9; try += oneIn {
+			p.hearEchoes(1, 20_000, 600*ms)
+			p.ReadSync(&edge, &wire.Sync{Neighbor: true, Nonce: (challenge+1)*(base.TryMask+1) + try})
+		}
 	}
 }
 
@@ -49,9 +59,18 @@ func TestDelayThatAnIdleLinkHasTooIsNoQueue(t *testing.T) {
 	}
 }
 
+func TestTriesThatFailToArriveShowASharedChannel(t *testing.T) {
+	for oneIn, want := range map[uint32]bool{1: false, 4: true} {
+		p := onFastLink(MaxRate, fieldTrip+5*ms)
+		if p.hearTries(oneIn); p.Shared() != want {
+			t.Errorf("one try in %d arrives, and it has %+v", oneIn, p.jam)
+		}
+	}
+}
+
 func TestASharedChannelIsRememberedThroughCalmAndRestart(t *testing.T) {
 	p := onFastLink(MaxRate, fieldTrip+5*ms)
-	p.soundFor(2*time.Hour, steadily(50*ms, 0))
+	p.hearTries(4)
 	for range 1000 {
 		p.self.Now += 8 * time.Second
 		p.Audit()

@@ -20,6 +20,8 @@ type Edge struct {
 	sentAt, AskedAt base.Time
 	// Restarted: it last did so in another run than the one known here, which could not open a brief datagram.
 	Restarted bool
+	// lastTry is the nonce of its latest try that has arrived.
+	lastTry uint32
 	// usual is its round trip with no queue on the way, or zero.
 	usual base.Time
 }
@@ -72,9 +74,10 @@ func (p *Pacer) Stamp(e *Edge, m *wire.Sync) {
 }
 
 // ReadSync learns from a neighbor's newest Sync.
-func (p *Pacer) ReadSync(m *wire.Sync) {
-	p.jam.hear(p.self.Now, m)
-	p.Gauge().hearScout(m)
+func (p *Pacer) ReadSync(e *Edge, m *wire.Sync) {
+	if p.jam.hear(p.self.Now, m); m.Nonce != 0 {
+		p.hearTry(e, m.Nonce)
+	}
 	p.capacity.train.echoed(p.self.Now, base.Time(m.Held)*wire.HeldUnit, m.Echo)
 	p.capacity.train.lag = max(p.capacity.train.lag, p.self.Lag)
 }

@@ -179,7 +179,7 @@ func (r *rig) echo(n *peer, m wire.Sync, sentAt base.Time) {
 	n.Stamp(&n.far, &reply)
 	r.carry(&r.down, echoBytes, func() {
 		r.MeterInbound(echoBytes)
-		r.ReadSync(&reply)
+		r.ReadSync(&n.near, &reply)
 		if n.challenge.Matches(m.Nonce) {
 			try, took := m.Nonce&base.TryMask, r.self.Now-sentAt
 			r.ObserveLoss(try)

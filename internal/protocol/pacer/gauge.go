@@ -50,7 +50,7 @@ func (g Gauge) wantsTrain() bool {
 	case strained:
 		return since >= min(c.gap, heldGap)
 	}
-	return since >= c.gap && (c.measured == 0 || g.pacer.queue.unmeasured || c.slow() && g.idle())
+	return since >= c.gap && (c.measured == 0 || g.pacer.queue.unmeasured || (c.slow() || c.measured == sharedRate) && g.idle())
 }
 
 // trainWouldJam reports whether a further train must wait a while.
@@ -100,7 +100,7 @@ func (g Gauge) BeginTrain() bool {
 	if now < c.leavesAt {
 		return false
 	}
-	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now, routine: c.measured > 0 && g.idle(), lag: g.self.Lag}
+	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now, routine: c.measured > 0 && c.measured != sharedRate && g.idle(), lag: g.self.Lag}
 	c.leavesAt, c.gap = base.Never, min(gapGrowth*c.gap, longestGap)
 	if c.measured > 0 && c.gap > troubleGap {
 		c.gap = longestGap
@@ -147,23 +147,17 @@ func (g Gauge) SendCar(e *Edge, to netip.AddrPort, knock wire.Sync) bool {
 	if len(c.train.cars) == maxCars || c.train.bytes > overfill*c.rate()*queueDepth.Seconds() || !g.pacer.Admits(Burst) {
 		return false
 	}
-	knock.Nonce = c.train.nextNonce()
+	knock.Nonce, knock.At, knock.Knock = c.train.nextNonce(), to, true
 	c.train.dueAt = max(c.train.dueAt, now+g.pacer.Timeout(min(e.usual, MaxRoundTrip))+straggleFor+laggedTurns*g.self.Lag)
-	g.knock(to, knock, c.train.couple(e.usual)-packetOverhead)
+	g.pacer.port.Begin()
+	g.pacer.port.Via(to)
+	g.pacer.port.PutPadded(&knock, c.train.couple(e.usual)-packetOverhead)
+	g.pacer.Send(to, Burst)
 	if c.slow() { // what the link has dropped takes none of its time
 		g.pacer.gate.drainedAt = min(g.pacer.gate.drainedAt, now+queueDepth)
 		g.pacer.gate.idleAt = max(g.pacer.gate.idleAt, g.pacer.gate.drainedAt)
 	}
 	return true
-}
-
-// knock sends one directly, padded to so many bytes.
-func (g Gauge) knock(to netip.AddrPort, m wire.Sync, bytes int) {
-	m.At, m.Knock = to, true
-	g.pacer.port.Begin()
-	g.pacer.port.Via(to)
-	g.pacer.port.PutPadded(&m, bytes)
-	g.pacer.Send(to, Burst)
 }
 
 // weather is the loss that may take the tail of a train from a link that has proved fast. It is generous, since such a link sends one train after another.

@@ -213,7 +213,7 @@ func TestTheSameLossIsAJamOnlyAmongFragileNeighbors(t *testing.T) {
 		for echo := range 60 {
 			p.self.Now += 100 * ms
 			p.sent.Add(p.self.Now, 800)
-			p.ReadSync(&wire.Sync{Neighbor: true, Fragile: fragile})
+			p.ReadSync(new(Edge), &wire.Sync{Neighbor: true, Fragile: fragile})
 			p.ObserveEcho(&base.Challenge{FirstAt: p.self.Now}, uint8(echo%2), 500*ms, 90*ms)
 		}
 		if (p.State() == Jammed) != fragile {

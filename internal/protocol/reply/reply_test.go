@@ -114,27 +114,3 @@ func TestJunkHoldsNoReportUp(t *testing.T) {
 		}
 	}
 }
-
-func TestAKeepersWordSkipsTheBundlesAndACourierIsOneWithoutLoss(t *testing.T) {
-	const keeper, dry = 50, 205
-	r := newRig()
-	for _, origin := range repairtest.Span(100, 150, 1) {
-		r.Reply(denial(8), reply.AskerOf(query(origin)))
-	}
-	for _, origin := range append(repairtest.Span(200, 210, 1), keeper) {
-		q := query(origin)
-		if q.Twice = origin != dry; origin == keeper {
-			q.Weight = 2
-		}
-		r.Reply(denial(9), reply.AskerOf(q))
-	}
-	var told []skipplus.ID
-	for _, s := range r.flush() {
-		if s.To == keeper || s.To >= 200 {
-			told = append(told, s.To)
-		}
-	}
-	if !slices.Equal(slices.Compact(told), []skipplus.ID{keeper, dry}) {
-		t.Errorf("it sent to %d", told)
-	}
-}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/route/routetest"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -20,7 +21,7 @@ func TestAMemberOfAFullChannelIntroducesItselfUnlessItIsDeaf(t *testing.T) {
 		if echo < 10 {
 			took = 95 * time.Millisecond
 		}
-		r.Pacer.ReadSync(&wire.Sync{Fragile: true, Slowed: true})
+		r.Pacer.ReadSync(new(pacer.Edge), &wire.Sync{Fragile: true, Slowed: true})
 		r.Pacer.ObserveEcho(&base.Challenge{FirstAt: r.Self.Now}, 0, took, 90*time.Millisecond)
 	}
 	r.Detector.OnSync(r.Neighbor(990), &wire.Sync{Neighbor: true, Wanted: true, Joined: true})

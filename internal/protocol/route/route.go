@@ -326,7 +326,7 @@ func (r *Router) forward(q *wire.Query, to wire.Pointer, ownFirst bool) {
 	} else if ownFirst && r.Pacer.Waiting(pacer.Queries) > 0 && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
 		lane = pacer.Notices // this gateway's own few queries could be shut out for good by others'
 	}
-	r.Replier.Post(lane, to.Address, &sent, sent.Twice && (q.Weight <= 1 || !r.narrow(to.ID)))
+	r.Replier.Post(lane, to.Address, &sent, sent.Twice && q.Weight <= 1)
 }
 
 func (r *Router) keep(q *wire.Query) {

@@ -38,7 +38,7 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	l.pay(ss.asker.behind())
 	t.class = ss.classOf(t, tag)
 	s, w := &search{topic: t}, waiter{since: now, deadline: now + min(timeout, MaxTimeout), tag: tag}
-	s.shared = s.purpose == wire.Locate && !s.trace && !ss.goesAlone(t)
+	s.shared = s.purpose == wire.Locate && !s.trace && ss.Center()
 	switch {
 	case ss.stopped:
 		ss.server.deliver(Answer{Tag: tag, Reason: ReasonStopping})
@@ -113,12 +113,6 @@ func (ss *Searches) begin(s *search) {
 	ss.start(s)
 	ss.lobby.charge(s)
 	ss.step(s)
-}
-
-// goesAlone reports whether the search for the same id keeps nobody waiting long. Only a center then gains by sharing it.
-func (ss *Searches) goesAlone(t topic) bool {
-	s := ss.table.byTopic[t]
-	return s != nil && !ss.Center() && len(s.waiters) > 0 && ss.Self.Now-s.waiters[0].since < ridersAfter
 }
 
 // ride adds a lookup to a shared search for the same id, and reports whether there is one.

@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -43,9 +44,9 @@ func (s *search) backdate(q *wire.Query, now base.Time) {
 	q.Ticket.Stamp, q.Age = s.stamp(since), max(wire.SpanOf(surely(now-since)), 1)-1
 }
 
-// recoverLostWord backdates a lookup's retry, since a keeper may have the word that was lost.
+// recoverLostWord backdates a lookup's retry once a slow gateway's promised word is overdue. A new one would take two of its round trips.
 func (s *search) recoverLostWord(q *wire.Query, now base.Time) {
-	if q.Doubt && q.Purpose == wire.Locate {
+	if s.role == origin && s.purpose == wire.Locate && s.promised >= longestPromise && now-s.roundAt > safety.LongestRoundTrip {
 		s.backdate(q, now)
 	}
 }
@@ -78,7 +79,6 @@ func (a *asker) pursue(s *search) base.Time {
 		next = min(next, now+a.Self.Round)
 	}
 	s.behind = false
-	a.hastenForRiders(s)
 	since := s.roundAt
 	room, end, waiting := a.room(s), s.want.To, false
 	count, hopeful := 0, now < since+a.waits.routeTakes(s)
@@ -118,14 +118,6 @@ func (a *asker) pursue(s *search) base.Time {
 		next = min(next, a.askAboutHoles(s, end, since))
 	}
 	return next
-}
-
-// hastenForRiders has a lookup ask for its new waiters while the query for earlier ones is on its way. They would otherwise wait for both in turn.
-func (a *asker) hastenForRiders(s *search) {
-	if s.purpose == wire.Locate && s.roundAt > max(s.calledAt, s.began) && !a.Pacer.AmongChannels() {
-		e := s.enter(s.want.From)
-		e.dueAt = min(e.dueAt, s.calledAt+ridersBeat+a.Pacer.Queueing())
-	}
 }
 
 // mayBeDead reports whether a member of a range has missed a try, or only a roster names it.
@@ -189,7 +181,6 @@ func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
 		purpose = wire.Open
 	}
 	q := a.query(s, purpose, wire.ByKin)
-	s.calledAt = a.Self.Now
 	if q.Subject, q.Copy = e.ID, e.tries; a.Self.Now == s.began {
 		q.Calls = e.calls
 	}

@@ -16,8 +16,6 @@ const (
 	slowRetry = time.Second
 	// A keeper promises word within viewTakes if only a view vetoes, laggedVerdictTakes if its suspect is short of CPU, and else at most longestPromise.
 	viewTakes, laggedVerdictTakes, longestPromise = slowRetry / 4, 4 * slowRetry, 2 * slowRetry
-	// A lookup takes riders while it has kept one waiting for ridersAfter, and asks for those that are new every ridersBeat.
-	ridersAfter, ridersBeat = slowRetry / 2, 2 * slowRetry / 5
 	// longestRest leaves a waiter several calls.
 	longestRest = 3 * slowRetry / 2
 	// jammedRest lets a full queue drain, in which a call would only wait.

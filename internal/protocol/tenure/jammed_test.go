@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/tenure"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -14,7 +15,7 @@ func TestGainedTenureWaitsLongerAmongJams(t *testing.T) {
 	for slack, want := range map[uint8]tenure.Standing{0: tenure.Absent, 60: tenure.Outside} {
 		r := tenured(t, near, edge)
 		for range 16 {
-			r.Pacer.ReadSync(&wire.Sync{Fragile: true, Slowed: true, Slack: slack})
+			r.Pacer.ReadSync(new(pacer.Edge), &wire.Sync{Fragile: true, Slowed: true, Slack: slack})
 		}
 		r.Lose(edge, overlay.Departed)
 		r.Pass(safety.JammedRepair * 2 / 3)
