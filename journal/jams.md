@@ -82,6 +82,7 @@ Recovery took 2 s at the median and 7 s at p90. In 14 seeds it took over 15 s, a
 
 After that fix, 137 fresh seeds were run, from 831000 and 832000 on two builds. There was no time for 500. None failed. Recovery took 2 s at the median, and over 15 s in four: 19, 19, 29 and 36 s.
 Those gave up 12 requests in all, and were not traced.
+Of 74 more from 4600001, on 0.6.0 before its last fixes, none failed. Seeds 4600044, 4600062 and 4600071 took 32, 16 and 32 s. They gave up nothing, and were not traced either.
 
 ## Four queues in the lobby
 

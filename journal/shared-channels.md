@@ -108,3 +108,24 @@ These are seeds 850001 to 850005 at 1,000 gateways, with attempts of 3 s. No run
 
 `links-random` 733102 now keeps every promise. Its lossy gateways had probably sent no copies because they passed for jammed.
 Most refusals of the worst two seeds are ranges, in fleets with whole feeders at 350 ms each way. They were not traced. The core before this work has them too: 17 in the first 90 s of seed 850002, against 11.
+
+## Knowing before the storm
+
+Nothing here is merged. These are single runs of `shared-channel` at 400 on seed 71002, with its requests and faults put off by 11 idle minutes.
+
+| | Gave up | Violations | Living given up | Cost at 300 |
+|---|---|---|---|---|
+| As it is | 6,971 | 2,333 | 130 | |
+| The patch for memory, above | 4,814 | 709 | 80 | `storm-random` gives up 4,964, against about 3,000 |
+| And tries 500 ms apart behind a full queue | 4,825 | 836 | 35 | |
+| A ceiling after three late echoes, dropped if a datagram is overtaken | 3,861 | 134 | 10 | `storm-weather` without its jitter gives up 2,082, against 41 |
+| And no pleas among channels | 2,847 | 68 | 0 | Not checked for denials |
+| That ceiling, dropped too unless a round trip falls within 3 s ([a later form](shared-channels-presumed.patch), with switches) | 4,140 | 650 | 5 | That weather gives up 170 |
+| As a bound: each member is told | 618 | 1 | 0 | |
+| **[Soundings](shared-channels-sounding.patch)** | 1,423 | 19 | 0 | About a train an hour |
+
+All but the first and the two with an overtaken datagram also have some form of [the patch for crowds](crowds-in-weather.md).
+
+A full queue is steady delay with loss, so no reading in the storm told it from weather. A *sounding* is made on an idle link: probes go to the nearest neighbor and the farthest, and a train leaves just before the near one's echo. Only on a shared channel does that echo alone wait.
+Eight of those change the belief. In 20 minutes, 295 gateways found their channel, and none of 600 on mixed links took theirs for one. With a threshold of 12 ms in place of 20, 4 of 300 did. Ten in a row found only half, as members' trains collide.
+It has not met a real radio, and will probably miss a channel with much jitter or over 2 Mbit/s. The storm still missed its time for repair. The patch is on ce9f533b, and missed the last moment for new mechanisms.

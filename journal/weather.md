@@ -46,7 +46,7 @@ Most seeds collapse somewhere, and nearly all give-ups are for one or two popula
 | Gateways that restarted in weather took it for a jam | A known rate among sound neighbors rules that out | Seed 11 at 300: 1,185 to 29 |
 
 The whole of seed 691153 still gives up on 75,830, and two causes are open. A lookup through a keeper of a satellite in a squall takes longer than one attempt.
-Retries that accept any word since their request began, and go past the hops that merge them ([patch](weather-dated-retries.patch)), took its first 27 s from 6,453 to 4,820. That has not been scored on other storms, and is the next thing to try. And feeders on 64 kbit/s that lose members under a crowd stay full for as long as that lasts, over a third of it with queries.
+Retries that accept any word since their request began, and go past the hops that merge them ([patch](weather-dated-retries.patch)), took its first 27 s from 6,453 to 4,820. [A later trace](crowds-in-weather.md) builds on that. And feeders on 64 kbit/s that lose members under a crowd stay full for as long as that lasts, over a third of it with queries.
 
 ## What failed
 

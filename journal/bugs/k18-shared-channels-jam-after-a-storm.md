@@ -24,6 +24,6 @@ Among jammed neighbors a search waits 1 to 3 s between its tries.
 - Telling each member its share of the rate, as a bound: 11,611 gave up against 7,174, on two seeds with channels of 700 kbit/s.
 - Having a gateway whose link is jammed [say that it is busy](../jams.md#slow-links-nothing-that-we-tried-helped) changed nothing.
 
-What is left to try is to measure that a channel is shared, before any storm.
+[A patch that measures this before any storm](../shared-channels.md#knowing-before-the-storm) took the violations after 11 calm minutes from 2,333 to 19, and the living given up from 130 to none. It is not merged.
 
 **Test.** `pacer/channel_test.go`, `TestAFeederThatReturnsToASharedChannelHoldsBack`, and `TestADeadFeederIsListedBesideJammedChannels`, which is expected to fail.

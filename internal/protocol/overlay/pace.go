@@ -26,8 +26,6 @@ const (
 	slowCost, slowFactor = 500 * time.Millisecond, 2
 	// A narrow one takes narrowSending just to send a feeder's calls.
 	narrowSending = 400 * time.Millisecond
-	// It is marked where over one neighbor in wideShare sends at full speed, as some beyond a narrow feeder do.
-	wideShare = 8
 )
 
 // paced is a gateway of a view that is not Usual.
@@ -38,23 +36,21 @@ type paced struct {
 
 // reviewPaces judges the neighbors by what they state, and has them all told if any has become slower.
 func (t *Table) reviewPaces() {
-	costs, wide := make([]base.Time, 0, 64), 0
+	costs := make([]base.Time, 0, 64)
 	for _, n := range t.Neighbors {
-		if costs = append(costs, n.Cost()); !n.SendsSlowly() {
-			wide++
-		}
+		costs = append(costs, n.Cost())
 	}
 	slices.Sort(costs)
 	news := false
 	for _, n := range t.Neighbors {
 		before := n.pace
 		switch {
-		case n.seemsNarrow() && wideShare*wide > len(costs):
-			n.pace = Narrow
-		case n.Cost() >= max(slowCost, slowFactor*costs[len(costs)/4]):
+		case n.Cost() < max(slowCost, slowFactor*costs[len(costs)/4]):
+			n.pace = Usual
+		case before != Narrow && n.Cost() < n.RoundTrip()+narrowSending: // a crowd's queue lengthens the round trip
 			n.pace = Slow
 		default:
-			n.pace = Usual
+			n.pace = Narrow
 		}
 		news = news || n.pace > before && !n.Lagging() && !t.self.Lagging() // on a full core, telling of one would slow the next
 	}
@@ -63,14 +59,6 @@ func (t *Table) reviewPaces() {
 			n.TellAt = min(n.TellAt, t.self.Now+t.self.Jitter(base.Soon))
 		}
 	}
-}
-
-// SendsSlowly reports whether a neighbor says that its link or its budget is small. Its cost does not show that, since weather raises it too.
-func (n *Neighbor) SendsSlowly() bool { return n.Slowed || n.Slack() > n.Cost() }
-
-// seemsNarrow lets a mark stand, since a crowd's queue lengthens the round trip.
-func (n *Neighbor) seemsNarrow() bool {
-	return n.SendsSlowly() && n.Cost() >= slowCost && (n.pace == Narrow || n.Cost() >= n.RoundTrip()+narrowSending)
 }
 
 // DescribePaces marks those that are not Usual in the view that a neighbor was told.

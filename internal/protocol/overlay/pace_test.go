@@ -48,7 +48,6 @@ func TestAViewSaysWhoIsSlowAndWhoIsNarrowUntilThatEnds(t *testing.T) {
 	}
 	holder.states(judged[0], 800*time.Millisecond, 700*time.Millisecond)
 	holder.states(judged[2], 1400*time.Millisecond, 350*time.Millisecond)
-	judged[2].Slowed = true
 	tell()
 	if got, want := pacesOf(other, judged), []Pace{Slow, Usual, Narrow}; !slices.Equal(got, want) || told.TellAt == base.Never {
 		t.Errorf("it has learned %v, want %v; it was to be told at %v", got, want, told.TellAt)
@@ -68,25 +67,10 @@ func TestNobodyIsSlowWhereAllAre(t *testing.T) {
 	holder, _ := pacedPair(t)
 	for _, n := range holder.Neighbors {
 		holder.states(n, 1400*time.Millisecond, 600*time.Millisecond)
-		n.Slowed = true
 	}
 	holder.reviewPaces()
 	if paces := pacesOf(holder, holder.Neighbors); slices.Max(paces) != Usual || holder.PaceOf(skipplus.MaxID) != Usual {
 		t.Errorf("the paces are %v", paces)
-	}
-}
-
-func TestWeatherNeitherPassesForANarrowLinkNorHidesOne(t *testing.T) {
-	for dry, want := range map[int]Pace{0: Usual, 3: Slow} {
-		holder, _ := pacedPair(t)
-		wet := holder.Neighbors[dry:]
-		for _, n := range wet {
-			holder.states(n, 1400*time.Millisecond, 600*time.Millisecond)
-		}
-		wet[0].Slowed = true
-		if holder.reviewPaces(); !slices.Equal(pacesOf(holder, wet[:2]), []Pace{Narrow, want}) {
-			t.Errorf("beside %d dry neighbors, the paces are %v", dry, pacesOf(holder, wet))
-		}
 	}
 }
 

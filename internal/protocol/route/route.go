@@ -26,8 +26,8 @@ import (
 const (
 	// maxHops backs up the rule that each hop gets strictly closer.
 	maxHops = 24
-	// repeatsKept is how many queries of a crowd can come between one and its repeat, under jitter.
-	repeatsKept = 128
+	// repeatsKept is plenty, since a repeat leaves right behind the first.
+	repeatsKept = 16
 )
 
 // Parts are the layers that routing works with.

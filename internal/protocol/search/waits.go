@@ -61,7 +61,7 @@ func (w waits) routeTakes(s *search) base.Time {
 // rest is the least time between a keeper's calls. It is about what their subject needs to answer each neighbor once,
 // so the load on its link grows neither with the crowd nor with retries.
 func (w waits) rest(id skipplus.ID) base.Time {
-	if n := w.Table.Neighbors.Find(id); n != nil && n.SendsSlowly() && n.Cost() > base.UsualCost && w.Table.Shielded(id) {
+	if n := w.Table.Neighbors.Find(id); n != nil && n.Cost() > base.UsualCost && w.Table.Shielded(id) {
 		return max(w.Table.Rest(id), min(n.Cost()-n.RoundTrip(), longestRest))
 	}
 	return w.Table.Rest(id)
