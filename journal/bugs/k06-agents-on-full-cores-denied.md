@@ -38,6 +38,9 @@ Over five seeds, denials went from 5 to 3 at 99%, and from 339 to 260 at 99.5%. 
 **Stated stalls.** A gateway now [states the stall that it expects](../busy-or-starved.md), and any sign of starvation nearby gains every suspect a second or more. So only a stall of over 2.3 s with no warning anywhere is denied sooner than on 0.5.0.
 Giving that second to every lone suspect was tried, and slowed storms. Over four seeds, and together with other changes to the core, denials went from 4 to 0 at 99%, and from 272 to 50 at 99.5%.
 
+**Since the rules for [slow machines](../slow-machines.md).** A loop no longer starves its own gateways, which took evictions of the living in deep overload from 34 and 44 to 0, 1 and 1.
+But beside runaway processes, three runs of five evicted the living, and one had four denials. The build before passed both of its runs.
+
 **Priority.** The service and the agent now [take priority](../long-silences.md#priority-and-the-start) over ordinary programs. That cannot help against a virtual machine's host.
 
 **Two runs that cannot be told apart.** Take a gateway G that has had every turn on time, and a time T. In run A, G crashes at T. In run B, it gets no turn from T to T + W, and then goes on.
@@ -45,4 +48,4 @@ In both, G sends nothing in that time, so all others receive the same datagrams 
 Its kernel could tell a crash by "port unreachable", but not a power cut, and a stalled virtual machine's is silent too. A longer wait only moves W, for every death. None is added.
 
 **Test.** `TestStarvedMachinesInAStormAreNeitherDeniedNorEvicted` passes. `TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp` is expected to fail.
-On seeds 1 to 10, with waits of 5 to 7 s for a turn, seven had one to four refusals, and two of those also had denials: one and four.
+On seeds 1 to 8, four had three to five refusals, with waits of 5 to 6 s for a turn. One of those also had two denials.

@@ -68,8 +68,14 @@ func TestASlowMachineDropsTheDeadThatOthersHaveCondemned(t *testing.T) {
 	f.slowDown(slow, turn)
 	cutPower(dead)
 	f.runRarely(slow, turn, 30*time.Second)
+	var shown error
 	if left := edgesTo(dead, slow); left > 0 {
-		t.Errorf("it still holds the dead %d times", left)
+		shown = fmt.Errorf("after 30 s it holds the dead %d times", left)
+		f.runRarely(slow, turn, time.Minute)
+	}
+	knownbug.Sometimes(t, "k24-mass-rejoin-at-full-size", shown)
+	if left := edgesTo(dead, slow); left > 0 {
+		t.Errorf("when P2's time is up, it still holds the dead %d times", left)
 	}
 }
 

@@ -15,8 +15,16 @@ import (
 // Two dozen gateways share a hundredth of a core, so they wait for seconds, as real agents beside a runaway process did.
 func TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp(t *testing.T) {
 	t.Parallel()
+	var shown error
+	for seed := uint64(1); seed <= 8 && shown == nil; seed++ {
+		shown = playWithAlmostNoProcessor(t, seed)
+	}
+	knownbug.Always(t, "k06-agents-on-full-cores-denied", shown)
+}
+
+func playWithAlmostNoProcessor(t *testing.T, seed uint64) error {
 	const stolen = 0.99
-	s, err := generate.New("starved", 100, 1)
+	s, err := generate.New("starved", 100, seed)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -25,7 +33,7 @@ func TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp(t *testing.T) 
 			s.Faults[i].Share = stolen
 		}
 	}
-	part, summary, err := RunInMemory(t.Context(), s, Options{Settings: Settings{Seed: 1}})
+	part, summary, err := RunInMemory(t.Context(), s, Options{Settings: Settings{Seed: seed}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,11 +44,10 @@ func TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp(t *testing.T) 
 	if r.ViolationKinds[judged.Wrong] > 0 {
 		t.Error(r.Summary())
 	}
-	var shown error
 	if denied, refused := r.ViolationKinds[judged.Denial], r.ViolationKinds[judged.Refusal]; denied+refused > 0 {
-		shown = fmt.Errorf("%d denials and %d refusals, with waits of up to %s for a turn", denied, refused, summary.Load.LongestStall.Round(time.Millisecond))
+		return fmt.Errorf("seed %d: %d denials and %d refusals, with waits of up to %s for a turn", seed, denied, refused, summary.Load.LongestStall.Round(time.Millisecond))
 	}
-	knownbug.Always(t, "k06-agents-on-full-cores-denied", shown)
+	return nil
 }
 
 // Repair fills each core for some seconds. Without care, the traffic that lag causes keeps it full.
