@@ -94,15 +94,6 @@ func (t Trial) lag() base.Time { return t.c.Lag + t.statedLag() }
 
 func (t Trial) statedLag() base.Time { return min(period(t.w.said.lag), base.MaxLag) }
 
-// lagGap is the least time between tries, which would only pile up in a socket. It does not hold up the few that a verdict
-// still needs once the stall has been waited out, here or by another, or the lag would count again at each of them.
-func (t Trial) lagGap() base.Time {
-	if t.w.condemned || t.w.Accused() && t.c.Now >= t.silentSince() && t.seen().closed < closingTries {
-		return 0
-	}
-	return t.lag() / 2
-}
-
 // stall is how long it may fail to answer for want of a processor: what it has stated, or what others show of a machine that it may share with them.
 func (t Trial) stall() base.Time {
 	// What it stated may be long over, unless another expects as much.
