@@ -15,8 +15,10 @@ The cells count the runs that denied the living.
 | 5aeb6939 | 92000000, 93000000 | 4 of 5,500 | 0 of 1,300 | 0 of 1,300 | 0 of 1,157 |
 | 86a394b1, and a draft of it | 94000000, 96000000, 97000000, 98000000 | 0 of 1,521 | 0 of 1,400 | 0 of 1,371 | 0 of 750 |
 | 70009cd0 merged with 677e9c62 | 99000000, 100000000 | 1 of 2,828 | 1 of 1,900 | 0 of 1,500 | 0 of 500 |
+| 60ea3d99 | 101000000 | 7 of 4,200 | 3 of 1,500 | 0 of 1,500 | 0 of 744 |
+| 75385b86 | 102000000 | 3 of 1,800 | 3 of 1,000 | 0 of 967 | 0 of 360 |
 
-All five wide runs are [merges of a pair](bugs/n-pair-merged-by-a-restart.md). About 1.3% of the wide runs had a refusal, and 8% of `bridges`.
+The first five wide runs are [merges of a pair](bugs/n-pair-merged-by-a-restart.md). The last ten are merges too, and were not traced. About 1.3% of the wide runs had a refusal, and 8% of `bridges`.
 
 **Fresh seeds say little.** While 3,757 aimed runs denied nobody, four known cases each denied in 1 replay of 10. A hard fleet is drawn seldom, and then denies only with bad luck.
 Forty replays of each old case found more than all the searches, for a tenth of the time.
@@ -24,6 +26,20 @@ Forty replays of each old case found more than all the searches, for a tenth of 
 Of the scoreboard's 32 denials in 800 replays, 30 were three cases that are expected to fail: [a tie that nobody hears](bugs/k04-fleets-whose-only-tie-is-blocked.md), and two of the pair. The other two were the first two cases below.
 
 The older leads `walls` 100191, 100251, 100255, 700108 and 69115600024 denied in none of 24 replays each. `bridges` 8830106 still did, and is `narrow-bridge-among-poor-links`.
+
+## The last two commits deny more
+
+`walls` denied in 6 of their 2,500 runs, against 1 of 4,600 before. These seeds were picked for failing on the newer code, which favors the older.
+
+| Seed | Shape | Replays that deny on 5aeb6939 | On 75385b86 | Cause |
+|---|---|---|---|---|
+| 101001243 | A lasting wall grows, on good links | 0 of 12 | 5 | `onThisSide` keeps a bridge's veto off those who have echoed since the first block. Without it, 0 of 12 deny. What that would cost in refusals was not measured |
+| 101000451 | The same | 4 of 12 | 6 | Not traced |
+| 101000843 | The only way has a budget of 8 | 0 of 12 | 2 | Not traced. It passes on 86a394b1, and denies on 70009cd0 merged with 677e9c62 |
+| 102000049 and 102000301 | A bridge with that budget, and 10% loss | 0 of 6 each | 2 and 1 | Not traced |
+| 102000295 | A narrow and distant bridge | 0 of 6 | 1 | Not traced |
+
+Three wide runs also broke P1: in the cold starts 101003598, 102000100 and 102000232, a request outlasted its timeout by 1.5 s. Each passed its one run on 5aeb6939.
 
 ## Each cause, and its fix
 
