@@ -180,7 +180,7 @@ func (c *Contacts) triesFor(k *candidate, others int) uint8 {
 
 // reviewRival has a rival challenged again once the neighbor with its id has gone. A suspect may only be in a fade, and keeps its id.
 func (c *Contacts) reviewRival(k *candidate) {
-	waits := c.Twin.knownElsewhere(k.Pointer) || k.waited && c.candidates.onProbation(k.ID)
+	waits := c.candidates.knownElsewhere(k.Pointer) || k.waited && c.candidates.onProbation(k.ID)
 	if c.table.Neighbors.Find(k.ID) == nil && !waits || k.dueAt <= c.self.Now {
 		k.on(contested)
 		k.dueAt, c.candidates.changed = c.self.Now, true

@@ -81,7 +81,7 @@ func (tw *Twin) awaitsHolder(from *session.Sender, owed duty) bool {
 	if k := tw.candidates.find(from.Pointer); k != nil && k.waited {
 		until = min(until, k.waitsUntil)
 	}
-	if now >= until || !tw.knownElsewhere(from.Pointer) && !tw.candidates.onProbation(from.ID) {
+	if now >= until || !tw.candidates.knownElsewhere(from.Pointer) && !tw.candidates.onProbation(from.ID) {
 		return false
 	}
 	k := tw.putOff(from, owed, until)
@@ -90,15 +90,9 @@ func (tw *Twin) awaitsHolder(from *session.Sender, owed duty) bool {
 }
 
 // knownElsewhere reports whether a view lists an id at another address, or none lists it and a saved address for it has yet to fail its tries.
-// The gateway there may only be slower to echo. A distant view is seconds behind, and so does not count for an address that was tried in vain from here.
-func (tw *Twin) knownElsewhere(claimant wire.Pointer) bool {
-	t := tw.candidates
-	lost, _ := tw.contacts.Knocks.FindLost(claimant.ID)
-	listed := func(h overlay.Hint) bool {
-		behind := func(n *overlay.Neighbor) bool { return n.Slot == h.Holder && n.Slack() > safety.UsualRoundTrip }
-		at := t.stable.Hints.Pointer(h)
-		return at != claimant && (at != lost || !slices.ContainsFunc(tw.table.Neighbors, behind))
-	}
+// The gateway there may only be slower to echo.
+func (t *table) knownElsewhere(claimant wire.Pointer) bool {
+	listed := func(h overlay.Hint) bool { return t.stable.Hints.Pointer(h) != claimant }
 	tried := func(k *candidate) bool {
 		return k.ID == claimant.ID && k.Address != claimant.Address && k.duty == held && k.challenged()
 	}

@@ -24,12 +24,7 @@ func (o *Own) Describe(m *wire.Sync) {
 	if cost := o.pacer.Cost(); cost >= 2*base.UsualCost {
 		m.Cost = inUnits(cost)
 	}
-	m.Deaf = o.Deaf()
-}
-
-// Deaf reports whether this gateway has heard nobody for longer than a fade, though it keeps asking.
-func (o *Own) Deaf() bool {
-	return o.unansweredAt < o.self.Now-safety.Deaf-o.link.Delay()-o.self.Lag && slices.ContainsFunc(o.table.Neighbors, (*overlay.Neighbor).Doubted)
+	m.Deaf = o.unansweredAt < o.self.Now-safety.Deaf-o.link.Delay()-o.self.Lag && slices.ContainsFunc(o.table.Neighbors, (*overlay.Neighbor).Doubted)
 }
 
 // statedDelay leaves out a delay that no peer need be warned of.

@@ -15,7 +15,7 @@ const afterOwnLoss, afterOthersLoss = 3, 1
 // Only then do their verdicts allow for ARP that fails, and the routine probes of an idle gateway would take half a minute to show it.
 func (o *Own) checkLoss(samples int) {
 	if !o.mostlyBlocked() {
-		o.speech.lostBefore, o.speech.lostAt, o.speech.answered = o.speech.lostAt, o.self.Now, 0
+		o.speech.lostBefore, o.speech.lostAt = o.speech.lostAt, o.self.Now
 	}
 	if !o.self.Joined || o.toldLoss || o.lossIsUsual() || o.pacer.Loss() >= peer.HeavyLoss {
 		return

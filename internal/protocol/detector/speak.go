@@ -15,8 +15,6 @@ const (
 	askAfter, speakAfter = time.Second, 1600 * time.Millisecond
 	// speakEvery leaves room for so many words within a verdict that loss cannot take them all.
 	speakEvery = 3 * peer.TryGap / 2
-	// At 30% loss each way, cleanTries in a row are answered once in 300 times.
-	cleanTries = 8
 )
 
 // speech is the state of a gateway that speaks up.
@@ -24,15 +22,6 @@ type speech struct {
 	heardAt, spokeAt base.Time
 	// The last two tries to or from this gateway that were lost were seen to be at lostBefore and lostAt.
 	lostBefore, lostAt base.Time
-	// answered counts its own tries since then, up to cleanTries.
-	answered uint8
-}
-
-// noteAnswer follows a first try that was answered. A busy gateway on a good link often loses two within seconds, but not among so few.
-func (s *speech) noteAnswer() {
-	if s.answered = min(s.answered, cleanTries-1) + 1; s.answered == cleanTries {
-		s.lostBefore, s.lostAt = base.LongAgo, base.LongAgo
-	}
 }
 
 // speakUp covers a router that has lost this gateway's link-layer address, as loss makes it do. What the gateway sends still

@@ -7,13 +7,10 @@ import (
 
 // Adopt takes in another gateway's verdict, whose trial has lasted so long. That counts as this gateway's own
 // if it gave the neighbor all the allowance that is known here, and there was no word of it here meanwhile.
-func (t Trial) Adopt(waited wire.Span, brief bool) {
+func (t Trial) Adopt(waited wire.Span) {
 	w := t.w
 	w.Report()
 	needs := w.WordTakes()
-	if brief {
-		needs = w.usualWordTakes()
-	}
 	if waited == 0 {
 		waited = wire.SpanOf(needs) // an ordinary trial of the last release
 	}
@@ -25,7 +22,7 @@ func (t Trial) Adopt(waited wire.Span, brief bool) {
 	}
 	switch lasted := min(waited.Duration(), t.c.Now-max(w.heardAt, w.excusedUntil)); {
 	case lasted >= needs:
-		w.condemned, w.waited, w.brief = true, min(waited, wire.SpanOf(lasted)), brief
+		w.condemned, w.waited = true, min(waited, wire.SpanOf(lasted))
 	case w.Accused() && !w.indirect():
 		w.evidence.firstCallAt = min(w.evidence.firstCallAt, t.c.Now-lasted) // the witnesses have been trying since then
 	}

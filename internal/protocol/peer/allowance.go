@@ -12,20 +12,19 @@ type said struct {
 	deaf, fragile, flooded                 bool
 	// steady: ARP adds nothing to its fades. steadyWays: nor to those of its neighbors, of which any may be the only way to it.
 	steady, steadyWays bool
-	pledge             bool
 }
 
 // allowanceOf reads a Sync. Only one to a neighbor tells of the ways.
 func allowanceOf(m *wire.Sync, deaf bool) said {
 	return said{
 		slack: m.Slack, lag: m.Lag, stall: m.Stall, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded,
-		steady: m.Steady, steadyWays: m.SteadyWays, pledge: m.Pledge,
+		steady: m.Steady, steadyWays: m.SteadyWays,
 	}
 }
 
 // check is zero for the zero allowance.
 func (a *said) check() (sum uint16) {
-	for i, set := range [...]bool{a.steady, a.steadyWays, a.pledge} {
+	for i, set := range [...]bool{a.steady, a.steadyWays} {
 		if set {
 			sum |= 1 << i
 		}

@@ -21,9 +21,6 @@ func (w *Watch) Heard(now base.Time, counter uint32, answers bool) {
 	w.excuse(now)
 }
 
-// Deaf reports whether it has just said that it hears nobody.
-func (w *Watch) Deaf(now base.Time) bool { return w.said.deaf && now-w.heardAt < safety.ResolveEvery }
-
 // Chatters reports whether it has sent Syncs long after it should have echoed.
 func (w *Watch) Chatters() bool {
 	return w.Probing() && !w.Hindered() && w.heardAt > w.challenge.FirstAt+w.EchoTakes()+safety.ResolveEvery

@@ -39,10 +39,10 @@ func TestAVerdictComesNoSoonerThanItsEvidence(t *testing.T) {
 		}), safety.FloodExcuse + safety.LongestFade},
 		"another's verdict on one that has said that it lags": {once(0, func(w *Watch, c *Conditions) {
 			w.Synced(c.Now-time.Minute, &wire.Sync{Lag: uint8(NotableLag / wire.SlackUnit)})
-			c.Trial(w).Adopt(0, false)
+			c.Trial(w).Adopt(0)
 		}), safety.LongestFade},
 		"another's verdict, and then its own Sync": {once(0, func(w *Watch, c *Conditions) {
-			c.Trial(w).Adopt(0, false)
+			c.Trial(w).Adopt(0)
 			w.Synced(c.Now, &wire.Sync{})
 		}), safety.LongestFade},
 	} {

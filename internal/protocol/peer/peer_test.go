@@ -85,7 +85,7 @@ func (t *trial) judge(c *Conditions) (over bool) {
 // adopt takes in another's verdict as the challenge begins.
 func (t *trial) adopt(waited base.Time) {
 	other := calm(t.watch)
-	other.Adopt(wire.SpanOf(waited), false)
+	other.Adopt(wire.SpanOf(waited))
 	t.watch = *other.w
 }
 

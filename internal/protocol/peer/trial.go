@@ -34,8 +34,6 @@ type evidence struct {
 	firstCallAt, calledAt base.Time
 	// helperTakes is the round trip to the slowest of them that is waited for.
 	helperTakes base.Time
-	// vetoedFor is how long after its first missed try the last veto on it ends.
-	vetoedFor base.Time
 	ways
 	// reprieved: a witness has come back from a fade. Others have yet to be told to wait for reprieve.
 	reprieved bool

@@ -21,7 +21,7 @@ func TestAVerdictWaitsForTheWorstOfFewWays(t *testing.T) {
 			w.HeardIndirectly()
 		}
 		if c.Now > began+time.Second {
-			c.Trial(w).Adopt(0, false)
+			c.Trial(w).Adopt(0)
 		}
 	}
 	for name, test := range map[string]struct {
@@ -48,7 +48,7 @@ func TestAnothersVerdictDoesNotWaitForTheNextOfManySlowTries(t *testing.T) {
 	trial.each = func(w *Watch, c *Conditions) {
 		c.Narrow = true
 		if c.Now == began+toldAt {
-			c.Trial(w).Adopt(0, false)
+			c.Trial(w).Adopt(0)
 		}
 	}
 	if got, at := trial.run(); got != Dead || at > toldAt+20*ms {

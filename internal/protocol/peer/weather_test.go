@@ -36,7 +36,7 @@ func TestAShortVerdictHoldsOnceTheTriesFromHereHaveOutlastedTheSilence(t *testin
 	trial.watch.said = said{steady: true, steadyWays: true, loss: 15}
 	trial.each = func(w *Watch, c *Conditions) {
 		if c.Now == began+told {
-			c.Trial(w).Adopt(wire.SpanOf(2*time.Second), false)
+			c.Trial(w).Adopt(wire.SpanOf(2 * time.Second))
 		}
 	}
 	state, at := trial.run()

@@ -19,5 +19,6 @@ func (p parts) endOf(s *search, w *waiter) base.Time {
 	if s.role != origin || p.Self.Lag == 0 {
 		return w.deadline
 	}
-	return w.deadline - min(leavingTurns*p.Self.SteadyLag(), (w.deadline-w.since)/leadShare, longestLead)
+	lead := min(leavingTurns*p.Self.SteadyLag(), (w.deadline-w.since)/leadShare, longestLead)
+	return w.deadline - max(lead, 0) // junk must not put a deadline off
 }

@@ -159,18 +159,5 @@ func (p *Place) Acknowledge() {
 // Contested reports whether some in range may still hold this id at another address. No wait makes up for their consent.
 func (p *Place) Contested() bool {
 	withholds := func(n *overlay.Neighbor) bool { return !n.InOrder() }
-	return p.Contacts.Twin.Contested() && (p.Obstructed() || p.Contacts.Wanting() || slices.ContainsFunc(p.Table.Neighbors, withholds)) && !p.mostConsent()
-}
-
-// mostConsent reports whether many acknowledged gateways hold this one, and few do not. Each of the many has had a verdict
-// on the other address, which waited for word through the few. Those are then only slow, or in trouble of their own.
-func (p *Place) mostConsent() bool {
-	const many, forEachOther = 8, 4
-	count := 0
-	for _, n := range p.Table.Neighbors {
-		if n.InOrder() && !n.Joining {
-			count++
-		}
-	}
-	return count >= max(many, forEachOther*len(p.obstacles))
+	return p.Contacts.Twin.Contested() && (p.Obstructed() || p.Contacts.Wanting() || slices.ContainsFunc(p.Table.Neighbors, withholds))
 }

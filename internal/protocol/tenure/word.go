@@ -45,7 +45,7 @@ func (t *Tenure) JustLeft(id skipplus.ID) bool {
 // OnVeto takes in a veto, but for those who have just said goodbye: the word of them may be older than that.
 func (t *Tenure) OnVeto(from *session.Sender, m *wire.Veto) {
 	m.Named = slices.DeleteFunc(m.Named, func(named wire.Named) bool { return t.JustLeft(named.ID) })
-	if m.Awaited && !m.Untried {
+	if m.Awaited {
 		t.OnAwaited(m)
 	} else {
 		t.Vetoes.OnVeto(from, m, t.lostWithin)

@@ -108,7 +108,7 @@ func (v *Vetoes) reviewComplaints() {
 	proved := v.pairs(func(c *complaint) bool { return c.proved })
 	// Where all links are poor, each proof takes long. So many pleas together count as one.
 	if proved > 0 || v.pairs(func(c *complaint) bool { return c.asked && c.answeredAt != base.Never }) >= splitPairs {
-		v.noteBlock()
+		v.blockedAt = now
 	}
 	v.hasty = v.Detector.Own.Delay() >= distant && v.count(v.untried) >= splitPairs
 	// The last release sends no pleas.

@@ -128,19 +128,14 @@ func (v *Vetoes) cross(id skipplus.ID, way netip.AddrPort) *crossing {
 // misses reports whether a gateway should be a neighbor that answers, and is not.
 func (v *Vetoes) misses(id skipplus.ID) bool {
 	if n := v.Table.Neighbors.Find(id); n != nil {
-		deaf := n.Deaf(v.Self.Now) && n.Slowest() >= distant // a distant gateway hears it for seconds before it misses it, and is no bridge
-		return n.Doubted() && !n.Joining && !deaf || v.tethered(n)
+		return n.Doubted() && !n.Joining || v.tethered(n)
 	}
 	return id != v.Self.ID && v.Table.Rule().Wants(id, v.Self.BitsOf(id))
 }
 
 // tethered reports whether a neighbor answers only through a relay, while others have been lost. That relay may have no room for those.
-// Where there are many ways, a loss that came well after the relay has another cause.
 func (v *Vetoes) tethered(n *overlay.Neighbor) bool {
-	ways := v.Detector.Ways()
-	return n != nil && !n.Doubted() && ways.Relayed(n) && slices.ContainsFunc(v.leases, func(l lease) bool {
-		return l.unexplained && (ways.Few() || !v.Port.NeedsRelay(n.Address, l.missedAt-safety.Verdict))
-	})
+	return n != nil && !n.Doubted() && v.Detector.Ways().Relayed(n) && slices.ContainsFunc(v.leases, func(l lease) bool { return l.unexplained })
 }
 
 // reviewCrossings drops those that have ended, and asks for testimony where that is due.

@@ -73,7 +73,7 @@ func (v *Vetoes) onWalled(m *wire.Veto) {
 	}
 	word := wire.Veto{Lasts: m.Lasts, Walled: true}
 	for _, named := range m.Named {
-		if l := v.find(named.ID); l != nil && l.unexplained && !v.onThisSide(named.ID, m) {
+		if l := v.find(named.ID); l != nil && l.unexplained {
 			word.Age, word.Named = max(word.Age, wire.SpanOf(v.Self.Now-l.missedAt)), append(word.Named, named)
 		}
 	}

@@ -16,15 +16,11 @@ import (
 // lease is what is known here of one gateway that is missed.
 type lease struct {
 	id skipplus.ID
-	term
-	// awaiting is the term of the vetoes that only wait for a distant witness. awaited: so has a trial, here or at a neighbor.
-	awaiting term
-	awaited  bool
+	// The veto holds here until a time. The last one that was passed on ends at passedUntil.
+	until, passedUntil base.Time
 	// missedAt is the first try that it left unanswered here, if it has been presumed dead since. Otherwise it is long ago.
 	missedAt base.Time
 	address  netip.AddrPort
-	// directAt is when it last echoed directly, if it has been missed.
-	directAt base.Time
 	// sentAt is when a datagram of its last came, while this gateway was swamped.
 	sentAt base.Time
 	// unexplained: no narrow link or lag accounts for that.
@@ -34,25 +30,20 @@ type lease struct {
 	apartSince, wordUntil base.Time
 }
 
-// term is until when a veto holds here, and when the last one ends that was passed on.
-type term struct{ until, passedUntil base.Time }
-
-func (l *lease) end() base.Time { return max(l.until, l.awaiting.until) }
-
 // apart reports whether its gateway runs and should be a neighbor, but cannot be reached from here.
 func (l *lease) apart(now base.Time) bool { return l.apartSince != base.Never && now < l.until }
 
 // Names reports whether an id must not be denied.
 func (v *Vetoes) Names(id skipplus.ID) bool {
 	l := v.find(id)
-	return l != nil && v.Self.Now < l.end()
+	return l != nil && v.Self.Now < l.until
 }
 
 // All yields the ids that must not be denied.
 func (v *Vetoes) All() iter.Seq[skipplus.ID] {
 	return func(yield func(skipplus.ID) bool) {
 		for _, l := range v.leases {
-			if v.Self.Now < l.end() && !yield(l.id) {
+			if v.Self.Now < l.until && !yield(l.id) {
 				return
 			}
 		}
@@ -68,13 +59,13 @@ func (v *Vetoes) Lift(id skipplus.ID) {
 func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
 	l := v.renew(n.ID, base.LongAgo)
 	l.missedAt, l.unexplained = v.Self.Now-safety.Verdict, !n.Slowed && !v.late(n) && !v.Pacer.Slowed()
-	if l.address, l.directAt, l.awaited = n.Address, n.DirectAt, v.awaitsDistant(n); n.Probing() {
+	if l.address = n.Address; n.Probing() {
 		l.missedAt = n.Challenge().FirstAt
 	}
 	// Those who gain its range know nothing of a distant witness, so this side lodges for that one. A late trial adds no time.
 	dueAt := min(n.AwaitedUntil(v.Self.Now, false), l.missedAt+leastGrace+n.WordTakes())
-	if left := dueAt - v.Self.Now; n.Slowest() >= distant && left > 0 && !v.weak() && l.awaiting.passedUntil == base.LongAgo {
-		v.spread(&wire.Veto{Lasts: wire.SpanOf(left), Untried: true, Awaited: true, Named: []wire.Named{{ID: n.ID}}}, v.Self.ID)
+	if left := dueAt - v.Self.Now; n.Slowest() >= distant && left > 0 && !v.weak() && l.passedUntil == base.LongAgo {
+		v.spread(&wire.Veto{Lasts: wire.SpanOf(left), Untried: true, Named: []wire.Named{{ID: n.ID}}}, v.Self.ID)
 	}
 }
 
@@ -90,9 +81,9 @@ func (v *Vetoes) renew(id skipplus.ID, until base.Time) *lease {
 	l := v.find(id)
 	if l == nil {
 		if len(v.leases) >= maxLeases {
-			v.Lift(slices.MinFunc(v.leases, func(a, b lease) int { return cmp.Compare(a.end(), b.end()) }).id)
+			v.Lift(slices.MinFunc(v.leases, func(a, b lease) int { return cmp.Compare(a.until, b.until) }).id)
 		}
-		v.leases = append(v.leases, lease{id: id, term: term{until, base.LongAgo}, awaiting: term{base.LongAgo, base.LongAgo}, missedAt: base.LongAgo, sentAt: base.LongAgo, apartSince: base.Never})
+		v.leases = append(v.leases, lease{id: id, until: until, passedUntil: base.LongAgo, missedAt: base.LongAgo, sentAt: base.LongAgo, apartSince: base.Never})
 		l = &v.leases[len(v.leases)-1]
 	}
 	if l.until <= v.Self.Now {

@@ -85,8 +85,6 @@ func (v *Vetoes) lodge() {
 			continue
 		}
 		word := wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Walled: t.Walled, Bridge: t.from.Address, Age: wire.SpanOf(now - t.at), Named: []wire.Named{{ID: t.from.ID}}}
-		word.Awaited = v.hastened(t)
-		word.Untried, word.Stood = word.Awaited, v.stood(t)
 		for _, named := range t.Heard {
 			word.Named = append(word.Named, wire.Named{ID: named.ID})
 		}
@@ -94,12 +92,6 @@ func (v *Vetoes) lodge() {
 		v.spread(&word, v.Self.ID)
 		v.onWalled(&word)
 	}
-}
-
-// hastened reports whether a testimony says only that a distant gateway has yet to try its neighbors.
-func (v *Vetoes) hastened(t *testimony) bool {
-	prompt := func(named wire.Named) bool { return named.Ago.Duration() < distant }
-	return !t.Weak && !t.Unpaced && !t.Walled && !slices.ContainsFunc(t.Heard, prompt) && !slices.ContainsFunc(t.Heard, v.proved)
 }
 
 // belies reports whether another has just heard a gateway that this one has lost for no known reason.

@@ -27,7 +27,6 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.R
 	for i := range m.Named {
 		m.Named[i].Ago = wire.SpanOf(m.Named[i].Ago.Duration() + transit)
 	}
-	v.deliver(m)
 	if m.Beyond {
 		v.spreadBeyond(m, from.ID, lost)
 	} else {
@@ -64,14 +63,10 @@ func (v *Vetoes) OnEcho(n *overlay.Neighbor) {
 func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 	told := map[*overlay.Neighbor][]wire.Named{}
 	for _, named := range m.Named {
-		if v.onThisSide(named.ID, m) {
-			continue
-		}
 		heardAt, until := v.spanOf(m, named)
 		// Word that claims no hearing holds however long the silence here has lasted.
-		own := named.ID == from
-		news := !m.Untried && (own || v.isNews(named.ID, heardAt))
-		if named.ID == v.Self.ID || until <= v.Self.Now || !news && !own && (!m.Untried || !v.isNews(named.ID, base.Never)) {
+		news := named.ID == from || !m.Untried && v.isNews(named.ID, heardAt)
+		if named.ID == v.Self.ID || until <= v.Self.Now || !news && (!m.Untried || !v.isNews(named.ID, base.Never)) {
 			continue
 		}
 		id, bits := named.ID, v.Self.BitsOf(named.ID)
@@ -79,26 +74,20 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 		if !wanted {
 			held = v.holdOfStranger(until, news && !m.Bridged)
 		}
-		l, term := v.hold(id, held, m)
-		v.stayTrial(m, named)
+		l := v.renew(id, held)
 		if m.Bridged {
 			v.onBridged(id, m, from)
 		}
 		if wanted && news {
 			l.apartSince, l.wordUntil = min(l.apartSince, heardAt), max(min(l.wordUntil, l.until), until)
 		}
-		if m.Beyond || !v.passes(m, until, &term.passedUntil) {
+		if m.Beyond || !v.passes(m, until, &l.passedUntil) {
 			continue
 		}
 		for _, next := range v.nextFor(id, bits, v.ways(m, wanted), from) {
 			told[next] = append(told[next], named)
 		}
 	}
-	v.passOn(m, told)
-}
-
-// passOn sends each neighbor its part of a veto.
-func (v *Vetoes) passOn(m *wire.Veto, told map[*overlay.Neighbor][]wire.Named) {
 	for _, n := range v.Table.Neighbors {
 		if len(told[n]) > 0 {
 			word := *m
@@ -126,8 +115,7 @@ func (v *Vetoes) spanOf(m *wire.Veto, named wire.Named) (heardAt, until base.Tim
 // passes reports whether to pass on a veto that ends at a time, given the end of the last that was, which it then replaces.
 // Time in a queue is not counted, so word that went round through a weak gateway would come back as news.
 func (v *Vetoes) passes(m *wire.Veto, until base.Time, last *base.Time) bool {
-	queued := v.Pacer.Waiting(pacer.Chores) >= fewTold
-	weak := v.Pacer.Slowed() && (!m.Bridged || v.Bridging() || queued) || v.Detector.Own.Strained()
+	weak := v.Pacer.Slowed() && (!m.Bridged || v.Bridging()) || v.Detector.Own.Strained()
 	if m.Hops >= maxHops || m.Hops > 0 && weak || until < *last+safety.VetoEvery*2/3+min(v.Self.Lag, safety.VetoEvery) {
 		return false
 	}

@@ -130,7 +130,6 @@ func (v *Vetoes) excuses(since base.Time) bool {
 // testimonyFor dates each neighbor's last word back by this gateway's round trip, which that and the testimony spend on its link.
 func (v *Vetoes) testimonyFor(to netip.AddrPort) wire.Message {
 	m := &wire.Testimony{Weak: v.swamped(), Unpaced: v.unpaced(), Proved: v.hasty || v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
-	m.Stood = v.seenFor()
 	m.Walled = v.pairs(func(c *complaint) bool { return c.answeredAt != base.Never }) >= splitPairs
 	for _, n := range v.Table.Neighbors {
 		if v.SeesBlock() {

@@ -62,13 +62,8 @@ type Vetoes struct {
 	load
 	// blockedAt is when a complaint last stood proved, and bridgedAt when a veto last came that rests on such proof.
 	blockedAt, bridgedAt, bridgingUntil base.Time
-	// blockedSince is when the first of those complaints was proved, with no long pause after it.
-	blockedSince base.Time
 	// reviewedAt, pleadedAt and maydayAt are when each was last done.
 	reviewedAt, pleadedAt, maydayAt base.Time
-	// Those who are owed a pledged mayday were last sent one at pledgeKeptAt.
-	owed         []debt
-	pledgeKeptAt base.Time
 }
 
 // New returns no vetoes.
@@ -79,7 +74,6 @@ func New(parts Parts) Vetoes {
 		load:      load{swampedUntil: base.LongAgo, drownedUntil: base.LongAgo, drowningSince: base.Never},
 		stranding: stranding{strandedUntil: base.LongAgo},
 		mendedAt:  base.LongAgo, blockedAt: base.LongAgo, bridgedAt: base.LongAgo, bridgingUntil: base.LongAgo, reviewedAt: base.LongAgo, pleadedAt: base.LongAgo, maydayAt: base.LongAgo,
-		pledgeKeptAt: base.LongAgo,
 	}
 }
 
@@ -88,7 +82,6 @@ func (v *Vetoes) Review(share pacer.Share) {
 	now := v.Self.Now
 	v.testify()
 	v.mayday()
-	v.keepPledges()
 	v.reviewLoad()
 	if len(v.complaints)+len(v.crossings)+len(v.testimonies) == 0 && !v.Stranded() || !v.Pacer.MaySend(min(v.reviewedAt, now)+reviewEvery, share) {
 		return
@@ -107,7 +100,7 @@ func (v *Vetoes) Review(share pacer.Share) {
 func (v *Vetoes) Audit() {
 	now := v.Self.Now
 	v.leases = append([]lease(nil), slices.DeleteFunc(v.leases, func(l lease) bool {
-		end := max(l.end(), l.passedUntil, l.awaiting.passedUntil, max(l.missedAt, l.sentAt)+safety.LongestVeto)
+		end := max(l.until, l.passedUntil, max(l.missedAt, l.sentAt)+safety.LongestVeto)
 		return end <= now || end > now+safety.LongestVeto
 	})...)
 	for _, n := range v.Table.Neighbors {

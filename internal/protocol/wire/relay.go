@@ -96,13 +96,10 @@ type Verdict struct {
 	Boot uint64
 	// Waited is how long the witnesses had to bring word of it. Release 0.5.0 does not say.
 	Waited Span
-	// Brief: it had pledged a mayday, so no call through a distant witness was waited for.
-	Brief bool
 }
 
 func (m *Verdict) fields(c *codec) {
 	c.id(&m.ID)
 	integer(c, &m.Boot, BootBytes)
 	integer(c, &m.Waited, 1)
-	c.flags(&m.Brief)
 }

@@ -71,8 +71,6 @@ type Sync struct {
 	Suspected bool
 	// SteadyWays: the sender and all its neighbors are Steady.
 	SteadyWays bool
-	// Pledge, with Slowest: the sender will send a mayday through its distant neighbors if it misses the receiver.
-	Pledge bool
 
 	// These turn the view last sent, or with
 	// Reset an empty one, into one with this Digest. With Partial, more follows.
@@ -116,7 +114,7 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Held, m.Slowed, m.Busy, m.Suspected, m.SteadyWays, m.Pledge, m.Slowest = 0, false, false, false, false, false, 0
+		m.Held, m.Slowed, m.Busy, m.Suspected, m.SteadyWays, m.Slowest = 0, false, false, false, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		integer(c, &m.Stall, 1)
 		return
@@ -128,9 +126,6 @@ func (m *Sync) fields(c *codec) {
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)
 	integer(c, &m.Stall, 1)
-	if m.Pledge = m.Pledge && lags; lags {
-		c.flags(&m.Pledge)
-	}
 }
 
 // loadFields moves Held, Slowed and Busy as one byte.

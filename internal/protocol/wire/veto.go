@@ -10,7 +10,7 @@ import (
 type Veto struct {
 	// Lasts is that while. It counts from when each was heard.
 	Lasts Span
-	// Awaited: they have not been heard, but word of them may yet come through a slow witness. Such a veto is passed on only if it is also Untried.
+	// Awaited: they have not been heard, but word of them may yet come through a slow witness. Such a veto is not passed on.
 	Awaited bool
 	// Untried: they have not been heard either, and the one that may yet hear them is trying them. It is passed on.
 	Untried bool
@@ -21,15 +21,11 @@ type Veto struct {
 	Walled bool
 	// Age is how long the block has been known, if Beyond, and how old the testimony is, if Bridged.
 	Age Span
-	// Stood, if Bridged, is how long the block has stood at least.
-	Stood Span
 	// Bridge, if Bridged, has given the testimony.
 	Bridge netip.AddrPort
 	// Hops is how many gateways have passed it on.
 	Hops  uint8
 	Named []Named
-	// Owed are to be handed it. It is the mayday that they were pledged.
-	Owed []Pointer
 }
 
 // Named is a gateway that was heard some time ago.
@@ -45,8 +41,6 @@ func (m *Veto) fields(c *codec) {
 	integer(c, &m.Hops, 1)
 	c.named(&m.Named)
 	c.address(&m.Bridge)
-	optional(c, m.Bridged, &m.Stood, 1, 0)
-	c.pointers(&m.Owed)
 }
 
 func (c *codec) named(list *[]Named) {
@@ -80,8 +74,6 @@ type Testimony struct {
 	Proved bool
 	// Every is how often the sender can give a few.
 	Every Span
-	// Stood is how long it has seen a block.
-	Stood Span
 	Heard []Named
 }
 
@@ -89,5 +81,4 @@ func (m *Testimony) fields(c *codec) {
 	c.flags(&m.Weak, &m.Proved, &m.Unpaced, &m.Walled)
 	integer(c, &m.Every, 1)
 	c.named(&m.Heard)
-	integer(c, &m.Stood, 1)
 }

@@ -90,7 +90,6 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 	}{
 		"rare/all-who-lodge-die-as-the-way-fades":       {"k03-one-slow-way-left", 10},
 		"rare/fade-then-one-lossy-way":                  {"k03-one-slow-way-left", 100},
-		"rare/lasting-wall-grows":                       {"k36-bridge-denies-healthy-gateways", 1},
 		"rare/narrow-bridge-among-poor-links":           {"k36-bridge-denies-healthy-gateways", 4},
 		"rare/only-tie-is-deaf-and-loses-its-disk":      {"k04-fleets-whose-only-tie-is-blocked", 20},
 		"walled/bridge-has-no-neighbor-behind-the-wall": {"k36-bridge-denies-healthy-gateways", 12},

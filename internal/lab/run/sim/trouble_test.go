@@ -25,7 +25,6 @@ type troubledFleet struct {
 	fleet
 	random  *rand.Rand
 	feeders [][]*Node
-	distant []*Node
 	// spare have had no fault yet.
 	spare     []*Node
 	roundTrip map[*Node]time.Duration
@@ -48,8 +47,7 @@ type vigil struct {
 
 func (v *vigil) took() time.Duration { return v.call.Ended - v.began }
 
-// newTroubledFleet returns a fleet in which some have had long round trips for a minute. deal gives it its faults.
-func newTroubledFleet(t *testing.T, size int, seed uint64, deal func(*troubledFleet)) *troubledFleet {
+func newTroubledFleet(t *testing.T, size int, seed uint64) *troubledFleet {
 	f, nodes := newFleet(t, Settings{Seed: seed}, size)
 	f.must(f.Converge(nodes))
 	tf := &troubledFleet{
@@ -60,30 +58,27 @@ func newTroubledFleet(t *testing.T, size int, seed uint64, deal func(*troubledFl
 		count := min(8+tf.random.IntN(57), len(nodes))
 		tf.feeders, nodes = append(tf.feeders, nodes[:count]), nodes[count:]
 	}
+	var distant []*Node
 	for i := range max(3, size/100) {
 		n := tf.draw("distant")
 		tf.roundTrip[n] = []time.Duration{3000, 2200, 1500}[i%3] * time.Millisecond
 		setLink(n, farLink(tf.roundTrip[n]))
-		tf.distant = append(tf.distant, n)
+		distant = append(distant, n)
 	}
 	f.RunFor(time.Minute)
-	deal(tf)
-	return tf
-}
-
-func (tf *troubledFleet) dealTrouble() {
-	for _, n := range neighborsOf(tf.distant[0], tf.spare)[1:] {
+	for _, n := range neighborsOf(distant[0], tf.spare)[1:] {
 		tf.crash(25*time.Second, n)
 	}
-	for range max(1, len(tf.Nodes())/250) {
+	for range max(1, size/250) {
 		tf.addTroubles()
 	}
-	for _, n := range tf.Nodes() {
+	for _, n := range f.Nodes() {
 		if tf.troubles[n] != "" {
 			next := slices.IndexFunc(tf.spare, func(other *Node) bool { return other.ID() > n.ID() })
 			tf.crash(5*time.Second+time.Duration(tf.random.Int64N(int64(20*time.Second))), tf.spare[max(next, 0)])
 		}
 	}
+	return tf
 }
 
 func (tf *troubledFleet) draw(trouble string) *Node {
@@ -186,7 +181,7 @@ func (tf *troubledFleet) insist(about *Node, model *Call, limit time.Duration) *
 
 func TestTroubleOfSingleGatewaysHoldsUpNoAnswer(t *testing.T) {
 	t.Parallel()
-	tf := newTroubledFleet(t, 120, 1, (*troubledFleet).dealTrouble)
+	tf := newTroubledFleet(t, 120, 1)
 	var refused error
 	for _, v := range tf.play() {
 		if n := tf.denied(v); n != nil {
