@@ -92,3 +92,7 @@ Most of these fleets also denied as late as 9 to 13 s after the block began. Tha
 - **Renewing a merge's doubt while its tie joins** ([the patch](bugs/n-pair-merged-unplaced.patch)) took seed 92000992 from 60 of 60 to 25, and to 16 if relayed repair renews it too. It mended none of 1,000 fresh merges, whose refusals went from 13 to 15 and 21.
 - **For the small fleet's veto,** taking a returning gateway's list of neighbors for a view changed nothing, and a longer repair beside any veto left 19 of 80. Taking three losses for a shattered area left 2 of 40, but would slow every small storm.
 - **Nothing was deleted.** Searches that miss causes of 1 in 10 cannot show that a rule earns nothing.
+
+## What the release does about the last searches
+
+[Pledges](pledges.md), the rule for lasting blocks and [the early refusal](checks-own-network.md) were taken out. The five `walls` seeds and three cold starts that were new then passed.

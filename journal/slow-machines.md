@@ -82,7 +82,7 @@ We played `storm` at 1,000 on 17 loopback hosts, of which two shared a core with
 
 The victims that we traced were silent for far longer than P8 covers. Some went from prompt turns to none for 7 to 19 s, long after their machine's onset, and got 2.5 s. The patch is for those.
 The others had stated 20 s, and were condemned after 24 s. Spacing the last tries used to add seconds to that, so the first step above is the likeliest cause, and it gained little by itself.
-[A patch](slow-machines-spaced-tries.patch) undoes it. It has not been played.
+[A patch](#the-tries-are-spaced-again) undoes it. It has not been played.
 
 ## Late answers
 
@@ -94,3 +94,7 @@ That fits 19 of the 23 late answers, which were sent during the freeze. The othe
 - A machine whose turns are seconds apart still needs most of 20 s for its repair. It receives about ten times its calm traffic, over half of it tries, relayed tries and word from helpers.
 - Word of the dead that comes late through a lagging witness can still pass for a block. One verdict in 1,600 took 19 s for that.
 - Passing a query on to a keeper that has its verdict was not built. The keepers that we traced had theirs, and were vetoed by a slow neighbor's view. Ignoring such a view would deny a gateway that only this neighbor reaches.
+
+## The tries are spaced again
+
+The release undoes the rule that sent a lagging suspect's last tries without gaps, since it was the likeliest cause of the evictions beside runaway processes. The figures above were measured with that rule.

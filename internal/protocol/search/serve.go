@@ -42,12 +42,11 @@ func (ss *Searches) serve(s *search) {
 		}
 	}
 	s.waiters = slices.DeleteFunc(s.waiters[served:], func(w waiter) bool {
-		over := ss.endOf(s, &w) <= now
-		if over && s.role == origin {
+		if w.deadline <= now && s.role == origin {
 			ss.asker.noteExpiry(s)
 			ss.server.giveUp(s, w, ss.server.whyUnanswered(s))
 		}
-		return over
+		return w.deadline <= now
 	})
 	if s.role == origin {
 		ss.table.riders -= waiting - max(len(s.waiters), 1)
