@@ -18,6 +18,13 @@ But P8 says only "while one neighbor reaches it", and the target's neighbors in 
 
 **Cause.** It has not been traced. A bridge [testifies](../pleas.md) only for its own neighbors, and on such a link a plea and its answer take most of the time of a verdict.
 
+**It can last.** Two other shapes denied the living, with no mark, for half a minute or more. Neither has been traced, and the test below covers neither.
+
+| Shape | Denials in answers |
+|---|---|
+| 12 of 48 behind a bridge of 64 kbit/s in another district, blocked both ways | About 970, from the start of a block of 38 s to its end. No target was the bridge's neighbor |
+| 12 of 36, tied to the rest by one pair on healthy links, for 60 s | 200 and 264 on 75385b86, and 122 on 5aeb6939. One run of 0.5.0 had none, but gave up 285 requests against 119. Another seed had none on 5aeb6939 |
+
 **Not tried.** No fix was.
 
 **Test.** `TestNobodyBehindASlowBridgeIsDeniedAsTheBlockBegins` in protocol/search is expected to fail.
