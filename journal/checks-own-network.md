@@ -38,6 +38,8 @@ At about 60,000 datagrams a second, the check takes 1.2 cores in place of 1.75.
 
 ## A refusal needs the processor too
 
+**This was taken out again, and is [a patch](checks-own-network-lead.patch).** With it, three cold starts from garbage (101003598, 102000100 and 102000232) had a request outlast its timeout by 1.5 s. All three pass without it. We guessed at a negative lead, but ruling that out changed nothing.
+
 An origin that lags now gives a request up early: by three times its lag, but at most 400 ms and an eighth of the timeout. It goes by the lag at the end, since that may begin after the request came.
 The table above shows no gain, as hardly any agent lagged. With 330 agents on three cores, the two builds side by side on three seeds:
 
@@ -74,3 +76,15 @@ The simulator did the same once the feeders had junk among their lost peers, as 
 
 With the first change alone, on the three seeds of six that showed it, the returned watchers that took 20 s or more to be synced went from 40 to 5. Those runs also had no false proof, which may be chance.
 The scoreboard at 300 did not change. Not tried: a quicker pull of the roster on narrow links, where it waits until the link is under half full.
+
+## The whole check afterwards
+
+Each was run once, on seven cores. Simulations at the lowest priority shared those.
+
+| Agents, seed | Violations | The host took over a fifth of the cores for |
+|---|---|---|
+| 220, 615243. That is the usual density | 0 | 8 s of 545 |
+| 300, 903377 | 14,967 | 224 s of 795 |
+
+In the second, 14,621 came in the merge, while the host took over 60% of the cores. All but 14 were marked as made on a loaded machine, and none was a wrong gateway or an unexcused denial.
+Its garbage took 72 s, though the host then took little: neighbors were exact after 28 s, and most gateways stayed unsettled for 25 s more. The cores were full, and the simulations had a seventh or more of them. That is not traced.

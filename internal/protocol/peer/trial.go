@@ -34,8 +34,6 @@ type evidence struct {
 	firstCallAt, calledAt base.Time
 	// helperTakes is the round trip to the slowest of them that is waited for.
 	helperTakes base.Time
-	// vetoedFor is how long after its first missed try the last veto on it ends.
-	vetoedFor base.Time
 	ways
 	// reprieved: a witness has come back from a fade. Others have yet to be told to wait for reprieve.
 	reprieved bool
@@ -151,7 +149,7 @@ func (t Trial) triesLeft() int {
 func (t Trial) Try(self *base.Self, linkGap base.Time) uint32 {
 	w, now := t.w, t.c.Now
 	nonce := self.Try(&w.challenge)
-	gap := max(linkGap, t.lagGap())
+	gap := max(linkGap, t.lag()/2)
 	switch {
 	case w.excusedUntil > now:
 		gap = max(gap, t.wait(), min(floodedGap, w.excusedUntil-now)) // silence that counts must not go untried
