@@ -13,6 +13,13 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [roster](roster.md) | Every gateway keeps the fleet's ids: trust, merges, forgetting, and bulletins for mass joins | Stands |
 | [roster-spread](roster-spread.md) | New ids go down a tree, and a cold start builds the roster outward | Stands |
 | [cold-start](cold-start.md) | Why a full fleet could not start | Stands |
+| [last-check-0.6](last-check-0.6.md) | The last independent check on real agents | It found denials |
+| [large-searches](large-searches.md) | Rates of false denials, and their causes | Stands |
+| [pledges](pledges.md) | Quicker verdicts beside distant gateways and lasting blocks | Taken out |
+| [slow-machines](slow-machines.md) | Verdicts on machines that lose their processor | Stands, but for one rule |
+| [checks-own-network](checks-own-network.md) | What the outside check's own network did to the agents | Stands, but for one rule |
+| [crowds-in-weather](crowds-in-weather.md) | Why `storm-random` collapses | Not merged |
+| [finer-rules](finer-rules.md) | Thresholds, special cases and stored formats that the manual leaves out | Stands |
 | [full-size](full-size.md) | 60,000 gateways on 40 machines | Stands |
 | [vetoes](vetoes.md) | A doubt names the gateways that it protects | Its disputes are replaced by [pleas](pleas.md) |
 | [pleas](pleas.md) | Those who lose a gateway prove the block, and the origin calls last | Stands |
@@ -134,6 +141,7 @@ All of these stand. Their runs on earlier cores are kept as they were.
 | Page | The core of | Status |
 |---|---|---|
 | [results-0.5](results-0.5.md) | 85d0671 (release 0.5.0) | What its fixes cost |
+| [results-before-0.6](results-before-0.6.md) | Releases 0.3.0 to 0.5.0 | Figures that stood in the manual |
 | [results-0.4](results-0.4.md) | 40ca2bb (release 0.4.0) | The last runs at full size, and the causes of the misses |
 | [results-0.3](results-0.3.md) | 56ad384 (release 0.3.0) | Every late run, and the causes of the misses |
 | [baseline-0.3](baseline-0.3.md) | 8ef3dc8 | Release 0.3.0 is compared with it |

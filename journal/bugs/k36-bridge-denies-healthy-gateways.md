@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open. About 1 fresh run of `walls` in 400 denies, which is [more than before](../large-searches.md#the-last-two-commits-deny-more). So can a lasting wall that grows, on good links, and two other saved cases. Behind a slow bridge, those that it does not hold are denied in most walls.
+Status: open. [Fresh runs](../large-searches.md) of `walls` rarely deny. A wall that grows can (101000451), and so can two saved cases. Behind a slow bridge, those that it does not hold are denied in most walls.
 
 **Found by** a model checking the recorded history of real agents.
 

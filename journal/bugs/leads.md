@@ -5,7 +5,6 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - With half of the fleet on 0.5.0, `walls` 70782472 denies; it fails on 0.5.0 alone too.
 - `fades` 707827 gives up 422 requests at 1,000 gateways. The case `bridge-relays-stale-handshakes` missed its repair in 2 replays of 10. At 60,000, `loops` and `garbage` had a table wrong for a moment, 26 and 37 s after the fault.
 - With [fewer timers](../cpu-floor.md), which should change only their luck, `TestJunkPassesForWordOfASilentSeedOnlyForAMoment` and `TestTheSmallestBudgetIsRepairedAfterItsNeighborsDieAndMove` fail.
-- In the wide seeds 101003598, 102000100 and 102000232, all cold starts, a request outlasts its timeout by 1.5 s.
 - Wide seed 99002397 has a watch that stays unsynced for a minute.
 - `storm-random` seed 691153 gives up 98,471 requests at 1,000 gateways. `links-random` 850002 and 850004 each break P4 or P9 about 30 times, mostly with ranges on long paths. `fernlab jams` seeds 831030, 831057, 831062 and 832048 take 19 to 36 s to recover.
 - `fernlab bench` gives 6,328 lookups for a CPU-second at `375eaa49`, against 9,784 on 0.5.0.

@@ -25,6 +25,6 @@ But P8 says only "while one neighbor reaches it", and the target's neighbors in 
 | 12 of 48 behind a bridge of 64 kbit/s in another district, blocked both ways | About 970, from the start of a block of 38 s to its end. No target was the bridge's neighbor |
 | 12 of 36, tied to the rest by one pair on healthy links, for 60 s | 200 and 264 on 75385b86, and 122 on 5aeb6939. One run of 0.5.0 had none, but gave up 285 requests against 119. Another seed had none on 5aeb6939 |
 
-**Not tried.** No fix was.
+**Tried.** [Two cures](../large-searches.md) for the short form held answers about the dead for about 11 s. None was tried for the lasting form.
 
 **Test.** `TestNobodyBehindASlowBridgeIsDeniedAsTheBlockBegins` in protocol/search is expected to fail.
