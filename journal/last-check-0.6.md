@@ -4,7 +4,7 @@ A model that wrote none of the code held real agents to the brief and the manual
 
 ## Verdict
 
-**The check is not clean.** Commit 75385b86 had 29 runs with 126,889 requests. A later change to stalls, in protocol/peer, was not checked.
+**The check is not clean.** Commit 75385b86 had 29 runs with 126,889 requests. The core changed afterwards, in 4278bc04 and 60c158dd, which took out pledges. That code was not checked.
 
 - No answer gave a wrong gateway, address or profile. No retirement, revocation or event was lost.
 - **Running gateways were denied 1545 times with no excuse,** all [across a block with one way through](bugs/n-slow-bridge-is-heard-too-late.md), and most with no mark. That bug is open. In onelink 30, one run of 0.5.0 denied nobody.
