@@ -142,3 +142,25 @@ These were written before the machines were borrowed.
 
 10. Do `storm`, `rejoin`, `partition`, `loops` and `garbage` keep every promise at 60,000 on the final code? Each is played once, with seeds 54121 to 54125, on 150 machines of 4 cores as before.
 11. Does `trial-outside` hold on the utility's own rig, 1,000 one-core machines with 60 gateways each, with real cuts and power loss? It is played once, with seed 54131, unless one of those five gives a wrong answer or collapses.
+
+**Three of the five do. `storm` and `rejoin` broke promises, and both denied living gateways.** All are of ecda2c3d, and they cost 178 core-hours.
+
+| Run | Cold start, s | Gave up | Storm p99, s | Exact again, s | Join p99, s | Living evicted | GB | Broken |
+|---|---|---|---|---|---|---|---|---|
+| `storm` 54121 | 35.5, and two machines not in 42 | 11 of 956,000 | 5.4 | 9.7; 5.6 | 9.6 | 798 | 6.6 | P8 (1 false denial), P1 (1 late) |
+| `rejoin` 54122 | 26.5 | 9,569 of 2,970,000 | 10 | 1.6 | 13.4 | 4,006 | 23.6 | P8 (76 false denials), P1 (6,617 late), P9 (8,404) |
+| `partition` 54123 | 29.0 | 157 of 1,600,000 | 5.2 | 6.0; 2.1 | 4.4 | 0 | 6.7 | Nothing |
+| `loops` 54124 | 23.5 | 0 of 1,151,000 | 1.2 | 35.5 | 1.8 | 1 | 4.7 | Nothing |
+| `garbage` 54125 | 33.0 | 0 of 1,000,000 | 4.0 | 32.9 | 4.3 | 0 | 8.2 | Nothing |
+
+**All 77 false denials were of gateways on one machine, the same in both runs.** Its host withheld up to 62% of its CPU in `storm` and 70% in `rejoin`, and its probes came up to 3.8 and 11.4 s late.
+The late answers that the reports list, which are 101, all came from there too. In both runs it lagged before the main fault, and tables were never exact in the calm before it.
+We did not trace whether its gateways were silent for longer than P8 covers, or where the requests that gave up came from.
+
+The report of `rejoin` counts 418 requests as denied, of which the checker calls 76 false. We did not examine the others. Its slowest join took 75 s. In `partition`, 869 denials were excused, as the overlay was rebuilding after the heal.
+
+**Most figures are worse than in the last five runs.** `rejoin` and `partition` then gave up nothing, and no run had a false denial. Only `storm` gave up fewer, and it evicted 798 of the living in place of 21.
+The rig was starved too: six machines lost 30% or more of their CPU over the whole of `storm`, and one lost 61% over `partition`. With one run each, on other seeds and hosts, we cannot tell the rig from the code.
+But [the rules for slow machines](slow-machines.md#on-real-sockets-and-what-got-worse) also evicted more of the living on one machine, so they are the first suspect.
+
+**Question 11 is unanswered.** The final code came too late for it, and those denials would have ruled it out. `trial-outside` has been played on no more than 36 machines with this release.

@@ -1,13 +1,15 @@
 # The mass rejoin has not been shown at 60,000
 
-Status: open. `rejoin` now keeps every promise there on real sockets, but `storm`, in which 12,000 return at once, does not.
+Status: open. On real sockets there, the last runs of `rejoin` and of `storm`, in which 12,000 return at once, both broke promises. An earlier `rejoin` kept them all.
 
 **Found by** a model that compared the journal with the brief.
 
-**How it shows.** On 150 virtual machines of four cores, [the last two runs of `storm`](../full-size.md) gave up 55 and 4,343 requests, and had 4 and 50 late answers.
+**How it shows.** On 150 virtual machines of four cores, [the last three runs of `storm`](../full-size.md#the-final-code) gave up 55, 4,343 and 11 requests, and had 4, 50 and 1 late answers. The last also had a false denial.
+The last `rejoin` gave up 9,569, and had 76 false denials, 6,617 late answers and 8,404 refusals that break P9.
+All 77 denials were of gateways on one machine, whose host withheld up to 70% of its CPU, and whose probes came up to 11.4 s late. They have not been traced, and the rules for slow machines may have a part in them.
 
 **Cause.** Traffic [grew faster than n log n](../simulator.md#mass-joins-and-cold-starts) for the roster, which [has been redesigned](../roster-spread.md). Then [vetoes fed on lag](../busy-or-starved.md), which is mended too.
-What is left goes with machines whose hosts withheld half their CPU or more. In the worse run, 98% of the requests that gave up were about gateways on two such machines.
+What is left goes with machines whose hosts withheld half their CPU or more. In the worst `storm`, 98% of the requests that gave up were about gateways on two such machines.
 Four in five were for one popular feeder that starved and then died, so its trials probably allowed for the 20 s that it had stated.
 
 **Mended in part.** With [the rules for slow machines](../slow-machines.md), a simulated storm of 1,000 beside two of them gives up 44 requests in place of 168.
