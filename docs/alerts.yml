@@ -87,7 +87,7 @@ groups:
           summary: "{{ $labels.instance }} cannot be found. Run 'fernmoor status' there for the cause."
 
       - alert: FernmoorTrouble
-        expr: last_over_time(fernmoor_warning{code=~"isolated|revoked|silent_seed|exposed_secret|unreachable_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget"}[10m]) == 1
+        expr: last_over_time(fernmoor_warning{code=~"isolated|revoked|silent_seed|exposed_secret|bad_file|unreachable_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget"}[10m]) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -105,11 +105,17 @@ func TestAStolenGatewayIsLockedOutAndItsReplacementJoins(t *testing.T) {
 	fleet[0].await(t, "GET /v1/status", "", `"code":"retired_key","peer":"`+stolen.Listen+`"`)
 }
 
-func TestASecretThatAllCanReadIsWarnedOf(t *testing.T) {
-	t.Parallel()
+// openFolder returns one that only its own mode keeps others out of.
+func openFolder(t *testing.T) string {
 	dir, err := os.MkdirTemp("/tmp", "open") //nolint:usetesting // The test's own folder lies in one that is closed to others.
 	must(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir
+}
+
+func TestASecretThatAllCanReadIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	dir := openFolder(t)
 	p := &process{dir: dir}
 	file, err := os.Create(p.path("key"))
 	must(t, err)

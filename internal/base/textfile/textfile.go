@@ -14,7 +14,7 @@ import (
 // MaxBytes bounds a file, so that a wrong path is refused quickly.
 const MaxBytes = 1 << 20
 
-// Read returns a file's text, with LF line ends.
+// Read returns a file's text, with LF line ends. It may be several files joined, each with its byte order mark.
 func Read(path string) (string, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -28,7 +28,7 @@ func Read(path string) (string, error) {
 	if len(text) > MaxBytes {
 		return "", fmt.Errorf("%s is larger than the limit of %d bytes", path, MaxBytes)
 	}
-	return UnixLines(string(text)), nil
+	return strings.ReplaceAll(UnixLines(string(text)), "\n\ufeff", "\n"), nil
 }
 
 // Decode honors and removes a byte order mark, as Windows tools write.

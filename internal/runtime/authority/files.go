@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
@@ -34,21 +35,14 @@ const (
 
 const certificateBlock, keyBlock, requestBlock = "CERTIFICATE", "PRIVATE KEY", "CERTIFICATE REQUEST"
 
-// parseBlocks returns those whose type ends so. The decoder skips a damaged block, which must not pass for a shorter file.
-func parseBlocks(text, kind string) (blocks []*pem.Block, err error) {
-	found := 0
-	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
-		if found++; strings.HasSuffix(block.Type, kind) {
-			blocks = append(blocks, block)
-		}
+// parseBlocks returns those whose type ends so.
+func parseBlocks(text, kind string) ([]*pem.Block, error) {
+	blocks, err := textfile.PEMBlocks(text)
+	blocks = slices.DeleteFunc(blocks, func(block *pem.Block) bool { return !strings.HasSuffix(block.Type, kind) })
+	if err == nil && len(blocks) == 0 {
+		err = fmt.Errorf("want PEM text with the line -----BEGIN %s-----", kind)
 	}
-	switch {
-	case found != strings.Count(text, "-----BEGIN") || found != strings.Count(text, "-----END"):
-		return nil, errors.New("it is damaged or cut short")
-	case len(blocks) == 0:
-		return nil, fmt.Errorf("want PEM text with the line -----BEGIN %s-----", kind)
-	}
-	return blocks, nil
+	return blocks, err
 }
 
 func parseCertificates(text string) (certificates []*x509.Certificate, err error) {

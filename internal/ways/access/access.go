@@ -45,6 +45,23 @@ func (c Caller) Covers(r fernmoor.Range) bool {
 	return c.Within == nil || c.Within.Contains(r.From) && c.Within.Contains(r.To)
 }
 
+// Clip returns the parts of some spans that lie within the caller's prefix.
+func (c Caller) Clip(spans []fernmoor.Span) []fernmoor.Span {
+	if c.Within == nil {
+		return spans
+	}
+	clipped := spans[:0:0]
+	for _, s := range spans {
+		if s.From, s.To = max(s.From, c.Within.From), min(s.To, c.Within.To); s.From <= s.To {
+			clipped = append(clipped, s)
+		}
+	}
+	return clipped
+}
+
+// Excludes reports whether an id lies beyond the caller's prefix.
+func (c Caller) Excludes(id fernmoor.ID) bool { return c.Within != nil && !c.Within.Contains(id) }
+
 // List has the callers by the hashes of their tokens.
 type List map[[sha256.Size]byte]Caller
 
@@ -69,27 +86,6 @@ func NewLine(name string, role Role, prefix, expires string) (token, line string
 		err = fmt.Errorf("%s has passed", expires)
 	}
 	return token, strings.Join(fields, " ") + "\n", err
-}
-
-// Parse reads the file's content. '#' starts a comment. With no line, nobody is let in.
-func Parse(text string) (List, error) {
-	list, names := List{}, map[string]bool{}
-	for i, line := range strings.Split(text, "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		fields := strings.Fields(line)
-		if len(fields) == 0 {
-			continue
-		}
-		c, hash, err := parseFields(fields)
-		if _, repeated := list[hash]; err == nil && (repeated || names[c.Name]) {
-			err = fmt.Errorf("the name %q or its token is there twice", c.Name)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", i+1, err)
-		}
-		list[hash], names[c.Name] = c, true
-	}
-	return list, nil
 }
 
 // parseFields quotes nothing that could be a token in the wrong place.

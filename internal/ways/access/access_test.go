@@ -1,6 +1,8 @@
 package access
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -33,4 +35,33 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestOnlyGoodLinesGrant(t *testing.T) {
+	lines := strings.NewReplacer("A", fmt.Sprintf("%x", sha256.Sum256([]byte("a"))), "B", fmt.Sprintf("%x", sha256.Sum256([]byte("b"))), "|", "\n")
+	for text, want := range map[string]string{
+		"stray|a read A|stray|b read B":            "ab",
+		"a read A prefix=|b read B":                "b",
+		"a read A expires=|b read B":               "b",
+		"a read A prefix 0/8|b read B":             "b",
+		"a read A|prefix=0/8|b read B":             "b",
+		"b read B|a read A| expires=2020-01-01":    "b",
+		"b read B|a read|A prefix=0/8":             "b",
+		"a read A|a read A":                        "a",
+		"a read A|a read B":                        "a",
+		"a operate A|a read A|a operate A":         "",
+		"a read A|b read B|c read A prefix=0/8":    "b",
+		"a read A prefix=0/8|a read A prefix=0/16": "",
+	} {
+		list, err := Parse(lines.Replace(text))
+		got := ""
+		for _, token := range []string{"a", "b"} {
+			if _, found := list.Find(token); found {
+				got += token
+			}
+		}
+		if got != want || err == nil {
+			t.Errorf("%q lets in %q, want %q and an error: %v", text, got, want, err)
+		}
+	}
 }

@@ -68,7 +68,7 @@ func (a *agent) start(settings *config.Settings) error {
 	if err != nil {
 		return err
 	}
-	if a.secrets, err = loadSecrets(settings); err != nil {
+	if a.secrets, err = loadSecrets(settings, gateways, a.log); err != nil {
 		return err
 	}
 	a.scale = scaleOf(settings, len(gateways))

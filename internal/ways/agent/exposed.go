@@ -6,32 +6,18 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-
-	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 const othersRead, othersEnter fs.FileMode = 0o004, 0o001
 
-// checkModes logs each secret whose mode lets all users read it. That is a standing warning only if no folder above keeps them out.
-func (s *secrets) checkModes(log *slog.Logger) {
-	exposed := false
-	for _, file := range s.files {
-		path := file.paths[len(file.paths)-1]
-		loose := allows(path, othersRead) && !isPipe(path)
-		if loose && !file.loose {
-			log.Warn("the "+file.what+" is marked readable by all users: run 'chmod o=' on it", "path", path)
-		}
-		file.loose, exposed = loose, exposed || loose && inOpenFolder(path)
+// checkMode logs a secret whose mode lets all users read it. That is a standing warning only if no folder above keeps them out.
+func (f *secretFile) checkMode(log *slog.Logger) {
+	path := f.paths[len(f.paths)-1]
+	loose := allows(path, othersRead) && !isPipe(path)
+	if loose && !f.loose {
+		log.Warn("the "+f.what+" is marked readable by all users: run 'chmod o=' on it", "path", path)
 	}
-	s.exposed.Store(exposed)
-}
-
-func (s *secrets) troubles() []base.Warning {
-	if s.exposed.Load() {
-		return []base.Warning{{Code: node.WarnExposedSecret}}
-	}
-	return nil
+	f.loose, f.exposed = loose, loose && inOpenFolder(path)
 }
 
 // allows is false on Windows, where modes do not say who may read.

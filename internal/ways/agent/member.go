@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/loops"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/ways/config"
@@ -41,7 +42,7 @@ func (a *agent) startMembers(gateways []config.Gateway, settings *config.Setting
 		if len(gateways) > 1 {
 			m.log, m.Node.TakeSeat = a.log.With("gateway", g.Node.ID), loops.TakeSeat
 		}
-		m.Node.Logger, m.Node.Troubles = m.log, a.secrets.troubles
+		m.Node.Logger, m.Node.Troubles = m.log, func() []base.Warning { return a.secrets.troublesOf(g.Row) }
 		a.members = append(a.members, m)
 	}
 	first := a.members[0]

@@ -12,8 +12,9 @@ import (
 
 // checkPause is the time between looks at the secrets' files and at the
 // gateway's health. Polling also follows swapped symbolic links, and needs no
-// inotify instance, of which a user has only 128.
-const checkPause = 5 * time.Second
+// inotify instance, of which a user has only 128. It leaves a change
+// the time to settle within the 5 s that the manual promises.
+const checkPause = 4500 * time.Millisecond
 
 // supervise tells systemd that the agent is ready as soon as the API serves.
 // Waiting for the join would fail the unit just when the network is down.
@@ -66,9 +67,7 @@ func (a *agent) followSecrets(ctx context.Context, hangups <-chan os.Signal, loo
 			a.secrets.reload(a.log, true)
 			a.reloadInventory()
 		case <-looks:
-			if !a.secrets.untouched() {
-				a.secrets.reload(a.log, false)
-			}
+			a.secrets.reload(a.log, false)
 		}
 	}
 }

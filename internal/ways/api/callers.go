@@ -54,7 +54,7 @@ func (h *handler) beyondRights(r *http.Request) string {
 func keepsWithin(caller access.Caller, r *http.Request) bool {
 	outside := func(text string) bool {
 		id, err := fernmoor.ParseID(text)
-		return err != nil || !caller.Within.Contains(id)
+		return err != nil || caller.Excludes(id)
 	}
 	if id, isLookup := strings.CutPrefix(r.URL.Path, "/v1/gateways/"); isLookup {
 		return !outside(strings.TrimSuffix(id, "/status"))

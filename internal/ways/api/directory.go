@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -44,7 +45,7 @@ func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 	}
 	find := h.Directory.Lookup
 	if trace {
-		find = h.Directory.Trace
+		find = h.tracerFor(r)
 	}
 	var found fernmoor.Found
 	err := h.ask(r.Context(), timeout, h.metrics.lookups, func(ctx context.Context) (err error) {
@@ -52,6 +53,16 @@ func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 		return err
 	})
 	conclude(w, err, answer.Lookup(typed, found, err))
+}
+
+// tracerFor leaves out of a path what lies beyond the caller's prefix.
+func (h *handler) tracerFor(r *http.Request) func(context.Context, fernmoor.ID) (fernmoor.Found, error) {
+	caller, _ := h.callerOf(r)
+	return func(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error) {
+		found, err := h.Directory.Trace(ctx, id)
+		found.Path = slices.DeleteFunc(slices.Clone(found.Path), caller.Excludes)
+		return found, err
+	}
 }
 
 func (h *handler) statusOf(w http.ResponseWriter, r *http.Request) {

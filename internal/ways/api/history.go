@@ -45,7 +45,9 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) {
 		events = refusedWith(errTooMany)
 	}
 	var out *bufio.Writer
+	caller, _ := h.callerOf(r)
 	for event, err := range events {
+		event.Ranges = caller.Clip(event.Ranges)
 		if err = h.streamError(r, out != nil, err); out == nil && refusesStream(r, err) {
 			fail(w, err)
 			return

@@ -86,6 +86,7 @@ func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
 		// Dark hides the list, which has been written.
 		Dark any `json:"dark,omitempty"`
 	}
+	caller, _ := h.callerOf(r)
 	next := list.write(w, "dark", func(start fernmoor.ID, limit int) ([]fernmoor.Dark, *fernmoor.ID) {
 		chunk := h.Directory.OutagePage(start, limit, list.ranges...)
 		if start != list.start {
@@ -94,7 +95,7 @@ func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
 		rest.Outage = chunk
 		return chunk.Dark, chunk.Next
 	})
-	rest.Next = next
+	rest.Next, rest.Watched = next, caller.Clip(rest.Watched)
 	endObject(w, rest)
 }
 

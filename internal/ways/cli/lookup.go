@@ -75,7 +75,11 @@ func printFound(w io.Writer, found fernmoor.Found, trace bool) error {
 		fmt.Fprintln(table, "path\tnone: it is the agent's own gateway")
 	}
 	for i, id := range found.Path {
-		fmt.Fprintf(table, "hop %d\t%s\n", i+1, id)
+		if len(found.Path) < found.Hops { // A token's prefix hides the others.
+			fmt.Fprintf(table, "hop\t%s\n", id)
+		} else {
+			fmt.Fprintf(table, "hop %d\t%s\n", i+1, id)
+		}
 	}
 	return table.Flush()
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -23,12 +22,15 @@ func newTokenCommand() *cobra.Command {
 		Example: "  fernmoor token north-crew --callers callers.txt --prefix 0102000000000000/16 > north-crew.token",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := refuseEmpty(cmd, "callers", "prefix", "expires"); err != nil {
+				return err
+			}
 			token, line, err := access.NewLine(args[0], access.Role(role), prefix, expires)
 			if err != nil {
 				return usageError(err)
 			}
 			keepFromOthers(cmd.OutOrStdout())
-			return tell(cmd, addCaller(path, line), "%s", token)
+			return addCaller(path, line, func() error { return tell(cmd, nil, "%s", token) })
 		},
 	}
 	flags := command.Flags()
@@ -40,7 +42,18 @@ func newTokenCommand() *cobra.Command {
 	return command
 }
 
-func addCaller(path, line string) error {
+// refuseEmpty is for flags that limit access, so that an unset variable in a script lifts no limit.
+func refuseEmpty(cmd *cobra.Command, names ...string) error {
+	for _, name := range names {
+		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
+			return invalid.Errorf("--%s is empty: give it a value", name)
+		}
+	}
+	return nil
+}
+
+// addCaller takes the name only once the token is printed, so that a run that has failed can be repeated.
+func addCaller(path, line string, printToken func() error) error {
 	text, err := textfile.Read(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -51,10 +64,8 @@ func addCaller(path, line string) error {
 	if _, err := access.Parse(text + line); err != nil {
 		return invalid.Errorf("%s is left as it is, since with this caller added: %w", path, err)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
-	if err != nil {
-		return err
+	if len(text+line) > textfile.MaxBytes {
+		return invalid.Errorf("%s is left as it is, since an agent reads no more than %d bytes: delete some lines", path, textfile.MaxBytes)
 	}
-	_, err = file.WriteString(line)
-	return errors.Join(err, file.Close())
+	return textfile.Append(path, line, 0o640, printToken)
 }

@@ -20,6 +20,8 @@ import (
 type Gateway struct {
 	Node      node.Config
 	Listeners []Listener
+	// CredentialsDir is empty if it has none.
+	CredentialsDir string
 	// Row is its place in the file of gateways, or zero if there is none.
 	Row int
 }
@@ -29,7 +31,7 @@ func (s *Settings) Gateways() ([]Gateway, error) {
 	if s.GatewaysFile == "" {
 		config, nodeErr := s.Node()
 		listeners, apiErr := s.Listeners()
-		return []Gateway{{Node: config, Listeners: listeners}}, cmp.Or(nodeErr, apiErr)
+		return []Gateway{{Node: config, Listeners: listeners, CredentialsDir: s.Credentials}}, cmp.Or(nodeErr, apiErr)
 	}
 	for _, name := range []string{"id", "listen", "advertise"} {
 		if s.flags.Changed(name) {
@@ -70,6 +72,7 @@ func (s *Settings) gatewayOf(row gatewayRow, common node.Config, takesFlag bool)
 	g.Node.ID, g.Node.Listen, g.Node.DataDir = row.id, row.listen, filepath.Join(s.DataDir, row.id.String())
 	g.Node.Profile.Name = cmp.Or(row.name, s.Name)
 	own := s.of(row)
+	g.CredentialsDir = own.Credentials
 	if err = own.identify(&g.Node); err != nil {
 		return g, err
 	}
