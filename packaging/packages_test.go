@@ -39,7 +39,8 @@ func TestPackages(t *testing.T) {
 
 	t.Run("refuse an upgrade that skips a release", func(t *testing.T) { testRefusals(t, deb) })
 	t.Run("replace a damaged program", func(t *testing.T) { testReinstalling(t, deb) })
-	t.Run("keep to the conventions", func(t *testing.T) { testConventions(t, dist) })
+	t.Run("keep to the conventions", func(t *testing.T) { runOnScratchMachine(t, dist, "conventions.sh") })
+	t.Run("restore and roll back by the manual", func(t *testing.T) { testManual(t, dist) })
 	t.Run("state a size that does not depend on the file system", func(t *testing.T) {
 		const sum = `dpkg-deb -c "$0" | awk '{ kib += /^d/ ? 1 : int(($3 + 1023) / 1024) } END { print kib }'`
 		run(t, "sh", "-c", `[ "$(`+sum+`)" = "$(dpkg-deb -f "$0" Installed-Size)" ]`, deb)
@@ -85,17 +86,29 @@ func testReinstalling(t *testing.T, deb string) {
 	run(t, append(unpack, deb)...)
 }
 
-// testConventions installs for real, on a machine that is a throwaway layer over this one.
-func testConventions(t *testing.T, dist string) {
-	layer := t.TempDir()
-	if err := exec.CommandContext(t.Context(), "unshare", "--mount", "--net", "testdata/scratch-machine.sh", layer, dist, "true").Run(); err != nil {
+// runOnScratchMachine has a script install for real, on a machine that is a throwaway layer over this one. Its processes end with it.
+func runOnScratchMachine(t *testing.T, dist, name string) {
+	machine := []string{"unshare", "--mount", "--net", "--pid", "--kill-child", "testdata/scratch-machine.sh", t.TempDir(), dist}
+	if err := exec.CommandContext(t.Context(), machine[0], append(machine[1:], "true")...).Run(); err != nil {
 		t.Skipf("it needs root and overlayfs: %v", err)
 	}
-	script, err := os.ReadFile("testdata/conventions.sh")
+	script, err := os.ReadFile("testdata/" + name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	run(t, "unshare", "--mount", "--net", "testdata/scratch-machine.sh", layer, dist, string(script))
+	run(t, append(machine, string(script))...)
+}
+
+// testManual runs the commands of the manual's own pages, with this package and that of 0.5.0.
+func testManual(t *testing.T, dist string) {
+	const release = "006bf82"
+	if exec.CommandContext(t.Context(), "sh", "-ec", "git cat-file -e "+release+"; command -v ip; command -v apt").Run() != nil {
+		t.Skip("it needs the history, ip and apt")
+	}
+	source := t.TempDir()
+	const build = `git -C .. archive "$1" | tar -x -C "$2"; TARGETS=$3 VERSION=0.5.0 DPKG_DEB_COMPRESSOR_TYPE=none "$2/packaging/dist.sh"; cp "$4"/*.deb "$2/dist"`
+	run(t, "sh", "-ec", build, "sh", release, source, runtime.GOARCH, dist)
+	runOnScratchMachine(t, source+"/dist", "manual.sh")
 }
 
 // earlierPackage has a program that states its version, and a wire version unless that is empty.
