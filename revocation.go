@@ -1,9 +1,6 @@
 package fernmoor
 
 import (
-	"slices"
-
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
@@ -23,20 +20,12 @@ func (g *Gateway) Revocations(start ID) (Revocations, error) {
 }
 
 // Revoke checks revocations, stores them and spreads them to the fleet. It is safe to repeat.
-// A gateway that is cut off does so too, and returns a [*RetryError], since the rest of the fleet has yet to hear.
+// It returns nil once the gateway has reached its fleet, and its neighbors have stored them too, which takes a second or two.
+// After [ErrInvalid] nothing has changed. A [*RetryError] says that they may yet take effect, as when the gateway is cut off or among the revoked.
 func (g *Gateway) Revoke(revocations ...Revocation) error {
 	entries := make([]wire.Entry, len(revocations))
 	for i, r := range revocations {
 		entries[i] = wire.Entry{Key: r.Number, Version: r.Version, Note: wire.Note(r.Signature)}
 	}
-	before := (*node.Node)(g).Status()
-	if err := (*node.Node)(g).Revoke(entries...); err != nil {
-		return err
-	}
-	if !before.Joined || slices.ContainsFunc(before.Warnings, func(w base.Warning) bool {
-		return w.Code == base.WarnIsolated || w.Code == base.WarnPartitioned || w.Code == base.WarnRevoked
-	}) {
-		return &RetryError{Reason: "this gateway has stored the revocation, but is cut off from the fleet: repeat it through another", After: retryAfter}
-	}
-	return nil
+	return (*node.Node)(g).Revoke(entries...)
 }

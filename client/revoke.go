@@ -1,26 +1,59 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
+	"sync"
+	"time"
 
 	"fernmoor.example/fernmoor/directory"
 )
 
-// Revoke is like [fernmoor.example/fernmoor.Gateway.Revoke]. It tells every agent.
-func (c *Client) Revoke(ctx context.Context, revocations ...directory.Revocation) (failures error) {
-	for _, a := range c.agents {
-		for some := range slices.Chunk(revocations, directory.MaxRevocations) {
-			ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
-			failures = errors.Join(failures, a.revoke(ctx, some))
-			cancel()
+// revokeTakes is the longest that an agent needs to ask its fleet before and after storing revocations.
+const revokeTakes = 2 * time.Minute
+
+// Revoke is like [fernmoor.example/fernmoor.Gateway.Revoke]. It tells every agent, and fails unless each confirms.
+// The error is [directory.ErrInvalid] only if none has taken any.
+func (c *Client) Revoke(ctx context.Context, revocations ...directory.Revocation) error {
+	failures, taken := make([]error, len(c.agents)), make([]bool, len(c.agents))
+	var telling sync.WaitGroup
+	for i, a := range c.agents {
+		telling.Go(func() { taken[i], failures[i] = c.revokeAt(ctx, a, revocations) })
+	}
+	telling.Wait()
+	err := errors.Join(failures...)
+	if errors.Is(err, directory.ErrInvalid) && slices.Contains(taken, true) {
+		return errors.New("some revocations may take effect, but an agent has refused others: " + strings.ReplaceAll(err.Error(), "nothing is revoked: ", ""))
+	}
+	return err
+}
+
+// revokeAt also reports whether the agent may have taken any.
+func (c *Client) revokeAt(ctx context.Context, a *agent, revocations []directory.Revocation) (taken bool, failure error) {
+	// An agent that hangs is not given as long as one that asks its fleet.
+	quick, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
+	defer cancel()
+	if _, err := a.status(quick); errors.As(err, new(silenceError)) {
+		return false, err
+	}
+	for some := range slices.Chunk(revocations, directory.MaxRevocations) {
+		ctx, cancel := context.WithTimeout(ctx, revokeTakes+c.patience())
+		err := a.revoke(ctx, some)
+		cancel()
+		if errors.Is(err, directory.ErrInvalid) {
+			return taken, err
+		}
+		if taken, failure = true, cmp.Or(failure, err); errors.As(err, new(silenceError)) {
+			break
 		}
 	}
-	return failures
+	return taken, failure
 }
 
 func (a *agent) revoke(ctx context.Context, revocations []directory.Revocation) error {

@@ -3,6 +3,7 @@ package credential
 import (
 	"cmp"
 	"crypto"
+	"crypto/ed25519"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -19,8 +20,12 @@ type Trust struct {
 	network string
 	roots   *x509.CertPool
 	// issuers has the roots, by the tags of their subjects.
-	issuers  map[[serialAt]byte]*issuer
-	revokers []PublicKey
+	issuers map[[serialAt]byte]*issuer
+	// signers are in the order of the list, which has the newest first.
+	signers  []Signer
+	revokers []*x509.Certificate
+	changing bool
+	traced   Memo
 }
 
 // NewTrust takes authorities, which may issue and revoke, and the certificates that they have issued to a [RevokerName].
@@ -39,17 +44,22 @@ func NewTrust(network string, certificates []*x509.Certificate) (*Trust, error) 
 	if len(t.issuers) == 0 {
 		return nil, errors.New("it has no authority's certificate")
 	}
+	own := map[PublicKey]bool{}
 	for _, c := range certificates {
 		key, err := PublicKeyOf(c.PublicKey)
 		if !c.IsCA {
 			if err = errors.Join(err, t.checkRevoker(c)); err != nil {
 				return nil, fmt.Errorf("the certificate of %.120q: %w", c.Subject, err)
 			}
+			t.revokers = append(t.revokers, c)
 		}
 		if err == nil {
-			t.revokers = append(t.revokers, key)
+			if t.signers = append(t.signers, Signer(key)); slices.Equal(c.Subject.OrganizationalUnit, []string{network}) {
+				own[key] = true
+			}
 		}
 	}
+	t.changing = len(own) > 1
 	return t, nil
 }
 
@@ -131,7 +141,9 @@ type Credentials struct {
 	Holder
 	Trust *Trust
 	// Chain is its certificate as it travels.
-	Chain   []byte
+	Chain []byte
+	// Issuer is the one of several trusted authorities that has issued it. Under a utility's own CA there is none.
+	Issuer  Signer
 	private crypto.Signer
 }
 
@@ -151,6 +163,11 @@ func New(trust *Trust, chain []*x509.Certificate, key crypto.Signer) (*Credentia
 	}
 	if public, _ := PublicKeyOf(key.Public()); public != c.Key {
 		return nil, errors.New("it is not for the private key beside it")
+	}
+	for _, s := range trust.signers {
+		if len(s) == ed25519.PublicKeySize && trust.changing && ed25519.Verify([]byte(s), chain[0].RawTBSCertificate, chain[0].Signature) {
+			c.Issuer = s
+		}
 	}
 	return c, nil
 }

@@ -21,6 +21,8 @@ import (
 type identity struct {
 	guard   proof.Guard
 	keyring keyring.Keyring
+	// stored is the revocations on the disk.
+	stored wire.Copy
 }
 
 // Keyring is a gateway's revocations and group key.
@@ -43,7 +45,7 @@ func (g *Gateway) wireIdentity() {
 		Rekeyed: func() { g.Reconnect(g.self.Now) },
 		Revised: id.expel,
 	}, g.config.Keys, g.config.Keyring)
-	g.config.Keyring = Keyring{}
+	id.stored, g.config.Keyring = keyring.CopyOf(g.config.Keyring.Revocations), Keyring{}
 	g.port.SetNotary(func(to netip.AddrPort, messages []byte, room int) ([]byte, *wire.Sealer) {
 		return id.guard.Notarize(to, messages, room), id.keyring.SealerFor(to, messages)
 	})
@@ -61,6 +63,20 @@ func (g *Gateway) Keyring() Keyring {
 func (g *Gateway) Revoke(now base.Time, entries ...register.Entry) {
 	g.setClock(now)
 	g.identity.keyring.Write(entries...)
+}
+
+// KeyringStored takes the driver's word that its disk has what Keyring returned, or that it has no disk. The gateway must have credentials.
+func (g *Gateway) KeyringStored(saved Keyring) { g.identity.stored = keyring.CopyOf(saved.Revocations) }
+
+// RevocationsHeld is [keyring.Keyring.Held]. The gateway must have credentials.
+func (g *Gateway) RevocationsHeld() (held wire.Copy, key wire.Key, fits bool) {
+	return g.identity.keyring.Held()
+}
+
+// CertificateAt returns the one that another gateway has last proved, or [credential.FleetKey]. This one must have credentials.
+func (g *Gateway) CertificateAt(other wire.Pointer) credential.Number {
+	number, _ := g.identity.guard.Barred(other, 0)
+	return number
 }
 
 // KeyFileAt returns a gateway that admits others with only a key file, if one is known that these would not revoke. This one must have credentials.
@@ -133,6 +149,12 @@ func (id *identity) admit(from *session.Sender, message wire.Message, unread []b
 		id.keyring.Hear(from, message)
 	}
 	return id.guard.Admit(from, message, unread, id.guard.Port.Unread())
+}
+
+func (id *identity) describe(c *wire.Condition) {
+	if id != nil {
+		c.Signers, c.Stored = id.keyring.Own.Trust.Tags(), id.stored
+	}
 }
 
 func (id *identity) release() {

@@ -86,5 +86,6 @@ func (h *hooks) Describe() wire.Condition {
 	for _, warning := range status.Warnings {
 		condition.Troubles = append(condition.Troubles, wire.Trouble{Code: string(warning.Code), Peer: warning.Peer})
 	}
+	h.identity.describe(&condition)
 	return condition
 }

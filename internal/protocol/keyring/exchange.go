@@ -166,7 +166,7 @@ func (k *Keyring) settled(m *wire.Keying) bool {
 
 // Refuse shows a gateway its revocation.
 func (k *Keyring) Refuse(to netip.AddrPort, number credential.Number) {
-	e := k.revocations.Table().Get(skipplus.ID(number))
+	e := k.revocation(number)
 	k.exchange.outbox.Post(to, &wire.Keying{Step: wire.Refusal, Weight: e.Version, Content: []byte(e.Note)})
 }
 

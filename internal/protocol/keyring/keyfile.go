@@ -11,7 +11,7 @@ import (
 
 // Lenient reports whether gateways with only a key file are admitted. The first revocation ends that.
 func (k *Keyring) Lenient() bool {
-	return len(k.fileKeys) > 0 && k.set.count == 0 && k.ring.current.Count == 0
+	return len(k.fileKeys) > 0 && k.set.count == 0 && k.ring.current.Count == 0 && !k.Revoked(credential.FleetKey)
 }
 
 // SetFileKeys replaces those. They count only while the keyring is lenient.

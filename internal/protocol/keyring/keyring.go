@@ -15,11 +15,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/register"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
-
-const topic wire.Topic = 1
 
 // Parts are the layers below.
 type Parts struct {
@@ -28,12 +25,6 @@ type Parts struct {
 	Certificates *proof.Certificates
 	// Rekeyed is told when the gateway has just become able to talk to others, and Revised when its revocations have changed.
 	Rekeyed, Revised func()
-}
-
-// Saved is what the disk keeps. A gateway that has lost it gets both from any other.
-type Saved struct {
-	Revocations register.Table
-	Key         Key
 }
 
 // set sums up the revoked numbers.
@@ -48,8 +39,9 @@ type Keyring struct {
 	// fileKeys are those of a fleet that is moving to certificates.
 	fileKeys []wire.Key
 	// filers are the last two gateways to have signed that they have some.
-	filers      [2]credential.Holder
-	revocations register.Register
+	filers             [2]credential.Holder
+	revocations, aside register.Register
+	asideSummary       register.Summary
 	// set is derived from the table that summary sums up, and last changed at changedAt.
 	set       set
 	summary   register.Summary
@@ -70,7 +62,8 @@ type Keyring struct {
 // Init readies a keyring where it lies, and gives the port its keys.
 func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	*k = Keyring{Parts: parts, fileKeys: fileKeys, public: wire.NewSealer(parts.Self.Network, []wire.Key{{}}), decoder: new(wire.Decoder)}
-	k.revocations = register.New(parts.Parts, register.Config{Topic: topic, Admits: parts.Own.Trust.Admits, Urgent: true}, saved.Revocations)
+	k.holdRevocations(saved.Revocations)
+	k.aside = register.New(parts.Parts, register.Config{Topic: asideTopic, Admits: parts.Own.Trust.Admits}, saved.Aside)
 	k.exchange = exchange{outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now, greetings: pace{base.LongAgo}, arrivals: pace{base.LongAgo}}
 	seed := k.drawSecret()
 	k.private, _ = kem.DeriveKeyPair(seed[:]) // X25519 takes any seed.
@@ -88,11 +81,17 @@ func (k *Keyring) drawSecret() (secret wire.Key) {
 }
 
 // Saved returns what to keep on disk, at no cost.
-func (k *Keyring) Saved() Saved { return Saved{k.revocations.Table(), k.ring.best()} }
+func (k *Keyring) Saved() Saved { return Saved{k.revocations.Table(), k.aside.Table(), k.ring.best()} }
 
-// Revoked reports whether a certificate is.
-func (k *Keyring) Revoked(number credential.Number) bool {
-	return k.revocations.Table().Get(skipplus.ID(number)).Version != 0
+// Held sums up the revocations. It also returns the best key, and whether that was made after just these.
+func (k *Keyring) Held() (held wire.Copy, key wire.Key, fits bool) {
+	best := k.ring.best()
+	return CopyOf(k.revocations.Table()), best.Secret, k.fits(best.KeyName)
+}
+
+// CopyOf sums up a table.
+func CopyOf(table register.Table) wire.Copy {
+	return wire.Copy{Sum: table.Summary().Sum, Weight: table.Summary().Weight}
 }
 
 // InForce is how many revocations every key that is accepted was made after.
@@ -104,21 +103,9 @@ func (k *Keyring) InForce() uint32 {
 	return count
 }
 
-// Write takes in revocations that have been checked, and spreads them.
-func (k *Keyring) Write(entries ...register.Entry) {
-	k.revocations.Write(entries...)
-	k.followTable()
-}
-
-// followTable acts on any change in the revocations.
-func (k *Keyring) followTable() {
-	if k.revocations.Table().Summary() != k.summary {
-		k.review()
-	}
-}
-
 // review derives the set, and sees to it that there is a key to seal with.
 func (k *Keyring) review() {
+	k.followHandover()
 	table, hash, before := k.revocations.Table(), sha256.New(), k.set
 	k.summary, k.set = table.Summary(), set{}
 	for e := range table.All() {
@@ -130,6 +117,9 @@ func (k *Keyring) review() {
 		k.changedAt = k.Self.Now
 		k.ring.dropNext(k.Self.Now)
 		k.exchange.lead.dueAt = min(k.exchange.lead.dueAt, k.leadDueAt())
+	}
+	if aside := k.aside.Table().Summary(); k.set != before || aside != k.asideSummary {
+		k.asideSummary = aside
 		k.Revised()
 	}
 	switch r := &k.ring; {
@@ -171,12 +161,13 @@ func (k *Keyring) changed() { k.Self.Notice(base.Event{Kind: base.EventRegisterC
 
 // Advance does what is due, and returns when it is next needed.
 func (k *Keyring) Advance() base.Time {
-	return min(k.revocations.Advance(), k.makeKey(), k.turnRing(), k.followLead(), k.send())
+	return min(k.revocations.Advance(), k.aside.Advance(), k.makeKey(), k.turnRing(), k.followLead(), k.send())
 }
 
 // Audit drops junk, and pulls the timers back into their range.
 func (k *Keyring) Audit() {
 	k.revocations.Audit()
+	k.aside.Audit()
 	k.changedAt = min(k.changedAt, k.Self.Now)
 	k.ring.audit(k.Self.Now)
 	k.exchange.audit(k.Self.Now)

@@ -69,13 +69,17 @@ func (k *Keyring) Hear(from *session.Sender, message wire.Message) {
 	if m, ok := message.(*wire.Keying); ok && m.Step == wire.Offer && (k.wants(m.Key) || m.Key.Count > k.set.count) {
 		k.noteLead(from.Address, m.Key.Set)
 	}
-	k.revocations.Hear(from, message)
+	if k.revocations.Hear(from, message); k.Own.Trust.Changing() {
+		k.aside.Hear(from, message)
+	}
 	k.followTable()
 }
 
 // Accompany adds to the datagram of a Sync. A key that is about to seal is offered again, in case every offer was lost.
 func (k *Keyring) Accompany(n *overlay.Neighbor) {
-	k.revocations.Accompany(n)
+	if k.revocations.Accompany(n); k.Own.Trust.Changing() && k.asideSummary.Len > 0 {
+		k.aside.Accompany(n)
+	}
 	if !k.Self.Joined && k.seeksFilers() {
 		k.greet(n.Address, wire.Hello)
 	}

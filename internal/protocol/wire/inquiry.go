@@ -36,6 +36,8 @@ type Condition struct {
 	Reachable, Remembered uint32
 	Traits
 	Findings Findings
+	// Stored is the revocations on its disk.
+	Stored Copy
 	// Boot is its sender's, which travels in the header.
 	Boot uint64
 }
@@ -46,6 +48,14 @@ type Traits struct {
 	// Keys are the fingerprints of those it accepts, the sealing key first.
 	Keys     []uint32
 	Troubles []Trouble
+	// Signers are the tags of the authorities whose revocations it takes. There are none without a certificate, or in release 0.6.0.
+	Signers []uint32
+}
+
+// Copy sums up a copy of a register.
+type Copy struct {
+	Sum    uint32
+	Weight uint64
 }
 
 // Trouble is a warning. Its code travels as text, so that a build can pass on one that it does not know.
@@ -62,13 +72,23 @@ func (m *Condition) fields(c *codec) {
 	integer(c, &m.Remembered, 4)
 	c.traits(&m.Traits)
 	c.findings(&m.Findings)
+	for i := range m.Findings.Groups {
+		c.words(&m.Findings.Groups[i].Signers)
+	}
+	c.words(&m.Signers)
+	integer(c, &m.Stored.Sum, 4)
+	c.varying(&m.Stored.Weight)
+}
+
+func (c *codec) words(words *[]uint32) {
+	for i := range count(c, words) {
+		integer(c, &(*words)[i], 4)
+	}
 }
 
 func (c *codec) traits(m *Traits) {
 	c.label(&m.Version)
-	for i := range count(c, &m.Keys) {
-		integer(c, &m.Keys[i], 4)
-	}
+	c.words(&m.Keys)
 	for i := range count(c, &m.Troubles) {
 		c.label(&m.Troubles[i].Code)
 		c.address(&m.Troubles[i].Peer)

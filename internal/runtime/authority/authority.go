@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -26,21 +27,22 @@ type Authority struct {
 func Init(dir, network, replaces string) (err error) {
 	var trusted []*x509.Certificate
 	var earlier []issue
+	var files []file
 	if replaces != "" {
 		if trusted, err = read(filepath.Join(replaces, TrustFile), parseCertificates); err != nil {
 			return err
 		}
-		if earlier, err = readIssued(replaces); err != nil {
+		if earlier, err = allIssued(replaces); err != nil && !slices.ContainsFunc(trusted, isRevoker) {
 			return err
 		}
-		network = cmp.Or(trusted[0].Subject.OrganizationalUnit...)
+		network, files = networkOf(trusted), []file{replacesNote(dir, replaces)}
 	}
 	key := newKey()
 	own, err := credential.NewAuthority(network, key)
 	if err != nil {
 		return err
 	}
-	return create(dir, true, keyFile(authorityKeyFile, key), trustFile(slices.Insert(trusted, 0, own)), formatIssued(earlier))
+	return create(dir, true, append(files, keyFile(authorityKeyFile, key), trustFile(slices.Insert(trusted, 0, own)), formatIssued(earlier))...)
 }
 
 // Open reads an authority's folder.
@@ -63,10 +65,17 @@ func Open(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, invalid.Errorf("%s: %w", trustPath, err)
 	}
+	trust.Remember(new(sync.Map))
 	return &Authority{trust, dir, key, trusted[i], trusted}, nil
 }
 
 // Revocation signs one. Versions count from 1.
 func (a *Authority) Revocation(number credential.Number, version uint64) wire.Entry {
 	return a.Trust.Revoke(number, version, a.key)
+}
+
+// Signer is the key with which it revokes.
+func (a *Authority) Signer() credential.Signer {
+	public, _ := credential.PublicKeyOf(a.key.Public()) // It has been checked.
+	return credential.Signer(public)
 }

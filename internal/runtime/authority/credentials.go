@@ -10,6 +10,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"path/filepath"
+	"sync"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -33,6 +34,7 @@ func ReadCredentials(dir string) (*credential.Credentials, error) {
 	if err != nil {
 		return nil, invalid.Errorf("%s: %w", trustPath, err)
 	}
+	trust.Remember(new(sync.Map))
 	own, err := credential.New(trust, chain, key)
 	if err != nil {
 		return nil, invalid.Errorf("%s: %w", chainPath, err)
@@ -46,11 +48,19 @@ func Request(dir, network string, id skipplus.ID, useECDSA bool) error {
 }
 
 // RequestRevoker is [Request] for an authority that only revokes, under a utility's own CA.
-func RequestRevoker(dir, network string, useECDSA bool) error {
-	return request(dir, authorityKeyFile, RevokerRequestFile, credential.RevokerName(network), useECDSA)
+// If it replaces the one in another folder, it takes over whom that trusts.
+func RequestRevoker(dir, network, replaces string, useECDSA bool) error {
+	if replaces == "" {
+		return request(dir, authorityKeyFile, RevokerRequestFile, credential.RevokerName(network), useECDSA)
+	}
+	trusted, err := read(filepath.Join(replaces, TrustFile), parseCertificates)
+	if err != nil {
+		return err
+	}
+	return request(dir, authorityKeyFile, RevokerRequestFile, credential.RevokerName(networkOf(trusted)), useECDSA, trustFile(trusted))
 }
 
-func request(dir, keyName, requestName string, subject pkix.Name, useECDSA bool) (err error) {
+func request(dir, keyName, requestName string, subject pkix.Name, useECDSA bool, more ...file) (err error) {
 	var key crypto.Signer = newKey()
 	if useECDSA {
 		if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
@@ -61,7 +71,7 @@ func request(dir, keyName, requestName string, subject pkix.Name, useECDSA bool)
 	if err != nil {
 		return err
 	}
-	return create(dir, true, keyFile(keyName, key), pemFile(requestName, requestBlock, der))
+	return create(dir, true, append(more, keyFile(keyName, key), pemFile(requestName, requestBlock, der))...)
 }
 
 func newKey() ed25519.PrivateKey {

@@ -108,7 +108,7 @@ func (a *Authority) Issued() (map[skipplus.ID][]credential.Number, error) {
 	if !a.own.IsCA {
 		return numbers, nil
 	}
-	list, err := readIssued(a.dir)
+	list, err := allIssued(a.dir)
 	for _, each := range list {
 		numbers[each.id] = append(numbers[each.id], credential.NumberOf(each.id, each.serial))
 	}

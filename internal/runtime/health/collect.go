@@ -128,7 +128,7 @@ func (c *collection) findingsOf(told, left []entry) wire.Findings {
 }
 
 func alike(a, b *wire.Traits) bool {
-	return a.Version == b.Version && slices.Equal(a.Keys, b.Keys) && slices.Equal(a.Troubles, b.Troubles)
+	return a.Version == b.Version && slices.Equal(a.Keys, b.Keys) && slices.Equal(a.Troubles, b.Troubles) && slices.Equal(a.Signers, b.Signers)
 }
 
 // splits picks places at which the range can be cut after an id. Neighbors lie at doubling distances, so

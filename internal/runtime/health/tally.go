@@ -25,6 +25,18 @@ type Tally struct {
 	Unlisted []skipplus.Range
 	// Partitioned says that the asker was cut off meanwhile.
 	Partitioned bool
+	// certified are the groups that have named the authorities they trust.
+	certified []wire.Group
+}
+
+// Distrusting returns the gateways that say that they take no revocation by the signer with a tag.
+func (t *Tally) Distrusting(tag uint32) (ids []skipplus.ID) {
+	for _, group := range t.certified {
+		if !slices.Contains(group.Signers, tag) {
+			ids = append(ids, group.IDs...)
+		}
+	}
+	return ids
 }
 
 // Sets sorts gateways by some value.
@@ -39,7 +51,9 @@ type Set struct {
 func (t *Tally) add(found *wire.Findings) {
 	t.Unanswered, t.Silent = append(t.Unanswered, found.Unanswered...), append(t.Silent, found.Silent...)
 	for _, group := range found.Groups {
-		t.Answered += len(group.IDs)
+		if t.Answered += len(group.IDs); len(group.Signers) > 0 {
+			t.certified = append(t.certified, group)
+		}
 		t.Versions.add(group.Version, group.IDs)
 		fingerprints := make([]string, len(group.Keys))
 		for i, key := range group.Keys {

@@ -1,27 +1,25 @@
 package node
 
 import (
+	"crypto/x509"
 	"errors"
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/keyring"
 	"fernmoor.example/fernmoor/internal/protocol/register"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
-
-var errNoCertificate = invalid.Errorf("this agent has no certificate, so it knows no revocations: rotate the fleet key, or move the fleet to certificates")
 
 // storedKeyring is the data folder's copy. It is under the disk's mutex.
 type storedKeyring struct {
 	revocations *store.Register
 	key         keyring.Key
-	// foreign are the stored revocations that the credentials do not bear out, as another authority's.
-	foreign register.Table
+	// foreign are the stored revocations that keys do not follow, as another authority's.
+	foreign         register.Table
+	unsavedRevokers []*x509.Certificate
 }
 
 // recallKeyring has the disk's turn.
@@ -34,9 +32,43 @@ func (n *Node) recallKeyring() gateway.Keyring {
 	if err := s.revocations.Refresh(); err != nil {
 		n.log.Warn("some revocations are lost: fetching them from the fleet", "error", err)
 	}
-	s.foreign, _ = s.foreign.With(slices.Values(slices.DeleteFunc(slices.Collect(s.revocations.Table().All()), n.credentials.Trust.Admits)))
-	table, _ := register.Table{}.With(slices.Values(s.beyond(register.Table{})))
-	return gateway.Keyring{Revocations: table, Key: s.key}
+	trust, stored := n.credentials.Trust, s.revocations.Table()
+	saved := keyring.Recall(trust, n.recallRevokers(), stored)
+	saved.Key = s.key
+	if _, handedOver := trust.InCharge(saved.Revocations.Get); handedOver {
+		stored = saved.All() // What has lapsed would take up the room of new ones.
+		s.revocations.KeepOnly(stored)
+	}
+	s.foreign, _ = s.foreign.With(stored.Since(saved.Revocations))
+	if lapsed := stored.Summary().Len - saved.All().Summary().Len; lapsed > 0 {
+		n.log.Warn("some stored revocations are by an authority that is not in ca.crt, and do not count", "count", lapsed)
+	}
+	return saved
+}
+
+// recallRevokers returns those that ca.crt has listed before, under a CA that it still lists.
+func (n *Node) recallRevokers() (former []credential.Signer) {
+	trust, stored := n.credentials.Trust, n.disk.folder.LoadRevokers()
+	all := slices.Clone(trust.Revokers())
+	for _, c := range stored {
+		if signer, vouched := trust.Vouches(c); vouched && !slices.ContainsFunc(all, c.Equal) {
+			all, former = append(all, c), append(former, signer)
+		}
+	}
+	if slices.ContainsFunc(all, func(c *x509.Certificate) bool { return !slices.ContainsFunc(stored, c.Equal) }) {
+		n.disk.keyring.unsavedRevokers = all
+		_ = n.disk.keyring.saveRevokers(n.disk.folder) // It is tried again with the revocations.
+	}
+	return former
+}
+
+func (s *storedKeyring) saveRevokers(folder *store.Folder) (err error) {
+	if len(s.unsavedRevokers) > 0 {
+		if err = folder.SaveRevokers(s.unsavedRevokers); err == nil {
+			s.unsavedRevokers = nil
+		}
+	}
+	return err
 }
 
 // beyond returns the stored revocations that a table lacks.
@@ -46,7 +78,11 @@ func (s *storedKeyring) beyond(table register.Table) []register.Entry {
 
 // noticeKeyring has it saved after a pause, under the node's mutex.
 func (n *Node) noticeKeyring(pause time.Duration) {
-	if d := n.disk; d != nil && n.credentials != nil && !d.keyringDue {
+	switch d := n.disk; {
+	case n.credentials == nil:
+	case d == nil:
+		time.AfterFunc(0, func() { n.turn(func() { n.core.KeyringStored(n.core.Keyring()) }) })
+	case !d.keyringDue:
 		d.keyringDue = true
 		time.AfterFunc(pause, func() { _ = n.saveKeyring() }) // It is logged.
 	}
@@ -61,9 +97,9 @@ func (n *Node) saveKeyring() error {
 	}
 	var lost []register.Entry
 	err := d.write(func(folder *store.Folder) error {
-		s := &d.keyring
-		err := s.revocations.Save(held.Revocations)
-		if lost = s.beyond(held.Revocations); err == nil && held.Key != s.key {
+		s, all := &d.keyring, held.All()
+		err := errors.Join(s.saveRevokers(folder), s.revocations.Save(all))
+		if lost = s.beyond(all); err == nil && held.Key != s.key {
 			if err = folder.SaveGroupKey(n.credentials.Number, held.Key); err == nil {
 				s.key = held.Key
 			}
@@ -71,44 +107,12 @@ func (n *Node) saveKeyring() error {
 		return d.note(keyringFile, err)
 	})
 	n.call(func() {
-		if n.core.Revoke(n.now, lost...); err != nil && !errors.Is(err, ErrStopping) {
+		if n.core.Revoke(n.now, lost...); err == nil {
+			n.core.KeyringStored(held)
+		} else if !errors.Is(err, ErrStopping) {
 			n.log.Warn("cannot save the revocations and the group key", "error", err)
 			n.noticeKeyring(failedSavePause)
 		}
 	})
 	return err
-}
-
-// Revocations returns those that the gateway holds.
-func (n *Node) Revocations() (register.Table, error) {
-	if n.credentials == nil {
-		return register.Table{}, errNoCertificate
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.core.Keyring().Revocations, nil
-}
-
-// Revoke checks revocations, and spreads them. It returns once the data folder has them.
-func (n *Node) Revoke(entries ...register.Entry) error {
-	held, err := n.Revocations()
-	if err != nil {
-		return err
-	}
-	endsKey := slices.ContainsFunc(entries, func(e register.Entry) bool { return credential.Number(e.Key) == credential.FleetKey })
-	after, _ := held.With(slices.Values(entries))
-	var filer skipplus.ID
-	filed := false
-	n.turn(func() { filer, filed = n.core.KeyFileAt(entries) })
-	switch {
-	case slices.ContainsFunc(entries, func(e register.Entry) bool { return !n.credentials.Trust.Admits(e) }):
-		return invalid.Errorf("nothing is revoked: the signer is not in this agent's ca.crt, or is another network's")
-	case after.Summary().Len > register.MaxWritten:
-		return invalid.Errorf("nothing is revoked: a fleet holds at most %d revocations, so replace the authority", register.MaxWritten)
-	case !endsKey && filed:
-		return invalid.Errorf("nothing is revoked: the fleet still admits gateways with only its key file, as %v says of itself. End that first, with 'fernmoor revoke --fleet-key'", filer)
-	case !n.call(func() { n.core.Revoke(n.now, entries...) }):
-		return ErrStopping
-	}
-	return awaitDisk(hungAfter, n.saveKeyring)
 }

@@ -7,9 +7,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/keyring"
 )
 
-// RevocationsName is that of the register of revocations.
-const RevocationsName = "revocations"
-
 // The group key's file is one line: the number of the certificate that it was given to, the key's name, and the key. Its id is its checksum.
 const (
 	groupKeyName   = "group.key"

@@ -45,9 +45,13 @@ func newAuthorityCommand() *cobra.Command {
 				return err
 			}
 			if request.wanted {
-				return tell(cmd, authority.RequestRevoker(dir, request.network, request.ecdsa),
-					"Have your CA sign %s. Put that certificate and the CA's own in %s, and give each gateway a copy.",
-					filepath.Join(dir, authority.RevokerRequestFile), filepath.Join(dir, authority.TrustFile))
+				where := "and the CA's own in"
+				if replaces != "" {
+					where = "at the top of"
+				}
+				return tell(cmd, authority.RequestRevoker(dir, request.network, replaces, request.ecdsa),
+					"Have your CA sign %s. Put that certificate %s %s, and give each gateway a copy.",
+					filepath.Join(dir, authority.RevokerRequestFile), where, filepath.Join(dir, authority.TrustFile))
 			}
 			return tell(cmd, authority.Init(dir, request.network, replaces), "The authority is in %s. Keep it off the gateways, and back it up. Next: fernmoor enroll --help", dir)
 		},
@@ -56,7 +60,6 @@ func newAuthorityCommand() *cobra.Command {
 	command.Flags().StringVar(&replaces, "replaces", "", "the `FOLDER` of an authority whose certificates are to go on working meanwhile")
 	request.register(command, "make only a key that revokes, and a request for your own CA to sign")
 	_ = command.MarkFlagRequired("dir") // The flag exists.
-	command.MarkFlagsMutuallyExclusive("replaces", "request")
 	command.MarkFlagsMutuallyExclusive("replaces", "network")
 	parent := &cobra.Command{Use: "authority", Short: "Make the authority that enrolls and revokes gateways", Args: cobra.NoArgs}
 	parent.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }

@@ -16,7 +16,6 @@ import (
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/authority"
 )
@@ -34,14 +33,15 @@ func newRevokeCommand() *cobra.Command {
 		Use:   "revoke ID... --authority CA",
 		Short: "Shut a gateway out of a fleet with certificates",
 		Long: "Revoke every certificate that has been issued for an id so far. Any agent spreads that to the fleet,\n" +
-			"which then changes its group key. Enroll the spare afterwards.",
+			"which then changes its group key. Enroll the spare afterwards.\n\n" +
+			"Exit 0 says that other gateways have stored it, and 2 that nothing has changed. After any other, repeat it.",
 		Example: "  fernmoor revoke 0102000000000007 --authority ca",
 	}, &f.connection, f.run)
 	flags := command.Flags()
 	flags.StringVar(&f.authority, "authority", "", "the authority's `FOLDER`")
 	flags.StringArrayVar(&f.serials, "serial", nil, "revoke only the id's certificate with this serial `NUMBER` in hex, as your own CA lists it (repeatable)")
 	flags.BoolVar(&f.fleetKey, "fleet-key", false, "in place of an id: end the key file of a fleet that has moved to certificates")
-	flags.BoolVar(&f.force, "force", false, "with --fleet-key: even if running gateways may have no certificate, and be shut out")
+	flags.BoolVar(&f.force, "force", false, "even if that shuts out running gateways, which have no certificate or do not trust this authority")
 	flags.BoolVar(&f.renew, "renew", false, "in place of an id: sign the fleet's revocations anew, after the authority has been replaced")
 	_ = command.MarkFlagRequired("authority") // The flag exists.
 	command.MarkFlagsMutuallyExclusive("serial", "fleet-key", "renew")
@@ -59,20 +59,16 @@ func (f *revokeFlags) run(cmd *cobra.Command, agent *client.Client, ids []string
 	if err != nil {
 		return err
 	}
-	entries, err := f.sign(cmd.Context(), signer, agent, ids)
-	if err != nil {
-		return err
-	}
-	signed := make([]fernmoor.Revocation, len(entries))
-	for i, e := range entries {
-		signed[i] = fernmoor.Revocation{Number: e.Key, Version: e.Version, Signature: []byte(e.Note)}
-	}
-	if err = agent.Revoke(cmd.Context(), signed...); err == nil && len(f.serials) > 0 {
-		err = confirmGone(cmd.Context(), agent, ids[0])
+	ctx := cmd.Context()
+	var signed []wire.Entry
+	if f.renew {
+		signed, err = f.takeOver(ctx, signer, agent)
+	} else {
+		signed, err = f.revoke(ctx, signer, agent, ids)
 	}
 	switch {
 	case err == nil && f.json:
-		return json.NewEncoder(cmd.OutOrStdout()).Encode(fernmoor.Revocations{Revocations: signed})
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(fernmoor.Revocations{Revocations: revocationsOf(signed)})
 	case f.renew:
 		return tell(cmd, err, "Revocations signed anew: %d.", len(signed))
 	case f.fleetKey:
@@ -81,26 +77,76 @@ func (f *revokeFlags) run(cmd *cobra.Command, agent *client.Client, ids []string
 	return tell(cmd, err, "Certificates revoked: %d. The fleet knows within seconds, and the old group key is useless within a minute.", len(signed))
 }
 
-// confirmGone catches a wrong serial number, which revokes nothing.
-func confirmGone(ctx context.Context, agent *client.Client, text string) error {
-	ctx, cancel := context.WithTimeout(ctx, gateway.DefaultTimeout)
-	defer cancel()
-	id, _ := fernmoor.ParseID(text) // It has been checked.
-	if found, err := agent.Lookup(ctx, id); err == nil {
-		return fmt.Errorf("that serial number is revoked, but %v still runs at %v with another certificate. Unless that is its spare, check the number", id, found.Gateway.Address)
+func revocationsOf(entries []wire.Entry) []fernmoor.Revocation {
+	revocations := make([]fernmoor.Revocation, len(entries))
+	for i, e := range entries {
+		revocations[i] = fernmoor.Revocation{Number: e.Key, Version: e.Version, Signature: []byte(e.Note)}
+	}
+	return revocations
+}
+
+func heldBy(ctx context.Context, agent *client.Client) ([]wire.Entry, error) {
+	revocations, err := agent.Revocations(ctx)
+	held := make([]wire.Entry, len(revocations))
+	for i, r := range revocations {
+		held[i] = wire.Entry{Key: r.Number, Version: r.Version, Note: wire.Note(r.Signature)}
+	}
+	return held, err
+}
+
+// revoke ends the certificates of some ids, or with none the key file.
+func (f *revokeFlags) revoke(ctx context.Context, signer *authority.Authority, agent *client.Client, ids []string) ([]wire.Entry, error) {
+	signed, err := f.sign(signer, ids)
+	if err != nil {
+		return nil, err
+	}
+	held, unread := heldBy(ctx, agent) // If the first agent fails, the others are still told.
+	var first []wire.Entry
+	switch {
+	case f.force:
+		first = forcing(signer, slices.DeleteFunc(held, func(e wire.Entry) bool { return !signer.Trust.Admits(e) }))
+	case signer.Replaced(held):
+		err = errReplaced
+	case f.fleetKey && unread != nil:
+		err = unread
+	case f.fleetKey && len(held) == 0:
+		err = allCertified(ctx, agent)
+	}
+	if err == nil {
+		err = agent.Revoke(ctx, revocationsOf(append(first, signed...))...)
+	}
+	if err == nil && len(ids) > 0 {
+		err = f.confirmGone(ctx, agent, ids)
+	}
+	return signed, err
+}
+
+// confirmGone catches a certificate that the authority does not know of, and a wrong serial number.
+func (f *revokeFlags) confirmGone(ctx context.Context, agent *client.Client, texts []string) error {
+	ids := make([]fernmoor.ID, len(texts))
+	for i, text := range texts {
+		ids[i], _ = fernmoor.ParseID(text) // It has been checked.
+	}
+	revoked, advice := "that serial number is revoked", "Unless that is its spare, check the number"
+	if len(f.serials) == 0 {
+		revoked, advice = "the certificates that this folder lists are revoked", "Use the folder that has issued it, or give --serial"
+	}
+	for some := range slices.Chunk(ids, fernmoor.MaxBatch) {
+		for result, err := range agent.Lookups(ctx, fernmoor.Batch{IDs: some, Timeout: fernmoor.DefaultTimeout}) {
+			if err != nil {
+				return unsureError{fmt.Errorf("%s, but the check that the gateways are gone has failed: %w", revoked, err)}
+			}
+			if result.Err == nil {
+				return fmt.Errorf("%s, but %v still runs at %v with another certificate. %s", revoked, result.ID, result.Gateway.Address, advice)
+			}
+		}
 	}
 	return nil
 }
 
-func (f *revokeFlags) sign(ctx context.Context, signer *authority.Authority, agent *client.Client, ids []string) (entries []wire.Entry, err error) {
-	switch {
-	case f.renew:
-		return renewed(ctx, signer, agent)
-	case f.fleetKey:
-		if !f.force {
-			err = allCertified(ctx, agent)
-		}
-		return []wire.Entry{signer.Revocation(credential.FleetKey, 1)}, err
+func (f *revokeFlags) sign(signer *authority.Authority, ids []string) (entries []wire.Entry, err error) {
+	if f.fleetKey {
+		return []wire.Entry{signer.Revocation(credential.FleetKey, 1)}, nil
 	}
 	var issued map[fernmoor.ID][]credential.Number
 	if len(f.serials) == 0 {
@@ -141,29 +187,17 @@ func (f *revokeFlags) numbers(issued map[fernmoor.ID][]credential.Number, text s
 	return numbers, err
 }
 
-// renewed signs only what an authority has signed before, whatever the agent says.
-func renewed(ctx context.Context, signer *authority.Authority, agent *client.Client) (entries []wire.Entry, err error) {
-	held, err := agent.Revocations(ctx)
-	for _, r := range held {
-		old, number := wire.Entry{Key: r.Number, Version: r.Version, Note: wire.Note(r.Signature)}, credential.Number(r.Number)
-		if !signer.Trust.Admits(old) {
-			return nil, invalid.Errorf("nothing is signed: the signer of revocation %v is not in this authority's %s", number, authority.TrustFile)
-		}
-		if signer.Revocation(number, r.Version) != old {
-			entries = append(entries, signer.Revocation(number, r.Version+1))
-		}
-	}
-	return entries, err
-}
-
 // allCertified asks every running gateway. Those with a certificate warn while the key file is in use.
 func allCertified(ctx context.Context, agent *client.Client) error {
-	if held, err := agent.Revocations(ctx); err != nil || len(held) > 0 {
-		return err // It has ended already.
+	if err := inFleet(ctx, agent); err != nil {
+		return err
 	}
 	health, err := agent.Health(ctx, fernmoor.Range{To: ^fernmoor.ID(0)}, nil)
 	if err != nil {
 		return fmt.Errorf("nothing is revoked, since not every gateway could be asked: %w", err)
+	}
+	if health.Partitioned {
+		return errAgentCutOff
 	}
 	lacking := health.Answered
 	if i := slices.IndexFunc(health.Warnings, func(g fernmoor.Group) bool { return g.Value == string(base.WarnFleetKey) }); i >= 0 {

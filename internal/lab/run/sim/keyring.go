@@ -15,16 +15,16 @@ func (n *Node) Revoke(entries ...register.Entry) {
 
 // Keyring returns the revocations of a running gateway, and the keys that it accepts.
 func (n *Node) Keyring() (register.Table, []wire.Key) {
-	return n.current().Keyring().Revocations, n.current().Keys()
+	return n.current().Keyring().All(), n.current().Keys()
 }
 
 // saveKeyring does as the agent: the disk loses no revocation, and gives back those that memory has lost.
 func (n *Node) saveKeyring() {
-	g, stored := n.current(), n.disk.keyring.Revocations
+	g := n.current()
 	if n.disk.keyringDue = false; g == nil || n.Config.Credentials == nil {
 		return
 	}
-	g.Revoke(n.clock(), slices.Collect(stored.Since(g.Keyring().Revocations))...)
-	merged, _ := stored.With(g.Keyring().Revocations.All())
-	n.disk.keyring = gateway.Keyring{Revocations: merged, Key: g.Keyring().Key}
+	g.Revoke(n.clock(), slices.Collect(n.disk.keyring.All().Since(g.Keyring().All()))...)
+	held := g.Keyring()
+	n.disk.keyring = gateway.Keyring{Revocations: held.Revocations.Mended(), Aside: held.Aside.Mended(), Key: held.Key}
 }

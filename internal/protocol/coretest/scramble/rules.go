@@ -78,6 +78,7 @@ var spared = map[string]string{
 	"search.lobby.guests":      clients,
 	"search.Searches.stopped":  "it is the driver's order",
 
+	"gateway.identity.stored":  reported,
 	"keyring.Keyring.fileKeys": setting,
 	"keyring.exchange.sending": scratch,
 

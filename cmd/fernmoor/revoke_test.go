@@ -1,0 +1,167 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+)
+
+// enrolled returns an office with the authority "old", and a fleet of so many whose ids, folders and places are the same.
+func enrolled(t *testing.T, size int) *office {
+	o := newOffice(t)
+	o.expect(0, "", "authority init --dir old")
+	for id := range size {
+		o.expect(0, "", "enroll --authority old --id %d --out %[1]d", id)
+		o.start(fmt.Sprint(id))
+	}
+	for id, p := range o.agents {
+		o.awaitFound(o.agents[0], fmt.Sprint(id), p)
+	}
+	return o
+}
+
+// trustBoth is step 2 of replacing the authority.
+func (o *office) trustBoth(places ...int) {
+	for _, i := range places {
+		o.sh(fmt.Sprint("cp new/ca.crt ", i))
+		o.restart(i)
+	}
+}
+
+func (o *office) awaitRevocations(p *process, want int) {
+	o.t.Helper()
+	nodetest.Eventually(o.t, fmt.Sprint("it holds ", want, " revocations"), func() bool {
+		_, list := send(plainClient, p.request(o.t, "GET /v1/revocations", ""))
+		return strings.Count(list, "signature") == want
+	})
+}
+
+// awaitNextKey spares agents that are about to restart the wait for one.
+func (o *office) awaitNextKey(agents ...*process) {
+	o.t.Helper()
+	for _, p := range agents {
+		nodetest.Eventually(o.t, "it has the next key", func() bool {
+			var status fernmoor.Status
+			_, text := send(plainClient, p.request(o.t, "GET /v1/status", ""))
+			return json.Unmarshal([]byte(text), &status) == nil && len(status.Keys) > 1
+		})
+	}
+}
+
+func TestRevocationsThroughAnAgentAmongThemReachTheFleet(t *testing.T) {
+	o := enrolled(t, 3)
+	ids := o.sh("seq -f %016.0f 101 120 | tee feeder.csv")
+	o.expect(0, "", "enroll --authority old --inventory feeder.csv --out feeder")
+	o.expect(3, "among the revoked", "revoke 2 %s --authority old --api %s", ids, o.agents[2].API)
+	o.awaitRevocations(o.agents[0], 21)
+	o.expect(0, "revoked: 21", "revoke 2 %s --authority old --api %s", ids, o.agents[1].API)
+}
+
+func TestAConfirmedRevocationIsOnOtherDisks(t *testing.T) {
+	o := enrolled(t, 3)
+	o.expect(0, "", "enroll --authority old --id 9 --out 9")
+	o.expect(0, "", "revoke 9 --authority old --api %s", o.agents[0].API)
+	for _, p := range o.agents {
+		must(t, p.Process.Kill())
+		_ = p.Wait()
+	}
+	o.awaitRevocations((&process{}).run(t, nil, o.agents[1].Args[1:]...), 1)
+}
+
+func TestAnAgentThatHasJustLostItsFleetConfirmsNothing(t *testing.T) {
+	o := enrolled(t, 3)
+	o.expect(0, "", "authority init --dir new --replaces old")
+	o.trustBoth(0)
+	for _, p := range o.agents[1:] {
+		must(t, p.Process.Kill())
+	}
+	o.expect(3, "has taken the revocations", "revoke 2 --authority old --api %s", o.agents[0].API)
+	o.awaitRevocations(o.agents[0], 1)
+
+	o.sh("cp new/ca.crt 1")
+	o.agents = o.agents[2:]
+	o.expect(3, "nothing has changed", "revoke --renew --authority new --api %s", o.start("1").API)
+	o.expect(3, "nothing has changed", "revoke --fleet-key --authority new --api %s", o.agents[1].API)
+	o.awaitRevocations(o.agents[1], 0)
+}
+
+func TestARefusalByOneOfTwoAgentsDoesNotSayThatNothingIsRevoked(t *testing.T) {
+	o := enrolled(t, 3)
+	o.expect(0, "", "authority init --dir other")
+	o.expect(0, "", "enroll --authority other --id 9 --out 9")
+	first := o.agents[0]
+	o.agents = nil
+	if said := o.expect(4, "may take effect", "revoke 2 --authority old --api %s,%s", first.API, o.start("9").API); strings.Contains(said, "nothing") {
+		t.Error(said)
+	}
+}
+
+func TestNoRevocationSplitsAFleetWhoseAuthorityIsBeingReplaced(t *testing.T) {
+	o := enrolled(t, 4)
+	o.expect(0, "", "authority init --dir new --replaces old")
+	o.trustBoth(0, 1)
+	api := o.agents[0].API
+	o.expect(2, "0000000000000002 does not trust", "revoke 3 --authority new --api %s", api)
+	o.expect(2, "does not trust", "revoke --renew --authority new --api %s", api)
+	o.awaitRevocations(o.agents[0], 0)
+
+	// The stolen one has no say, and its spare of step 2 goes with it.
+	o.trustBoth(2)
+	o.expect(0, "", "enroll --authority old --id 3 --out spare")
+	o.expect(0, "revoked: 2", "revoke 3 --authority new --api %s", api)
+	must(t, o.agents[3].Process.Signal(syscall.SIGTERM))
+	o.expect(0, "anew: 0", "revoke --renew --authority new --api %s", api)
+	o.expect(2, "has been replaced", "revoke 2 --authority old --api %s", api)
+	o.expect(2, "has been replaced", "revoke 2 --force --authority old --api %s", api)
+}
+
+func TestForceOverrulesAGatewayThatDistrustsTheAuthority(t *testing.T) {
+	o := enrolled(t, 4)
+	o.expect(0, "", "enroll --authority old --id 9 --out 9")
+	o.expect(0, "", "authority init --dir new --replaces old")
+	o.trustBoth(0, 1, 2)
+	o.expect(0, "revoked: 1", "revoke 9 --force --authority new --api %s", o.agents[0].API)
+}
+
+func TestAnOldCopyOfTheAuthorityDoesNotConfirmWhileTheGatewayRuns(t *testing.T) {
+	o := enrolled(t, 3)
+	o.sh("cp -r old backup")
+	o.expect(0, "", "enroll --authority old --id 2 --out spare")
+	o.restart(2, "--credentials", o.dir+"/spare")
+	o.awaitFound(o.agents[0], "2", o.agents[2])
+	o.expect(4, "still runs", "revoke 2 --authority backup --api %s", o.agents[0].API)
+}
+
+func TestRevocationsOutlastTheirRevoker(t *testing.T) {
+	if _, err := exec.LookPath("openssl"); err != nil {
+		t.Skip(err)
+	}
+	o := newOffice(t)
+	const sign = "openssl x509 -req -CA root.crt -CAkey root.key -extfile leaf.ext "
+	o.expect(0, "", "authority init --request --dir old")
+	o.sh(`openssl req -x509 -newkey ed25519 -nodes -keyout root.key -subj /CN=root -out root.crt
+		echo basicConstraints=CA:false > leaf.ext
+		` + sign + `-set_serial 1 -in old/revoker.csr | cat - root.crt > old/ca.crt`)
+	for id := range 4 {
+		o.expect(0, "", "enroll --request --id %d --out %[1]d", id)
+		o.sh(fmt.Sprintf(sign+"-set_serial 7 -in %d/gateway.csr -out %[1]d/gateway.crt; cp old/ca.crt %[1]d", id))
+	}
+	o.awaitFound(o.start("0"), "1", o.start("1"))
+	o.expect(0, "", "revoke 3 --serial 7 --authority old --api %s", o.agents[0].API)
+
+	// The gateways are given the new certificate in place of the old, with no renewal before.
+	o.expect(0, "at the top", "authority init --request --dir new --replaces old")
+	o.sh(sign + "-set_serial 2 -in new/revoker.csr -out new.crt; cat new.crt old/ca.crt > new/ca.crt; cat new.crt root.crt | tee 0/ca.crt 1/ca.crt 2/ca.crt")
+	o.awaitNextKey(o.agents...)
+	o.restart(0)
+	o.restart(1)
+	o.awaitRevocations(o.agents[0], 1)
+	o.expect(0, "anew: 1", "revoke --renew --authority new --api %s", o.agents[0].API)
+	o.awaitFound(o.agents[0], "2", o.start("2"))
+}

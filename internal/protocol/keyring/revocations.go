@@ -1,0 +1,112 @@
+package keyring
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Keys follow the revocations of the authority in charge, so those must be the same whether or not a gateway still trusts the one before.
+// From a handover on, whatever only that one has signed is therefore set aside, in a register of its own. It still revokes.
+const topic, asideTopic wire.Topic = 1, 2
+
+// Saved is what the disk keeps. A gateway that has lost it gets all from any other.
+type Saved struct {
+	Revocations, Aside register.Table
+	Key                Key
+}
+
+// All returns the revocations with those that are set aside.
+func (s Saved) All() register.Table {
+	all, _ := s.Revocations.With(s.Aside.All())
+	return all
+}
+
+// Recall sorts what a disk holds. A revocation lapses only with the authority whose certificates it was about.
+// So it keeps those of former revokers under a CA that is still trusted, and that of the key file, which no authority has issued.
+func Recall(trust *credential.Trust, former []credential.Signer, stored register.Table) (s Saved) {
+	signers := map[skipplus.ID]credential.Signer{}
+	for e := range stored.All() {
+		signers[e.Key] = trust.SignerOf(e)
+	}
+	trusted := those(stored, func(e register.Entry) bool { return signers[e.Key] != "" })
+	inCharge, handedOver := trust.InCharge(trusted.Get)
+	kept := those(stored, func(e register.Entry) bool {
+		return signers[e.Key] != "" || slices.ContainsFunc(former, func(by credential.Signer) bool { return trust.Signed(e, by) })
+	})
+	s.Revocations = those(kept, func(e register.Entry) bool { return !handedOver || slices.Contains(inCharge, signers[e.Key]) })
+	s.Aside = those(stored, func(e register.Entry) bool {
+		return s.Revocations.Get(e.Key) != e && (kept.Get(e.Key) == e || credential.Number(e.Key) == credential.FleetKey)
+	})
+	return s
+}
+
+func those(table register.Table, chosen func(register.Entry) bool) register.Table {
+	part, _ := register.Table{}.With(func(yield func(register.Entry) bool) {
+		table.All()(func(e register.Entry) bool { return !chosen(e) || yield(e) })
+	})
+	return part
+}
+
+func (k *Keyring) holdRevocations(table register.Table) {
+	k.revocations = register.New(k.Parts.Parts, register.Config{Topic: topic, Urgent: true, Admits: func(e register.Entry) bool {
+		return k.Own.Trust.Admits(e) && !k.setAside(e)
+	}}, table)
+}
+
+// Revoked reports whether a certificate is.
+func (k *Keyring) Revoked(number credential.Number) bool { return k.revocation(number).Version != 0 }
+
+func (k *Keyring) revocation(number credential.Number) register.Entry {
+	if e := k.revocations.Table().Get(skipplus.ID(number)); e.Version != 0 {
+		return e
+	}
+	return k.aside.Table().Get(skipplus.ID(number))
+}
+
+// Write takes in revocations that have been checked, and spreads them.
+func (k *Keyring) Write(entries ...register.Entry) {
+	k.revocations.Write(slices.DeleteFunc(slices.Clone(entries), k.setAside)...)
+	k.followTable()
+}
+
+// setAside does so if a revocation's signer has been replaced, and reports whether it has.
+func (k *Keyring) setAside(e register.Entry) bool {
+	if !k.replaced()(e) {
+		return false
+	}
+	k.aside.Write(e)
+	return true
+}
+
+// replaced returns the test of whether a revocation's signer has been.
+func (k *Keyring) replaced() func(register.Entry) bool {
+	trust := k.Own.Trust
+	inCharge, handedOver := trust.InCharge(k.revocations.Table().Get)
+	return func(e register.Entry) bool {
+		return handedOver && trust.Changing() && !slices.Contains(inCharge, trust.SignerOf(e))
+	}
+}
+
+// followHandover sets aside what was taken before a handover came. A register never shrinks, so another takes its place.
+func (k *Keyring) followHandover() {
+	if !k.Own.Trust.Changing() {
+		return
+	}
+	table, replaced := k.revocations.Table(), k.replaced()
+	if moved := slices.Collect(those(table, replaced).All()); len(moved) > 0 {
+		k.aside.Write(moved...)
+		k.holdRevocations(register.Table{})
+		k.revocations.Write(slices.DeleteFunc(slices.Collect(table.All()), replaced)...)
+	}
+}
+
+// followTable acts on any change in the revocations.
+func (k *Keyring) followTable() {
+	if k.revocations.Table().Summary() != k.summary || k.aside.Table().Summary() != k.asideSummary {
+		k.review()
+	}
+}

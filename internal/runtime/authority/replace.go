@@ -1,0 +1,109 @@
+package authority
+
+import (
+	"cmp"
+	"crypto/x509"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"fernmoor.example/fernmoor/internal/base/textfile"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// replacesFile says where the folder of the authority before is, which enrolls spares until all gateways trust the new one.
+// It has the path from this folder and the one from the root, so either folder may be moved with the other, and this one alone.
+const replacesFile = "replaces"
+
+func replacesNote(dir, replaces string) file {
+	dir, _ = filepath.Abs(dir) // A path that cannot be had leads to no authority.
+	replaces, _ = filepath.Abs(replaces)
+	relative, _ := filepath.Rel(dir, replaces)
+	return file{name: replacesFile, content: []byte(relative + "\n" + replaces + "\n")}
+}
+
+func isRevoker(c *x509.Certificate) bool { return !c.IsCA }
+
+// networkOf returns that of a list of trusted certificates. A utility's own CA has other things in its name.
+func networkOf(trusted []*x509.Certificate) string {
+	return cmp.Or(trusted[max(slices.IndexFunc(trusted, isRevoker), 0)].Subject.OrganizationalUnit...)
+}
+
+// allIssued returns a folder's list, after adding to it what the authority before has issued since it was replaced.
+func allIssued(dir string) ([]issue, error) {
+	list, err := readIssued(dir)
+	if err != nil {
+		return nil, err
+	}
+	before, err := issuedBefore(dir)
+	listed := map[credential.Number]bool{}
+	for _, each := range list {
+		listed[credential.NumberOf(each.id, each.serial)] = true
+	}
+	if before = slices.DeleteFunc(before, func(each issue) bool { return listed[credential.NumberOf(each.id, each.serial)] }); len(before) > 0 {
+		_ = formatIssued(before).write(dir, os.O_APPEND, true) // A folder that is read-only can still revoke.
+	}
+	return append(list, before...), err
+}
+
+// issuedBefore returns the list of the authority that a folder has replaced, or none if that is gone.
+func issuedBefore(dir string) ([]issue, error) {
+	note, _ := textfile.Read(filepath.Join(dir, replacesFile)) // Most have replaced none.
+	trusted, _ := read(filepath.Join(dir, TrustFile), parseCertificates)
+	for line := range strings.Lines(note) {
+		path := strings.TrimRight(line, "\r\n")
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(dir, path)
+		}
+		// Another authority may have taken that path since, or this one.
+		if there, err := read(filepath.Join(path, TrustFile), parseCertificates); err == nil && slices.IndexFunc(trusted, there[0].Equal) > 0 {
+			if list, err := readIssued(path); !errors.Is(err, fs.ErrNotExist) {
+				return list, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// Replaced reports whether a fleet's revocations have the handover of an authority that came after this one.
+func (a *Authority) Replaced(held []wire.Entry) bool {
+	return slices.ContainsFunc(held, func(e wire.Entry) bool {
+		return e.Version >= credential.HandoverVersion && e.Version < credential.MaxVersion && !a.Trust.Admits(e)
+	})
+}
+
+// Handover returns the entry by which this authority takes over, if it trusts another.
+func (a *Authority) Handover(forced bool) []wire.Entry {
+	switch {
+	case !a.Trust.Changing():
+		return nil
+	case forced:
+		return []wire.Entry{a.Revocation(a.Signer().Handover(), credential.ForcedHandoverVersion)}
+	}
+	return []wire.Entry{a.Revocation(a.Signer().Handover(), credential.HandoverVersion)}
+}
+
+// Renew signs those of a fleet's revocations that another has signed. It also returns the numbers of those whose signer it does not know.
+//
+// An authority that issues its own certificates ends all earlier ones. So it leaves their revocations to lapse with them, if they would take half its room.
+func (a *Authority) Renew(held []wire.Entry) (renewed []wire.Entry, untraced []skipplus.ID) {
+	held = slices.DeleteFunc(slices.Clone(held), func(e wire.Entry) bool {
+		return e.Version >= credential.MaxVersion || a.Trust.SignerOf(e) == a.Signer()
+	})
+	crowded := a.own.IsCA && len(held) > register.MaxWritten/2
+	for _, e := range held {
+		if crowded && credential.Number(e.Key) != credential.FleetKey && e.Version < credential.HandoverVersion {
+			continue
+		}
+		if renewed = append(renewed, a.Revocation(credential.Number(e.Key), e.Version+1)); !a.Trust.Admits(e) {
+			untraced = append(untraced, e.Key)
+		}
+	}
+	return renewed, untraced
+}

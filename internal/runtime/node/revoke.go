@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/directory"
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// rollCallTakes, and rollCallTakesEach for each gateway, bound how long silence can put a revocation off.
+const rollCallTakes, rollCallTakesEach, rollCallTakesAtMost = 10 * time.Second, time.Millisecond, 80 * time.Second
+
+var (
+	errNoCertificate = invalid.Errorf("this agent has no certificate, so it knows no revocations: rotate the fleet key, or move the fleet to certificates")
+	errAmongRevoked  = errors.New("it is among the revoked, so nobody answers it")
+)
+
+// Revocations returns those that the gateway holds.
+func (n *Node) Revocations() (register.Table, error) {
+	held, err := n.keyring()
+	return held.All(), err
+}
+
+func (n *Node) keyring() (gateway.Keyring, error) {
+	if n.credentials == nil {
+		return gateway.Keyring{}, errNoCertificate
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.core.Keyring(), nil
+}
+
+// Revoke checks revocations, stores them and spreads them. It returns nil once other gateways have stored them too.
+// After an invalid error nothing has changed. After any other they may yet take effect.
+func (n *Node) Revoke(entries ...register.Entry) error {
+	if err := n.checkRevocations(entries); err != nil {
+		return err
+	}
+	// Its own comes last, since from then on nobody can fetch the others from it.
+	others := slices.DeleteFunc(slices.Clone(entries), revokes(n.credentials.Number))
+	err := n.storeRevocations(others)
+	if err == nil && (len(others) > 0 || len(entries) == 0) {
+		err = n.confirmRevocations()
+	}
+	if len(others) < len(entries) {
+		if err = n.storeRevocations(entries); err == nil {
+			err = errAmongRevoked
+		}
+	}
+	if err == nil {
+		return nil
+	}
+	reason := fmt.Sprintf("this gateway has taken the revocations, but cannot confirm that the fleet has them: %v. Repeat this through another", err)
+	return &directory.RetryError{Reason: reason, After: directory.RetryAfter}
+}
+
+func revokes(number credential.Number) func(register.Entry) bool {
+	return func(e register.Entry) bool { return credential.Number(e.Key) == number }
+}
+
+func (n *Node) storeRevocations(entries []register.Entry) error {
+	if !n.call(func() { n.core.Revoke(n.now, entries...) }) {
+		return ErrStopping
+	}
+	return awaitDisk(hungAfter, n.saveKeyring)
+}
+
+// checkRevocations has every reason to refuse them.
+func (n *Node) checkRevocations(entries []register.Entry) error {
+	held, err := n.keyring()
+	if err != nil {
+		return err
+	}
+	trust, signers := n.credentials.Trust, map[credential.Signer]bool{}
+	for _, e := range entries {
+		signers[trust.SignerOf(e)] = true
+	}
+	after, _ := held.Revocations.With(slices.Values(entries))
+	inCharge, _ := trust.InCharge(after.Get)
+	adds := slices.ContainsFunc(entries, func(e register.Entry) bool {
+		return held.Revocations.Get(e.Key).Version == 0 && e.Version < credential.HandoverVersion
+	})
+	var filer skipplus.ID
+	filed := false
+	n.turn(func() { filer, filed = n.core.KeyFileAt(entries) })
+	switch {
+	case signers[""]:
+		return invalid.Errorf("nothing is revoked: the signer is not in this agent's ca.crt, or is another network's")
+	case adds && after.Summary().Len > register.MaxWritten:
+		return invalid.Errorf("nothing is revoked: a fleet holds at most %d revocations, so replace the authority", register.MaxWritten)
+	case filed && !slices.ContainsFunc(entries, revokes(credential.FleetKey)):
+		return invalid.Errorf("nothing is revoked: the fleet still admits gateways with only its key file, as %v says of itself. "+
+			"End that first with 'fernmoor revoke --fleet-key', or at once with --force", filer)
+	}
+	for signer := range signers {
+		if !slices.Contains(inCharge, signer) {
+			return invalid.Errorf("nothing is revoked: this authority has been replaced, so use the new one")
+		}
+		forced := after.Get(skipplus.ID(signer.Handover())).Version == credential.ForcedHandoverVersion
+		if trust.Changing() && !forced && !n.inUse(signer, held.Revocations) {
+			if id, found := n.distruster(signer, entries); found {
+				return invalid.Errorf("nothing is revoked: %v does not trust this authority, and would be shut out with any others like it. "+
+					"Give every gateway the new ca.crt first, or add --force", id)
+			}
+		}
+	}
+	return nil
+}
+
+// inUse reports whether a gateway that does not trust a signer is shut out already.
+func (n *Node) inUse(signer credential.Signer, held register.Table) bool {
+	for e := range held.All() {
+		if n.credentials.Trust.SignerOf(e) == signer {
+			return true
+		}
+	}
+	return n.credentials.Issuer == signer
+}
+
+// distruster calls the roll for a running gateway that does not trust a signer, and that some revocations are not about.
+func (n *Node) distruster(signer credential.Signer, entries []register.Entry) (skipplus.ID, bool) {
+	limit := min(rollCallTakes+time.Duration(n.Status().RosterIDs)*rollCallTakesEach, rollCallTakesAtMost)
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	roll := n.Survey(ctx, skipplus.WholeLine, func(int) {})
+	answers, began := make(chan search.Answer, 1), time.Now()
+	for _, id := range roll.Distrusting(signer.Tag()) {
+		if time.Since(began) > rollCallTakes {
+			return id, true
+		}
+		n.Lookup(search.LookupRequest{ID: id, Timeout: gateway.DefaultTimeout}, func(a search.Answer) { answers <- a })
+		answer, number := <-answers, credential.FleetKey
+		n.turn(func() { number = n.core.CertificateAt(answer.Gateway) })
+		if answer.Outcome != search.NotFound && (number == credential.FleetKey || !slices.ContainsFunc(entries, revokes(number))) {
+			return id, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,33 @@
+package store
+
+import (
+	"crypto/x509"
+
+	"fernmoor.example/fernmoor/internal/protocol/register"
+)
+
+const (
+	// RevocationsName is that of the register of revocations.
+	RevocationsName = "revocations"
+	// revokersName has the certificates of the revokers that the gateway has trusted, in DER.
+	revokersName = "revokers"
+)
+
+// LoadRevokers returns none if the file is missing or damaged.
+func (f *Folder) LoadRevokers() []*x509.Certificate {
+	content, _ := f.read(revokersName)
+	revokers, _ := x509.ParseCertificates([]byte(content))
+	return revokers
+}
+
+// SaveRevokers replaces them, atomically and durably.
+func (f *Folder) SaveRevokers(revokers []*x509.Certificate) error {
+	var content []byte
+	for _, c := range revokers {
+		content = append(content, c.Raw...)
+	}
+	return f.replace(revokersName, content)
+}
+
+// KeepOnly has the next Save drop all that has been read and is not in a table.
+func (r *Register) KeepOnly(table register.Table) { r.table = table }
