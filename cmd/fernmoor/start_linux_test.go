@@ -123,3 +123,28 @@ func TestAnAgentTakesPriorityWhereItMay(t *testing.T) {
 		}
 	}
 }
+
+func TestAddressesForClientsFollowTheirInterface(t *testing.T) {
+	t.Parallel()
+	m, files := newMachine(t), newProcess(t)
+	files.issueCertificate(t)
+	m.start(1, fernmoor.NewKey(), "--api", "[fe80::9%usb0]:7471", "--dns", "[fe80::9%usb0]:53", "--dns-allow", "fe80::/10",
+		"--token-file", files.write(t, "token", firstToken), "--tls-cert", files.path("cert"), "--tls-key", files.path("tlskey"))
+	m.agent.awaitLog(t, "will keep trying")
+	// An adapter has a new index each time that it is plugged in.
+	for index := 100; index <= 200; index += 100 {
+		m.sh("ip link add usb0 index %d up type bridge; ip addr add fe80::9/64 dev usb0 nodad", index)
+		for _, port := range []int{7471, 53} {
+			within(t, time.Minute, "the port opens", func() bool {
+				return m.inside(func() error {
+					conn, err := net.DialTimeout("tcp", fmt.Sprintf("[fe80::9%%%d]:%d", index, port), time.Second)
+					if err != nil {
+						return err
+					}
+					return conn.Close()
+				}) == nil
+			})
+		}
+		m.sh("ip link delete usb0")
+	}
+}

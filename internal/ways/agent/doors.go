@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,9 +36,26 @@ type doors struct {
 	api *door.Server
 }
 
+// opened is a server that runs, and the name and index of its interface, if its address is link-local.
+type opened struct {
+	server io.Closer
+	zone   string
+	index  int
+}
+
+func openedOn(zone string, server io.Closer) opened {
+	if zone == "" {
+		return opened{server: server}
+	}
+	return opened{server, zone, door.InterfaceIndex(zone)}
+}
+
+// opening is one try to open an address.
+type opening func() (opened, error)
+
 // openDoors returns an error only if the operator is likely to be there to read it: a bad setting, or a port in use at a first start.
 func (a *agent) openDoors(dnsConfig dns.Config, settings *config.Settings) error {
-	var openings []func() error
+	var openings []opening
 	remembers := false
 	for _, m := range a.members {
 		more, err := a.apiOpenings(m, settings)
@@ -47,7 +65,7 @@ func (a *agent) openDoors(dnsConfig dns.Config, settings *config.Settings) error
 		openings, remembers = append(openings, more...), remembers || m.node.Remembers()
 	}
 	if dnsConfig.Address != "" {
-		openings = append(openings, func() error { return a.serveDNS(a.members[0], dnsConfig) })
+		openings = append(openings, func() (opened, error) { return a.serveDNS(a.members[0], dnsConfig) })
 	}
 	outcomes := make(chan error, len(openings))
 	for _, open := range openings {
@@ -57,7 +75,8 @@ func (a *agent) openDoors(dnsConfig dns.Config, settings *config.Settings) error
 	for range openings {
 		select {
 		case err := <-outcomes:
-			if err != nil && !errors.As(err, new(*net.DNSError)) && (errors.Is(err, invalid.Err) || !remembers) {
+			mayCome := errors.As(err, new(*net.DNSError)) || errors.Is(err, door.ErrNoInterface)
+			if err != nil && !mayCome && (errors.Is(err, invalid.Err) || !remembers) {
 				return err
 			}
 		case <-patience:
@@ -68,24 +87,50 @@ func (a *agent) openDoors(dnsConfig dns.Config, settings *config.Settings) error
 	return nil
 }
 
-// keepOpening reports how its first try went.
-func (a *agent) keepOpening(open func() error, first chan<- error) {
-	err := open()
+// keepOpening reports how its first try went. A port ends with its interface, so it is opened again on the next of that name.
+func (a *agent) keepOpening(open opening, first chan<- error) {
+	now, err := open()
 	first <- err
+	for {
+		if now, err = a.retryOpening(open, now, err); err != nil || now.zone == "" || !a.awaitReplacement(now) {
+			return
+		}
+		a.doors.remove(now.server)
+		now, err = open()
+	}
+}
+
+// awaitReplacement waits until another interface has the name of a port's. It is false if the doors close first.
+func (a *agent) awaitReplacement(port opened) bool {
+	for {
+		select {
+		case <-a.doors.closed:
+			return false
+		case <-time.After(checkPause):
+		}
+		if index := door.InterfaceIndex(port.zone); index != 0 && index != port.index {
+			return true
+		}
+	}
+}
+
+// retryOpening follows a try. It fails only if the doors close.
+func (a *agent) retryOpening(open opening, now opened, err error) (opened, error) {
 	for pause := firstDoorPause; err != nil; pause = min(2*pause, lastDoorPause) {
 		select {
 		case <-a.doors.closed:
-			return
+			return now, err
 		case <-time.After(pause):
 		}
 		if pause == firstDoorPause {
 			a.log.Error("going on without an address for clients, and will keep trying", "error", err)
 		}
-		err = open()
+		now, err = open()
 	}
+	return now, nil
 }
 
-func (a *agent) apiOpenings(m *member, settings *config.Settings) (openings []func() error, err error) {
+func (a *agent) apiOpenings(m *member, settings *config.Settings) (openings []opening, err error) {
 	dataDir, err := filepath.Abs(m.Node.DataDir)
 	if err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
@@ -102,45 +147,46 @@ func (a *agent) apiOpenings(m *member, settings *config.Settings) (openings []fu
 		if !wanted.Token {
 			served.Handler = api.WithoutToken(handler)
 		}
-		openings = append(openings, func() error {
+		openings = append(openings, func() (opened, error) {
 			if err := settings.ResolveName(&wanted); err != nil {
-				return err
+				return opened{}, err
 			}
-			return settings.Blame(m.Gateway, a.serveAPI(m, i, wanted, served))
+			now, err := a.serveAPI(m, i, wanted, served)
+			return now, settings.Blame(m.Gateway, err)
 		})
 	}
 	return openings, nil
 }
 
-func (a *agent) serveAPI(m *member, place int, wanted config.Listener, served door.Config) error {
+func (a *agent) serveAPI(m *member, place int, wanted config.Listener, served door.Config) (opened, error) {
 	listener, err := door.Listen(wanted.Address, m.log)
 	if err != nil {
-		return fmt.Errorf("cannot open the API's port: %w", err)
+		return opened{}, fmt.Errorf("cannot open the API's port: %w", err)
 	}
-	a.doors.add(func(d *doors) io.Closer {
+	server := a.doors.add(func(d *doors) io.Closer {
 		served.Beside = d.api
 		d.api, m.apiAddresses[place] = api.Serve(listener, served), listener.Addr().String()
 		d.api.Allow(a.leftForClients(atMostOwn()))
 		return d.api
 	})
 	m.log.Info("serving the API", "address", listener.Addr().String(), "tls", wanted.TLS, "needs_token", wanted.Token)
-	return nil
+	return openedOn(wanted.Address.Zone, server), nil
 }
 
-func (a *agent) serveDNS(m *member, settings dns.Config) error {
+func (a *agent) serveDNS(m *member, settings dns.Config) (opened, error) {
 	settings.Directory, settings.Gateway, settings.Refused, settings.Logger = m.gateway(), m.turnstile, &m.dnsRefused, m.log
 	settings.Overloaded, settings.Expected = m.node.Overloaded, m.node.Expected
 	server, err := dns.Listen(settings)
 	if err != nil {
-		return err
+		return opened{}, err
 	}
 	a.doors.add(func(*doors) io.Closer { return server })
 	m.log.Info("serving DNS", "address", server.Address(), "zone", settings.Zone)
-	return nil
+	return openedOn(server.Address().Addr().Zone(), server), nil
 }
 
 // add starts a server under the mutex. One that comes after the close is closed at once.
-func (d *doors) add(start func(*doors) io.Closer) {
+func (d *doors) add(start func(*doors) io.Closer) io.Closer {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	server := start(d)
@@ -149,6 +195,17 @@ func (d *doors) add(start func(*doors) io.Closer) {
 		_ = server.Close() // It has served nobody.
 	default:
 		d.servers = append(d.servers, server)
+	}
+	return server
+}
+
+// remove closes one server, unless all have been.
+func (d *doors) remove(server io.Closer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i := slices.Index(d.servers, server); i >= 0 {
+		_ = server.Close() // No client can reach it.
+		d.servers = slices.Delete(d.servers, i, i+1)
 	}
 }
 
@@ -173,5 +230,6 @@ func (d *doors) close() (err error) {
 	for _, server := range d.servers {
 		err = errors.Join(err, server.Close())
 	}
+	d.servers = nil
 	return err
 }

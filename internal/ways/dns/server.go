@@ -104,6 +104,9 @@ func Listen(config Config) (*Server, error) {
 		return nil, invalid.Errorf("DNS address %s is not loopback, and DNS has no token: "+
 			"name the networks that may ask with --dns-allow", config.Address)
 	}
+	if address, err = door.OnInterface(address); err != nil {
+		return nil, fmt.Errorf("DNS: %w", err)
+	}
 	log := cmp.Or(config.Logger, slog.Default())
 	stream, packets, err := listenOnBoth(address, door.Binding(address, log))
 	if err != nil {
