@@ -9,15 +9,18 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"math/big"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/base/textfile"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -47,7 +50,11 @@ func (a *Authority) OrderFor(path, dir string) (Order, error) {
 }
 
 // Fulfilled reports whether an order's folder has what this authority would write there.
+// It first finishes or clears one that an earlier run has left half written.
 func (a *Authority) Fulfilled(order Order) bool {
+	if moveUp(order.Dir) != nil || clearIfSpoiled(order.Dir) {
+		return false
+	}
 	chain, chainErr := read(filepath.Join(order.Dir, CertificateFile), parseCertificates)
 	_, keyErr := read(filepath.Join(order.Dir, KeyFile), parseKey)
 	_, trustErr := read(filepath.Join(order.Dir, TrustFile), parseCertificates)
@@ -58,8 +65,25 @@ func (a *Authority) Fulfilled(order Order) bool {
 	return err == nil && id == order.ID && bytes.Equal(chain[0].RawIssuer, a.own.RawSubject)
 }
 
+// clearIfSpoiled deletes credentials of which a file is empty, as a power cut leaves those that had not reached the disk.
+func clearIfSpoiled(dir string) bool {
+	names := []string{TrustFile, KeyFile, CertificateFile}
+	i := slices.IndexFunc(names, func(name string) bool {
+		info, err := os.Lstat(filepath.Join(dir, name))
+		return err == nil && info.Size() == 0
+	})
+	if i < 0 || lacks(dir, RequestFile) != nil {
+		return false
+	}
+	// The empty one goes last, so that a further run would still see it.
+	for _, name := range slices.Concat(names[i+1:], names[:i+1]) {
+		_ = os.Remove(filepath.Join(dir, name)) // Enroll names one that stays.
+	}
+	return true
+}
+
 // Enroll writes credentials, unless any of their folders has some. It lists them first, so that none exist that could not be revoked.
-// If the context ends, it leaves no folder half written.
+// However it ends, it leaves no folder half written.
 func (a *Authority) Enroll(ctx context.Context, orders ...Order) error {
 	key, issues := a.key.(ed25519.PrivateKey)
 	if !issues || !a.own.IsCA {
@@ -78,7 +102,7 @@ func (a *Authority) Enroll(ctx context.Context, orders ...Order) error {
 		_, _ = rand.Read(random[:]) // It is documented never to fail.
 		list[i] = issue{order.ID, credential.SerialFrom(binary.BigEndian.Uint64(random[:]))}
 	}
-	if err := formatIssued(list).write(a.dir, os.O_APPEND, true); err != nil {
+	if err := textfile.Append(filepath.Join(a.dir, issuedFile), string(formatIssued(list).content), 0o644, ctx.Err); err != nil {
 		return err
 	}
 	group, working := errgroup.WithContext(ctx)
@@ -135,6 +159,9 @@ func formatIssued(list []issue) file {
 func readIssued(dir string) ([]issue, error) {
 	path := filepath.Join(dir, issuedFile)
 	text, err := os.ReadFile(path)
+	if err == nil {
+		text, err = io.ReadAll(textfile.Decode(bytes.NewReader(text)))
+	}
 	if err != nil {
 		return nil, invalid.Mark(err)
 	}
