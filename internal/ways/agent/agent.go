@@ -25,8 +25,8 @@ type agent struct {
 	log     *slog.Logger
 	members []*member
 	secrets *secrets
-	// inventory is the path of that file, or empty.
-	inventory string
+	// inventory has no path if there is none.
+	inventory config.InventoryFile
 	// scale is how many ordinary gateways' worth of requests the doors take.
 	scale int
 	// mostMemory is the soft limit that the process began with.
@@ -48,7 +48,7 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 	if err != nil {
 		return err
 	}
-	a := &agent{log: logqueue.Wrap(log), mostMemory: debug.SetMemoryLimit(-1), inventory: settings.Inventory, doors: doors{closed: make(chan struct{})}}
+	a := &agent{log: logqueue.Wrap(log), mostMemory: debug.SetMemoryLimit(-1), inventory: settings.InventoryFile(), doors: doors{closed: make(chan struct{})}}
 	defer logqueue.Flush(a.log)
 	if err = a.start(settings); err != nil {
 		return err

@@ -1,13 +1,11 @@
 package agent
 
-import "fernmoor.example/fernmoor/internal/ways/config"
-
 // reloadInventory is done only when asked: a file that is half written looks like a smaller fleet, and would hide the dark.
 func (a *agent) reloadInventory() {
-	if a.inventory == "" || isPipe(a.inventory) {
+	if a.inventory.Path == "" || isPipe(a.inventory.Path) {
 		return
 	}
-	ids, err := config.ReadInventory(a.inventory)
+	ids, err := a.inventory.Read()
 	if err != nil {
 		a.log.Error("cannot reload, so the old inventory stays in use", "error", err)
 		return

@@ -149,7 +149,7 @@ func (v *Inventory) likeliest(candidates []int) (int, error) {
 	for i, name := range v.names {
 		rival := holds[i] == fullIDs && !isAboutFeeders(name) || holds[i] == smallNumbers && slices.Contains(candidates, i)
 		if rival && columnKey(name) != columnKey(v.names[first]) {
-			return 0, fmt.Errorf("the ids could be in column %.40q or in %.40q: say which with --column", v.names[first], name)
+			return 0, fmt.Errorf("the ids could be in column %.40q or in %.40q: say which with %s", v.names[first], name, v.columnFlag)
 		}
 	}
 	return first, nil

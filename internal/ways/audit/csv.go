@@ -36,11 +36,11 @@ func (v *Inventory) WriteCSV(w io.Writer, report Report) error {
 	_ = out.Write(header)
 	good, bad := report.Gateways, report.BadRows
 	for row := range v.rows() {
-		switch {
-		case len(good) > 0 && good[0].Row == row.number:
+		if len(good) > 0 && good[0].Row == row.number {
 			write(good[0].cells(), row.cells)
 			good = good[1:]
-		case len(bad) > 0 && bad[0].Row == row.number:
+		}
+		if len(bad) > 0 && bad[0].Row == row.number {
 			write([]string{strconv.Itoa(row.number), "", ownCell(cellAt(row.cells, v.feederColumn)), "bad_row", "", AsText(bad[0].Problem), ""}, row.cells)
 			bad = bad[1:]
 		}

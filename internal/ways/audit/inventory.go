@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -41,6 +42,12 @@ type Inventory struct {
 	idLengths [idDigits + 1]bool
 	// firstAboveHeader is the first row there that names a gateway, or zero.
 	firstAboveHeader int
+	// mentions are what may be further gateways, outside the column of ids.
+	mentions   []mention
+	columnFlag string
+	mostRows   int
+	// idsOnly leaves out feeders and mentions, and stops at the first bad row.
+	idsOnly bool
 }
 
 // Entry is one gateway of an inventory.
@@ -67,19 +74,51 @@ type ReadOptions struct {
 	FeederBits int
 	// TrustIDs accepts ids that only look as if a spreadsheet had rounded them.
 	TrustIDs bool
+	// ColumnFlag is the flag that errors name for IDColumn. It is --column if empty.
+	ColumnFlag string
 }
 
 // Read reads a CSV file with a column of ids, or a list with one id a line. It fails unless some row is good.
 func Read(file io.Reader, options ReadOptions) (*Inventory, error) {
-	text, err := readText(file)
+	// UTF-16 takes up to twice the room of the text.
+	saved, err := io.ReadAll(io.LimitReader(file, 2*MaxFileBytes+1))
+	if err != nil || len(saved) > 2*MaxFileBytes {
+		return nil, cmp.Or(err, errTooLarge)
+	}
+	return (&Inventory{mostRows: MaxRows}).read(bytes.NewReader(saved), options)
+}
+
+// ReadIDs is [Read] for a caller that wants only the ids, of at most so many rows. Its memory does not grow with the other columns.
+// It takes no file that has a bad row, since the gateway that it stood for would be left out.
+func ReadIDs(file io.ReaderAt, options ReadOptions, mostRows int) ([]skipplus.ID, error) {
+	v, err := (&Inventory{mostRows: mostRows, idsOnly: true}).read(file, options)
 	if err != nil {
 		return nil, err
 	}
-	text = strings.ToValidUTF8(text, "\ufffd")
-	v := &Inventory{table: findTable(text, keysOr(options.IDColumn, idKeys)), feederBits: options.FeederBits}
-	if before, _, found := strings.Cut(text, "\ufffd"); found {
+	return v.ids(), nil
+}
+
+func (v *Inventory) ids() []skipplus.ID {
+	ids := make([]skipplus.ID, len(v.Entries))
+	for i, entry := range v.Entries {
+		ids[i] = entry.ID
+	}
+	return ids
+}
+
+func (v *Inventory) read(file io.ReaderAt, options ReadOptions) (*Inventory, error) {
+	outline, err := outlineOf(file)
+	if err != nil {
+		return nil, err
+	}
+	v.table, v.feederBits, v.columnFlag = findTable(file, outline, keysOr(options.IDColumn, idKeys)), options.FeederBits, cmp.Or(options.ColumnFlag, "--column")
+	if outline.firstGarbled > 0 {
 		v.note("Line %d is the first with letters that are not UTF-8. They show as \ufffd, so feeders that differ only in them count as one. "+
-			`To keep them, save the file as "CSV UTF-8".`, 1+strings.Count(before, "\n"))
+			`To keep them, save the file as "CSV UTF-8".`, outline.firstGarbled)
+	}
+	// A file for 'agent --gateways' has its ids under that name, whatever its other columns hold.
+	if options.IDColumn == "" && indexOf(v.names, "id") >= 0 && indexOf(v.names, "listen") >= 0 && v.idsOnly {
+		options.IDColumn = "id"
 	}
 	if err := v.chooseColumns(options); err != nil {
 		return nil, err
@@ -91,12 +130,12 @@ func Read(file io.Reader, options ReadOptions) (*Inventory, error) {
 		return nil, err
 	}
 	v.readEntries(evidence, options.TrustIDs)
-	if len(v.Entries) == 0 {
-		return nil, v.whyEmpty()
+	if len(v.Entries) == 0 || v.idsOnly && len(v.BadRows) > 0 {
+		return nil, cmp.Or(v.failure, v.whyEmpty())
 	}
 	ownReport := slices.Equal(v.names[:min(len(v.names), len(reportColumns))], reportColumns)
-	if err := v.checkOtherColumns(options.IDColumn != "" || ownReport); err != nil {
-		return nil, err
+	if err := v.checkOtherColumns(options.IDColumn != "" || ownReport); err != nil || v.failure != nil {
+		return nil, cmp.Or(v.failure, err)
 	}
 	return v, nil
 }
@@ -113,14 +152,15 @@ func (v *Inventory) inspect() (evidence columnEvidence, err error) {
 			continue
 		}
 		switch count++; {
-		case count > MaxRows:
-			return evidence, fmt.Errorf("the file has more than %d rows: split it", MaxRows)
+		case count > v.mostRows:
+			return evidence, fmt.Errorf("the file has more than %d rows, which is the limit", v.mostRows)
 		case v.headerRow == 0 && filled(row.cells) > 1 && !v.isSummary(row):
 			return evidence, fmt.Errorf("row %d has several cells, but no column is named id: "+
-				"add a header row, or name the column with --column", row.number)
+				"add a header row, or name the column with %s", row.number, v.columnFlag)
 		}
 		evidence.add(cellAt(row.cells, v.idColumn))
 	}
+	v.Entries = make([]Entry, 0, count)
 	return evidence, v.failure
 }
 
@@ -146,16 +186,12 @@ func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) {
 			feeders.endBlock()
 			continue
 		}
-		cell, feeder := cellAt(row.cells, v.idColumn), feeders.resolve(cellAt(row.cells, v.feederColumn))
-		id, err := evidence.parse(cell, trustIDs)
+		entry, err := v.entryOf(row, &feeders, evidence, trustIDs)
 		if err = cmp.Or(ambiguity, err); err == nil {
-			feeder, err = feeders.name(feeder, id)
+			v.Entries = append(v.Entries, entry)
+		} else if v.BadRows = append(v.BadRows, BadRow{row.number, err.Error()}); v.idsOnly {
+			return
 		}
-		if err != nil {
-			v.BadRows = append(v.BadRows, BadRow{row.number, err.Error()})
-			continue
-		}
-		v.Entries = append(v.Entries, Entry{Row: row.number, ID: id, Feeder: feeder, Doubt: evidence.doubt(cell)})
 	}
 	if feeders.inherited > 0 {
 		v.note("Rows with an empty feeder took the one above, as merged cells do: %d in all.", feeders.inherited)
@@ -163,6 +199,21 @@ func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) {
 	if len(summaries) > 0 {
 		v.note("Totals, rules and repeated headers were left out: %d in all, the first in row %d.", len(summaries), summaries[0])
 	}
+}
+
+func (v *Inventory) entryOf(r row, feeders *feederNamer, evidence columnEvidence, trustIDs bool) (entry Entry, err error) {
+	cell := cellAt(r.cells, v.idColumn)
+	entry.Row = r.number
+	if entry.ID, err = evidence.parse(cell, trustIDs); v.idsOnly {
+		return entry, err
+	}
+	if feeder := feeders.resolve(cellAt(r.cells, v.feederColumn)); err == nil {
+		entry.Feeder, err = feeders.name(feeder, entry.ID)
+	} else if errors.Is(err, errLooksRounded) {
+		err = fmt.Errorf("%w%s", err, TrustAdvice)
+	}
+	entry.Doubt = evidence.doubt(cell)
+	return entry, err
 }
 
 func (v *Inventory) whyEmpty() error {

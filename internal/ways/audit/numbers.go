@@ -18,6 +18,11 @@ const idDigits = 16
 
 const formatAsText = "get the file from its source again, and import that column as text"
 
+// TrustAdvice ends the problem of a row whose id only looks rounded.
+const TrustAdvice = " or pass --trust-ids"
+
+var errLooksRounded = errors.New("or if the ids are right, write them with 0x")
+
 var (
 	// scientific needs a sign or a decimal mark, as spreadsheets write it: 1e10 is a hex id.
 	scientific = regexp.MustCompile(`^\d+([.,]\d+[eE][+-]?|[eE]\+)\d+$`)
@@ -89,7 +94,7 @@ func (c *columnEvidence) checkLastDigit(cell string) error {
 		return nil
 	}
 	return fmt.Errorf("id %q looks rounded: a spreadsheet keeps 15 digits of a number and zeroes the last, "+
-		"and no id in the file escaped that; %s, or pass --trust-ids if the ids are right", cell, formatAsText)
+		"and no id in the file escaped that; %s, %w", cell, formatAsText, errLooksRounded)
 }
 
 // doubt warns of a short id. One that has only lost leading zeros is still

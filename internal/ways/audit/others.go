@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"iter"
 	"math/bits"
 	"net/netip"
 	"regexp"
@@ -28,41 +29,60 @@ var (
 	addressWord = regexp.MustCompile(`(?i)[0-9a-f]*(:[0-9a-f]*){2,}`)
 )
 
-// checkOtherColumns looks for full ids that are not audited. The file is then ambiguous, unless the column was chosen or a remark only mentions them.
+// checkOtherColumns looks for full ids that are not audited. The file is ambiguous if they are likely to be gateways, unless the column was chosen.
+// Those that a remark or a title only mentions, and the unlikely ones, are kept for the directory to judge.
 func (v *Inventory) checkOtherColumns(chosen bool) error {
-	audited := make([]skipplus.ID, len(v.Entries))
-	for i, entry := range v.Entries {
-		audited[i] = entry.ID
+	if chosen && v.idsOnly {
+		return nil
 	}
+	audited := v.ids()
 	slices.Sort(audited)
-	noted := make([]bool, len(v.names))
+	noted := map[int]bool{}
 	for row := range v.rows() {
-		if _, good := slices.BinarySearchFunc(v.Entries, row.number, func(e Entry, number int) int { return e.Row - number }); !good {
-			continue
-		}
-		for i, cell := range row.cells[:min(len(row.cells), len(v.names))] {
-			if i == v.idColumn || cell == cellAt(row.cells, v.feederColumn) || chosen && noted[i] {
-				continue
+		_, good := slices.BinarySearchFunc(v.Entries, row.number, func(e Entry, number int) int { return e.Row - number })
+		for m := range v.mentionsIn(row, good, audited) {
+			name := cellAt(v.names, m.column)
+			if good && !chosen && m.likely && m.column < len(v.names) && (strings.HasPrefix(row.cells[m.column], m.word) || !remarkName.MatchString(columnKey(name))) {
+				return fmt.Errorf("the ids could be in column %.40q or in %.40q, which has %s in row %d: say which with %s",
+					v.names[v.idColumn], name, m.word, row.number, v.columnFlag)
 			}
-			switch id, likely := v.gatewayIn(cell, i, audited); {
-			case id == "":
-			case !chosen && likely && (strings.HasPrefix(cell, id) || !remarkName.MatchString(columnKey(v.names[i]))):
-				return fmt.Errorf("the ids could be in column %.40q or in %.40q, which has %s in row %d: say which with --column",
-					v.names[v.idColumn], v.names[i], id, row.number)
-			case !noted[i]:
-				noted[i] = true
-				v.note("Column %.40q is not audited, and has what may be another gateway in row %d.", v.names[i], row.number)
+			if good && !noted[m.column] {
+				noted[m.column] = true
+				v.note("Column %.40q is not audited, and has what may be another gateway in row %d.", name, row.number)
+			}
+			if !chosen && !v.idsOnly {
+				v.mentions = append(v.mentions, m)
 			}
 		}
 	}
 	return nil
 }
 
-// gatewayIn returns a full id in a cell, other than the audited ones, which are in order.
-// It is likely to be a gateway if it fills the cell, lies near the audited ones, or is built like an id, which a checksum or a SIM's number is not.
-func (v *Inventory) gatewayIn(cell string, column int, audited []skipplus.ID) (found string, likely bool) {
+// mentionsIn yields those in the other cells of a good row, and all in a title or a total. A comment is meant to be passed over.
+func (v *Inventory) mentionsIn(r row, good bool, audited []skipplus.ID) iter.Seq[mention] {
+	return func(yield func(mention) bool) {
+		_, bad := slices.BinarySearchFunc(v.BadRows, r.number, func(b BadRow, number int) int { return b.Row - number })
+		if bad || !good && strings.HasPrefix(r.label(), "#") {
+			return
+		}
+		for i, cell := range r.cells {
+			if good && (i == v.idColumn || cell == cellAt(r.cells, v.feederColumn)) {
+				continue
+			}
+			for _, m := range v.gatewaysIn(cell, i, audited) {
+				if m.row = r.number; !yield(m) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// gatewaysIn returns the full ids in a cell, other than the audited ones, which are in order.
+// One is likely to be a gateway if it fills the cell, lies near the audited ones, or is built like an id, which a checksum or a SIM's number is not.
+func (v *Inventory) gatewaysIn(cell string, column int, audited []skipplus.ID) (found []mention) {
 	if len(cell) < idDigits-1 && !v.hasLostZeros(cell) || !strings.ContainsAny(cell, "0123456789") && contentOf(cell) != fullIDs || fraction.MatchString(cell) {
-		return "", false
+		return nil
 	}
 	candidates := [][]int{{0, len(cell)}}
 	if contentOf(cell) == words {
@@ -75,18 +95,20 @@ func (v *Inventory) gatewayIn(cell string, column int, audited []skipplus.ID) (f
 		if _, known := slices.BinarySearch(audited, id); known || err != nil || len(word) < idDigits-1 && !v.hasLostZeros(word) {
 			continue
 		}
-		near := sharesPrefix(id, bits.Len(uint(len(audited)))+bitsBeyondChance, audited)
-		builtLikeID := !isDecimal(groupMark.ReplaceAllString(word, "")) && (at[0] == 0 || strings.Contains(id.String(), unusedDigits))
-		switch {
-		case bits.TrailingZeros64(uint64(id)) >= leastFeederBits && isAboutFeeders(v.names[column]):
-		case near || builtLikeID || word == cell && len(word) >= idDigits:
-			return word, true
-		case found == "":
-			found = word
+		if bits.TrailingZeros64(uint64(id)) >= leastFeederBits && (isAboutFeeders(cellAt(v.names, column)) || isAboutFeeders(cell)) {
+			continue
 		}
+		hex := !isDecimal(groupMark.ReplaceAllString(word, ""))
+		builtLikeID := hex && (at[0] == 0 || hasUnusedDigits(id))
+		likely := sharesPrefix(id, nearBits(audited), audited) || builtLikeID || word == cell && len(word) >= idDigits
+		found = append(found, mention{column: column, id: id, word: word, hex: hex, likely: likely})
 	}
-	return found, false
+	return found
 }
+
+func nearBits(audited []skipplus.ID) int { return bits.Len(uint(len(audited))) + bitsBeyondChance }
+
+func hasUnusedDigits(id skipplus.ID) bool { return strings.Contains(id.String(), unusedDigits) }
 
 // withoutAddress drops a word that is an IPv6 address and no id.
 func withoutAddress(word string) string {

@@ -88,6 +88,7 @@ func Run(ctx context.Context, directory Directory, inventory *Inventory, progres
 		s.findings[id] = undecided(err)
 	}
 	report := newReport(inventory, s.findings)
+	report.BadRows = mergeBadRows(report.BadRows, judgeMentions(ctx, directory, inventory.mentions, s.ids))
 	report.Partitioned, report.Unlisted = s.partitioned, s.unlisted
 	slices.SortFunc(report.Unlisted, func(a, b fernmoor.Peer) int { return cmp.Compare(a.ID, b.ID) })
 	if s.caveat != "" {

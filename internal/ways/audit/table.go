@@ -1,16 +1,14 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"iter"
 	"regexp"
 	"slices"
 	"strings"
 	"unicode"
-
-	"fernmoor.example/fernmoor/internal/base/textfile"
 )
 
 // maxTitleRows is how far down the column names may stand.
@@ -21,9 +19,9 @@ var (
 	comment    = regexp.MustCompile(`(?m)^[ \t]*#.*`)
 )
 
-// table is a file as rows of cells. It keeps only the text, and reads that again for each use.
+// table is a file as rows of cells. It keeps none of them, and reads the file again for each use.
 type table struct {
-	text      string
+	file      io.ReaderAt
 	separator rune
 	// headerRow is zero for a plain list, which has no names.
 	headerRow int
@@ -43,7 +41,11 @@ type row struct {
 // rows yields those that hold anything, the header and its titles too.
 func (t *table) rows() iter.Seq[row] {
 	return func(yield func(row) bool) {
-		records := newRecordReader(t.text, t.separator)
+		lines := linesOf(t.file)
+		if t.headerRow == 0 {
+			lines = withoutComments(lines)
+		}
+		records := newRecordReader(lines, t.separator)
 		for {
 			number, cells, err := records.next()
 			switch {
@@ -61,57 +63,24 @@ func (t *table) rows() iter.Seq[row] {
 	}
 }
 
-func readText(file io.Reader) (string, error) {
-	saved, err := io.ReadAll(io.LimitReader(textfile.Decode(file), MaxFileBytes+1))
-	if err != nil {
-		return "", err
-	}
-	if len(saved) > MaxFileBytes {
-		return "", fmt.Errorf("the file is larger than %d MiB: split it, or keep only the id and feeder columns", MaxFileBytes>>20)
-	}
-	text := string(saved)
-	if strings.HasPrefix(text, "PK\x03\x04") || strings.HasPrefix(text, "\xd0\xcf\x11\xe0") {
-		return "", errors.New(`the file is a workbook, not text: save the sheet as "CSV UTF-8"`)
-	}
-	text = textfile.UnixLines(text)
-	number := 0
-	for line := range strings.Lines(text) {
-		if number++; len(line) > MaxLineBytes {
-			return "", fmt.Errorf("line %d is longer than %d MiB: put each gateway on its own line", number, MaxLineBytes>>20)
-		}
-	}
-	return text, nil
-}
-
 // findTable looks under each separator for a header row with one of these keys, the first that it can. Without one the file is a list.
-func findTable(text string, keys []string) *table {
+func findTable(file io.ReaderAt, outline outline, keys []string) *table {
 	// A row that also holds an id is more likely a gateway's, with a remark such as "id".
 	for _, mayHoldID := range []bool{false, true} {
 		for _, key := range keys {
 			for _, separator := range separators {
-				if number, names := findHeader(text[:min(len(text), MaxLineBytes)], separator, key, mayHoldID); number > 0 {
-					return &table{text: text, separator: separator, headerRow: number, names: names}
+				if number, names := findHeader(outline.head, separator, key, mayHoldID); number > 0 {
+					return &table{file: file, separator: separator, headerRow: number, names: names}
 				}
 			}
 		}
 	}
-	// A quote in a comment opens no cell.
-	text = comment.ReplaceAllStringFunc(text, func(line string) string {
-		if isErrorValue(line) {
-			return line
-		}
-		return ""
-	})
-	// A spreadsheet may follow each id of a list with empty cells.
-	if i := strings.IndexAny(text, ";\t"); i >= 0 {
-		return &table{text: text, separator: rune(text[i])}
-	}
-	return &table{text: text, separator: ','}
+	return &table{file: file, separator: cmp.Or(outline.listSeparator, ',')}
 }
 
 // findHeader returns the first row that has a column with this key, or zero.
 func findHeader(text string, separator rune, key string, mayHoldID bool) (number int, names []string) {
-	records := newRecordReader(text, separator)
+	records := newRecordReader(linesOf(strings.NewReader(text)), separator)
 	for {
 		number, cells, err := records.next()
 		if err != nil || number > maxTitleRows {

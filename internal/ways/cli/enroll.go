@@ -10,12 +10,13 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/authority"
+	"fernmoor.example/fernmoor/internal/ways/audit"
 	"fernmoor.example/fernmoor/internal/ways/config"
 )
 
 type enrollFlags struct {
-	authority, id, inventory, sign, out string
-	request                             requestFlags
+	authority, id, inventory, column, sign, out string
+	request                                     requestFlags
 }
 
 func newEnrollCommand() *cobra.Command {
@@ -35,6 +36,7 @@ func newEnrollCommand() *cobra.Command {
 	flags.StringVar(&f.authority, "authority", "", "the authority's `FOLDER`")
 	flags.StringVar(&f.id, "id", "", "the gateway's `ID`")
 	flags.StringVar(&f.inventory, "inventory", "", "enroll all gateways of this `FILE`, as for 'fernmoor audit', each in a folder named by its id")
+	flags.StringVar(&f.column, "column", "", "`NAME` of the inventory's column of ids (default: found by its name and content)")
 	flags.StringVar(&f.sign, "sign", "", "sign the request in this `FILE`")
 	flags.StringVar(&f.out, "out", "", "the `FOLDER` to write")
 	f.request.register(command, "write only a private key, and a request for the authority or your own CA to sign")
@@ -88,7 +90,7 @@ func (f *enrollFlags) orders(issuer *authority.Authority) (orders []authority.Or
 		id, err := fernmoor.ParseID(f.id)
 		return []authority.Order{{ID: id, Dir: f.out}}, err
 	}
-	ids, err := config.ReadInventory(f.inventory)
+	ids, err := config.InventoryFile{Path: f.inventory, Column: f.column, ColumnFlag: "--column", MostRows: audit.MaxRows, MostPipedBytes: audit.MaxFileBytes}.Read()
 	if slices.Sort(ids); err == nil && len(ids) == 0 {
 		err = usageError(errors.New("the inventory has no gateway"))
 	}

@@ -46,7 +46,7 @@ func (s *Settings) Node() (config node.Config, err error) {
 		}
 		config.Picture = append(config.Picture, ids)
 	}
-	if config.Inventory, err = ReadInventory(s.Inventory); err != nil {
+	if config.Inventory, err = s.InventoryFile().Read(); err != nil {
 		return config, err
 	}
 	if config.Faults, err = s.faults(); err != nil {

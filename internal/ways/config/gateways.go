@@ -136,7 +136,7 @@ func readGateways(path string) ([]gatewayRow, error) {
 }
 
 func withoutAuditFlags(problem string) string {
-	return strings.ReplaceAll(problem, ", or pass --trust-ids if the ids are right", "")
+	return strings.ReplaceAll(problem, audit.TrustAdvice, "")
 }
 
 // check notes in taken what no later row may have too.

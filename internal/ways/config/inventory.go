@@ -1,6 +1,10 @@
 package config
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
 	"os"
 
 	"fernmoor.example/fernmoor"
@@ -8,26 +12,59 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/audit"
 )
 
-// ReadInventory returns the ids in an inventory's file, or none if the path is empty.
+// What an agent has the memory for.
+const agentRows, agentPipedBytes = 163_840, 8 << 20
+
+// InventoryFile says how to read the ids of an inventory.
+type InventoryFile struct {
+	// Column may be empty. ColumnFlag is the flag that gives it.
+	Path, Column, ColumnFlag string
+	// MostPipedBytes bounds a file that can be read only once, and so must be held whole.
+	MostRows, MostPipedBytes int
+}
+
+// InventoryFile returns the agent's.
+func (s *Settings) InventoryFile() InventoryFile {
+	return InventoryFile{s.Inventory, s.InventoryColumn, "--inventory-column", agentRows, agentPipedBytes}
+}
+
+// Read returns the ids, or none if the path is empty.
 // It takes no file that has a row which cannot be read: the gateway that it stood for could be dark, and would never be listed.
-func ReadInventory(path string) (ids []fernmoor.ID, err error) {
-	if path == "" {
+func (f InventoryFile) Read() ([]fernmoor.ID, error) {
+	if f.Path == "" {
 		return nil, nil
 	}
-	file, err := os.Open(path)
+	file, err := os.Open(f.Path)
 	if err != nil {
 		return nil, invalid.Errorf("inventory: %w", err)
 	}
 	defer file.Close()
-	inventory, err := audit.Read(file, audit.ReadOptions{FeederBits: audit.DefaultFeederBits})
+	ids, err := f.readOpen(file)
 	if err != nil {
-		return nil, invalid.Errorf("inventory %s: %w", path, err)
-	}
-	if bad := inventory.BadRows; len(bad) > 0 {
-		return nil, invalid.Errorf("inventory %s, row %d: %s (rows that cannot be read: %d, which 'fernmoor audit' lists)", path, bad[0].Row, bad[0].Problem, len(bad))
-	}
-	for _, entry := range inventory.Entries {
-		ids = append(ids, entry.ID)
+		return nil, invalid.Errorf("inventory %s: %w", f.Path, err)
 	}
 	return ids, nil
+}
+
+func (f InventoryFile) readOpen(file *os.File) ([]fernmoor.ID, error) {
+	options := audit.ReadOptions{IDColumn: f.Column, ColumnFlag: f.ColumnFlag}
+	before, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if !before.Mode().IsRegular() {
+		saved, err := io.ReadAll(io.LimitReader(file, int64(f.MostPipedBytes)+1))
+		if err != nil {
+			return nil, err
+		}
+		if len(saved) > f.MostPipedBytes {
+			return nil, fmt.Errorf("a pipe may carry only %d MiB: save it as a file", f.MostPipedBytes>>20)
+		}
+		return audit.ReadIDs(bytes.NewReader(saved), options, f.MostRows)
+	}
+	ids, err := audit.ReadIDs(file, options, f.MostRows)
+	if after, _ := file.Stat(); after != nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
+		return nil, errors.New("it changed while it was read: try again once it is written")
+	}
+	return ids, err
 }

@@ -21,7 +21,7 @@ func TestAnInventoryIsTakenWholeOrNotAtAll(t *testing.T) {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		ids, err := ReadInventory(path)
+		ids, err := (&Settings{Inventory: path}).InventoryFile().Read()
 		if problem == "" && (err != nil || !slices.Equal(ids, []fernmoor.ID{0x0101000000000001, 0x0101000000000002})) ||
 			problem != "" && (!errors.Is(err, fernmoor.ErrInvalid) || !strings.Contains(err.Error(), problem)) {
 			t.Errorf("%q: got %v, %v", content, ids, err)

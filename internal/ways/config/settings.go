@@ -36,6 +36,7 @@ type Settings struct {
 	ExpectGateways    int
 	Picture           []string
 	Inventory         string
+	InventoryColumn   string
 
 	Name        string
 	Ports, Tags []string
@@ -79,6 +80,7 @@ func Declare(flags *pflag.FlagSet) *Settings {
 	flags.IntVar(&s.ExpectGateways, "expect-gateways", 0, "`COUNT` of gateways in the fleet; below half, answers are marked partitioned (default: counted)")
 	flags.StringSliceVar(&s.Picture, "picture", nil, "`ID/BITS` to keep watched from the start, for the outage picture and its metric (repeatable)")
 	path(&s.Inventory, "inventory", "", "`FILE` of the gateways that there should be, as for 'fernmoor audit'; only those then count as dark")
+	flags.StringVar(&s.InventoryColumn, "inventory-column", "", "`NAME` of the inventory's column of ids (default: found by its name and content)")
 	flags.DurationVar(&s.Round, "round", gateway.DefaultRound, "length of a round")
 	flags.IntVar(&s.Budget, "budget", gateway.DefaultBudget, "most datagrams sent in a round")
 	flags.IntVar(&s.LinkKbit, "link-kbit", 0, "`RATE` of the link each way, in kbit/s (default: measured)")
