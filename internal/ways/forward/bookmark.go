@@ -1,12 +1,14 @@
 package forward
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -18,51 +20,34 @@ import (
 )
 
 const (
-	// noteEvery bounds both the writes in a storm, and what a crash has sent again.
-	noteEvery = 200 * time.Millisecond
-	// maxEarlier is how many starts of the agent are remembered.
-	maxEarlier = 1024
+	// saveEvery bounds both the writes in a storm, and what a crash has sent again.
+	saveEvery = 200 * time.Millisecond
+	// lastSaveWithin is how long a stop waits for the disk.
+	lastSaveWithin = 10 * time.Second
 )
 
-// place is how far a forwarder has got. It is also the state file's format.
-type place struct {
-	Ranges []fernmoor.Span `json:"ranges"`
-	Cursor string          `json:"cursor"`
-	// Epoch and Number are those of the last message. The number is zero while a reset is due.
-	Epoch  string `json:"epoch"`
-	Number uint64 `json:"number"`
-	// Earlier has the last cursor that was passed in each earlier run of the agent.
-	Earlier []string `json:"earlier,omitempty"`
-}
-
-func (p place) movedTo(cursor string) place {
-	if p.Cursor != "" && cursorOf(cursor).Tag != cursorOf(p.Cursor).Tag {
-		p.Earlier = slices.Concat(p.Earlier[max(len(p.Earlier)+1-maxEarlier, 0):], []string{p.Cursor})
-	}
-	p.Cursor = cursor
-	return p
-}
-
 // bookmark keeps, in a file, the last place up to which the target surely has everything.
+// It writes in the background, so a disk that is full or hangs only has more sent again after a crash.
 type bookmark struct {
 	path string
 	lock *flock.Flock
 	log  *slog.Logger
-	// A place is safe once the target has lasted for lag after it.
-	lag     time.Duration
-	safe    place
-	pending []notedPlace
-	notedAt time.Time
-	unsaved bool
+	safe place
+	// due has the newest place that is yet to be written.
+	due chan save
+	// hurry ends the rest after a write. Written is closed after the last.
+	hurry, written chan struct{}
 }
 
-type notedPlace struct {
+// save asks for a place to be written. Its result may be nil.
+type save struct {
 	place
-	at time.Time
+	result chan<- error
 }
 
-func openBookmark(config Config, lag time.Duration) (*bookmark, error) {
-	b := &bookmark{path: config.StateFile, lock: flock.New(config.StateFile + ".lock"), log: config.Log, lag: lag}
+func openBookmark(config Config) (*bookmark, error) {
+	b := &bookmark{path: config.StateFile, lock: flock.New(config.StateFile + ".lock"), log: config.Log}
+	b.due, b.hurry, b.written = make(chan save, 1), make(chan struct{}, 1), make(chan struct{})
 	ranges := []fernmoor.Span{fernmoor.Span(fernmoor.Prefix(0, 0))}
 	for i, r := range config.Ranges {
 		ranges = append(ranges[:i], fernmoor.Span(r))
@@ -75,9 +60,10 @@ func openBookmark(config Config, lag time.Duration) (*bookmark, error) {
 		err = b.load(ranges)
 	}
 	if err != nil {
-		b.close()
+		_ = b.lock.Close() // The end of the process unlocks it too.
 		return nil, fmt.Errorf("state file %s: %w", b.path, err)
 	}
+	go b.writeAll(b.safe)
 	return b, nil
 }
 
@@ -85,7 +71,7 @@ func (b *bookmark) load(ranges []fernmoor.Span) error {
 	switch text, err := os.ReadFile(b.path); {
 	case errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0:
 		b.safe = place{Ranges: ranges}
-		return b.save()
+		return b.write(b.safe)
 	case err != nil:
 		return err
 	case json.Unmarshal(text, &b.safe) != nil || len(b.safe.Ranges) == 0:
@@ -96,41 +82,84 @@ func (b *bookmark) load(ranges []fernmoor.Span) error {
 	return nil
 }
 
-func (b *bookmark) save() error {
-	text, _ := json.Marshal(b.safe) // It always encodes.
+func (b *bookmark) write(p place) error {
+	text, _ := json.Marshal(p) // It always encodes.
 	return maybe.WriteFile(b.path, append(text, '\n'), 0o600)
 }
 
-// note takes in a place that has just been reached. Idle says that no other follows at once.
-func (b *bookmark) note(p place, idle bool) {
-	if !idle && time.Since(b.notedAt) < noteEvery {
-		return
+// syncFolder makes the last write outlast a power cut, where the system can do that.
+func (b *bookmark) syncFolder() {
+	if folder, err := os.Open(filepath.Dir(b.path)); err == nil {
+		_, _ = folder.Sync(), folder.Close()
 	}
-	b.notedAt = time.Now()
-	safe := b.safe
-	for b.pending = append(b.pending, notedPlace{p, b.notedAt}); len(b.pending) > 0 && time.Since(b.pending[0].at) >= b.lag; {
-		safe, b.pending = b.pending[0].place, b.pending[1:]
-	}
-	b.keep(safe)
 }
 
-// keep makes a place the safe one. A full disk holds nothing up: it only has more sent again after a crash.
+func (b *bookmark) writeAll(saved place) {
+	defer close(b.written)
+	var err error
+	for s := range b.due {
+		if err == nil && s.result == nil && s.Cursor == saved.Cursor && s.sent() == saved.sent() && s.Run == saved.Run {
+			continue
+		}
+		failing := err != nil
+		if saved, err = s.place, b.write(s.place); s.result != nil {
+			b.syncFolder()
+			s.result <- err
+		} else if err != nil && !failing {
+			b.log.Warn("cannot save the place", "error", err)
+		}
+		select {
+		case <-time.After(saveEvery):
+		case <-b.hurry:
+		}
+	}
+}
+
+func (b *bookmark) ask(s save) {
+	select {
+	case <-b.due:
+	default:
+	}
+	b.due <- s
+}
+
+func (b *bookmark) hasten() {
+	select {
+	case b.hurry <- struct{}{}:
+	default:
+	}
+}
+
+// keep makes a place the safe one.
 func (b *bookmark) keep(p place) {
-	if !b.unsaved && p.Cursor == b.safe.Cursor && p.Epoch == b.safe.Epoch {
-		return
+	b.safe = p
+	b.ask(save{place: p})
+}
+
+// commit makes a place the safe one only once it is on disk.
+func (b *bookmark) commit(ctx context.Context, p place) error {
+	result := make(chan error, 1)
+	b.ask(save{p, result})
+	b.hasten()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case err := <-result:
+		if err != nil {
+			return fmt.Errorf("a new epoch must be saved before it is sent: %w", err)
+		}
 	}
 	b.safe = p
-	err := b.save()
-	if err != nil && !b.unsaved {
-		b.log.Warn("cannot save the place", "error", err)
+	return nil
+}
+
+func (b *bookmark) close() {
+	close(b.due)
+	close(b.hurry)
+	select {
+	case <-b.written:
+		_ = b.lock.Close() // The end of the process unlocks it too.
+	case <-time.After(lastSaveWithin):
+		b.log.Warn("cannot save the place", "error", "the disk does not answer")
 	}
-	b.unsaved = err != nil
 }
-
-// rewind returns the safe place, and forgets those after it.
-func (b *bookmark) rewind() place {
-	b.pending = nil
-	return b.safe
-}
-
-func (b *bookmark) close() { _ = b.lock.Close() } // The end of the process unlocks it too.

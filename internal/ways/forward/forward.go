@@ -2,9 +2,9 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -58,141 +58,144 @@ type forwarder struct {
 	// at is the place after the last event that was sent or passed over.
 	at    place
 	pause backoff
-	// rewound: more may have been sent than the place shows.
-	rewound bool
+	// survey is under way, or else nil. Nothing is sent before it has shown where to go on.
+	survey *survey
+	// unsure is the survey of this run's start, for as long as the last run may have sent more than this one has.
+	unsure *survey
 	// answered: the agent has served this run, so its settings are right.
 	answered bool
 }
 
 // Run forwards until the context ends. It outwaits any failure of either side, and fails only for bad settings.
 func Run(ctx context.Context, config Config) (err error) {
-	f := forwarder{Config: config, rewound: true, pause: backoff{log: config.Log}}
+	f := forwarder{Config: config, pause: backoff{log: config.Log}}
 	if f.sink, err = config.Target.open(config.Log); err != nil {
 		return err
 	}
-	defer f.sink.hangUp()
-	if f.bookmark, err = openBookmark(config, f.sink.keepsAfter()); err != nil {
+	if f.bookmark, err = openBookmark(config); err != nil {
 		return err
 	}
 	defer f.bookmark.close()
-	for f.at = f.bookmark.safe; ; {
+	defer f.sink.hangUp()
+	f.rewind()
+	f.survey = newSurvey(f.at, f.FromNow && f.at.unused())
+	for {
 		switch err = f.follow(ctx); {
 		case ctx.Err() != nil:
-			if f.sink.broken() == nil {
-				f.bookmark.keep(f.at)
-			}
 			return nil
 		case errors.Is(err, fernmoor.ErrCursorGone):
 			f.Log.Warn("sending a reset, and then who is dark", "cursor", f.at.Cursor, "error", err)
-			if f.at = f.bookmark.rewind(); f.at.Number > 0 {
-				f.at.Epoch, f.at.Number = "", 0
-			}
-			f.bookmark.keep(f.at)
+			f.rewind()
+			f.survey = newSurvey(place{Cursor: f.at.Cursor, Earlier: f.at.Earlier}, f.FromNow && f.at.unused())
 			continue
 		case !f.answered && (errors.Is(err, fernmoor.ErrInvalid) || errors.Is(err, client.ErrUnauthorized)):
 			return err
-		case f.sink.broken() != nil:
-			f.sink.hangUp()
-			f.at, f.rewound = f.bookmark.rewind(), true
 		}
-		f.pause.wait(ctx, err)
+		if f.pause.wait(ctx, err); f.survey == nil {
+			_ = f.send(ctx, parcel{after: f.at}) // A broker may crash while the agent is away. Only the context fails it.
+		}
 	}
 }
 
-// follow reads the agent's history once, until something fails.
+// rewind goes to the safe place.
+func (f *forwarder) rewind() {
+	f.at = f.bookmark.safe
+	f.at.Began = cmp.Or(f.at.Began, now()) // The files of 0.6.0 have none.
+	f.sink.resume(f.at, f.bookmark.keep)
+}
+
+func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
+
+// follow goes on until the agent fails.
 func (f *forwarder) follow(ctx context.Context) error {
-	after, past := f.at.Cursor, (*past)(nil)
-	if f.at.Number == 0 {
-		after, past, f.rewound = "", newPast(f.at, f.FromNow && f.at.Cursor == ""), false
+	if f.survey != nil {
+		if err := f.begin(ctx, f.survey); err != nil {
+			return err
+		}
+		f.survey = nil
 	}
-	// Look before sending, or a number that has been used might go to another event.
-	if f.rewound {
-		for _, err := range f.read(ctx, after, false) {
-			if err != nil {
-				return err
-			}
+	atEnd := false
+	return f.read(ctx, f.at.Cursor, true, func(event fernmoor.StoredEvent) error {
+		if f.unsure != nil && f.unsure.contradicts(event) {
+			return errReopened
+		} else if f.unsure != nil && f.unsure.confirmedBy(event) {
+			f.unsure = nil
 		}
+		if atEnd = atEnd || event.Kind == fernmoor.EventSynced; atEnd && f.unsure == nil {
+			f.at.Run = cursorOf(event.Cursor).Tag
+		}
+		return f.send(ctx, f.at.pass(event))
+	})
+}
+
+func (f *forwarder) read(ctx context.Context, after string, follow bool, take func(fernmoor.StoredEvent) error) error {
+	if after == beforeAll {
+		after = ""
 	}
-	for event, err := range f.read(ctx, after, true) {
-		if err == nil && past != nil {
-			if past.add(event) {
-				continue
-			}
-			past, err = nil, f.reset(ctx, past)
-		}
-		if err == nil {
-			err = f.pass(ctx, event)
-		}
+	for event, err := range f.Source.History(ctx, fernmoor.HistoryRequest{Ranges: f.Ranges, After: after, Follow: follow, Heartbeats: true}) {
 		if err != nil {
 			return err
 		}
-		// An agent that cannot save may have yet to show that it has been restored.
-		f.rewound = f.rewound && !event.Complete
+		f.answered = true
+		f.pause.succeeded()
+		if err = take(event); err != nil {
+			return err
+		}
 	}
 	return ctx.Err()
 }
 
-func (f *forwarder) read(ctx context.Context, after string, follow bool) iter.Seq2[fernmoor.StoredEvent, error] {
-	return func(yield func(fernmoor.StoredEvent, error) bool) {
-		for event, err := range f.Source.History(ctx, fernmoor.HistoryRequest{Ranges: f.Ranges, After: after, Follow: follow, Heartbeats: true}) {
-			f.answered = f.answered || err == nil
-			if err == nil && f.rewound && cursorOf(event.Cursor).Tag != cursorOf(after).Tag {
-				err = errReopened
-			}
-			if !yield(event, err) {
-				return
-			}
-		}
-	}
-}
-
-// reset begins an epoch, with what the consumer has had before boiled down to who is dark. It counts only if it is whole.
-func (f *forwarder) reset(ctx context.Context, past *past) error {
-	now := time.Now().UTC().Truncate(time.Millisecond)
-	gap := fernmoor.StoredEvent{Kind: fernmoor.EventGap, Noted: now, Ranges: f.at.Ranges, Reason: ReasonReset, Date: fernmoor.Date{Time: now}}
-	// One that was broken off may still be on its way. It must be a repeat when it arrives.
-	if unfinished := f.at; unfinished.Epoch != "" {
-		if err := f.send(ctx, &unfinished, gap); err != nil {
+// begin finishes a survey, and then the reset if one is due or was broken off.
+func (f *forwarder) begin(ctx context.Context, s *survey) (err error) {
+	if !s.finished {
+		if err = f.read(ctx, s.cursor, false, s.add); err != nil {
 			return err
 		}
 	}
+	switch {
+	case !s.resumes():
+		f.unsure, err = nil, f.newEpoch(ctx, s)
+	case s.unchanged():
+		f.unsure = s
+	default:
+		err = errReopened
+	}
+	if err != nil || f.at.Number > 0 {
+		return err
+	}
+	if f.at.sent() == 0 {
+		err = f.send(ctx, f.at.opening())
+	}
+	for restated := s.past.restated(); err == nil && f.at.sent() <= uint64(len(restated)); {
+		err = f.send(ctx, f.at.restate(restated[f.at.sent()-1]))
+	}
+	return err
+}
+
+// newEpoch draws an epoch and saves it. A consumer leaves its epoch for any that it has not seen, so none
+// may still be on its way when the next begins. That is why each is saved first, and sent for sure before it is replaced.
+func (f *forwarder) newEpoch(ctx context.Context, s *survey) error {
+	if f.at.Epoch != "" && f.at.sent() == 0 {
+		if err := f.send(ctx, f.at.opening()); err != nil {
+			return err
+		}
+	}
+	line := f.at.movedTo(cmp.Or(s.past.end.Cursor, beforeAll))
 	// What is left out counts as passed, or each later reset would draw the line anew.
-	if past.all {
-		f.at.Cursor, f.at.Earlier = past.end.Cursor, past.end.Earlier
+	if s.past.all {
+		line.Earlier = s.past.end.Earlier
 	}
-	f.at.Epoch = rand.Text()[:epochLetters]
-	at := f.at
-	f.bookmark.keep(at)
-	for _, event := range append([]fernmoor.StoredEvent{gap}, past.restated()...) {
-		if err := f.send(ctx, &at, event); err != nil {
-			return err
-		}
-	}
-	f.at = at.movedTo(past.end.Cursor)
-	return nil
-}
-
-func (f *forwarder) pass(ctx context.Context, event fernmoor.StoredEvent) error {
-	err := f.sink.broken()
-	if err == nil && event.Stored() {
-		err = f.send(ctx, &f.at, event)
-	}
+	err := f.bookmark.commit(ctx, place{
+		Ranges: line.Ranges, Cursor: line.Cursor, Earlier: line.Earlier,
+		Epoch: rand.Text()[:epochLetters], Run: cursorOf(s.cursor).Tag, Began: now(), Reset: progress{Digest: s.past.digest()},
+	})
 	if err == nil {
-		f.at = f.at.movedTo(event.Cursor)
-		f.bookmark.note(f.at, !event.Stored())
-		f.pause.succeeded()
+		f.rewind()
 	}
 	return err
 }
 
-func (f *forwarder) send(ctx context.Context, at *place, event fernmoor.StoredEvent) error {
-	message := Message{at.Epoch, at.Number + 1, event}
-	body, err := json.Marshal(message)
-	if err == nil {
-		err = f.sink.send(ctx, fmt.Sprintf("%s-%d", message.Epoch, message.Number), body)
-	}
-	if err == nil {
-		at.Number++
-	}
-	return err
+func (f *forwarder) send(ctx context.Context, p parcel) error {
+	f.at = p.after
+	return f.sink.deliver(ctx, p)
 }

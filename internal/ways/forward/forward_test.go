@@ -47,6 +47,9 @@ type agent struct {
 func (a *agent) History(ctx context.Context, request fernmoor.HistoryRequest) iter.Seq2[fernmoor.StoredEvent, error] {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if request.After == (store.Cursor{}).String() {
+		request.After = ""
+	}
 	return (&directorytest.Fake{Stored: a.events}).History(ctx, request)
 }
 

@@ -44,5 +44,5 @@ func TestNowIsTheFirstRunThoughTheTargetWasDown(t *testing.T) {
 	stop()
 	config.Target.URL = flakyHook(t, consumer)
 	start(t, config)
-	awaitStory(t, consumer, "resetgap0 resetgap0 =down1 down2 up2")
+	awaitStory(t, consumer, "resetgap0 =down1 down2 up2")
 }

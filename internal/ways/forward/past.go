@@ -2,26 +2,29 @@ package forward
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
 // past adds up the start of a history that a consumer has had already, as after a restore. Sent again, it would raise months of old alarms.
+// It ends with the last event that was passed. Some before that may be new, where the agent has put them in place of those that it trimmed.
 type past struct {
 	// reached is the highest number that was passed with each tag.
 	reached map[uint32]uint64
 	// all that is stored counts as past.
 	all bool
-	// dark has the last event of each gateway that is dark or retired, as of the end.
-	dark map[fernmoor.ID]fernmoor.StoredEvent
-	end  place
+	// last has each gateway's last event as of the end, and later has those since.
+	last, later map[fernmoor.ID]fernmoor.StoredEvent
+	oldest      string
+	end, read   place
 }
 
 func newPast(at place, all bool) *past {
-	p := &past{reached: map[uint32]uint64{}, all: all, dark: map[fernmoor.ID]fernmoor.StoredEvent{}}
+	p := &past{reached: map[uint32]uint64{}, all: all, last: map[fernmoor.ID]fernmoor.StoredEvent{}, later: map[fernmoor.ID]fernmoor.StoredEvent{}}
 	for _, text := range append([]string{at.Cursor}, at.Earlier...) {
 		c := cursorOf(text)
 		p.reached[c.Tag] = max(p.reached[c.Tag], c.Number)
@@ -29,30 +32,38 @@ func newPast(at place, all bool) *past {
 	return p
 }
 
-// cursorOf is zero for one that this release cannot read, whose event then counts as new.
-func cursorOf(text string) store.Cursor {
-	c, _ := store.ParseCursor(text)
-	return c
+func (p *past) add(event fernmoor.StoredEvent) {
+	if event.Stored() {
+		p.oldest, p.read = cmp.Or(p.oldest, event.Cursor), p.read.movedTo(event.Cursor)
+		if event.Kind != fernmoor.EventGap {
+			p.later[event.Gateway.ID] = event
+		}
+	}
+	if c := cursorOf(event.Cursor); p.all || c.Number > 0 && c.Number <= p.reached[c.Tag] {
+		maps.Copy(p.last, p.later)
+		p.end, p.later = p.read, map[fernmoor.ID]fernmoor.StoredEvent{}
+	}
 }
 
-// add reports false for the first event that is not of the past.
-func (p *past) add(event fernmoor.StoredEvent) bool {
-	c := cursorOf(event.Cursor)
-	if event.Kind == fernmoor.EventSynced || !p.all && (c.Number == 0 || c.Number > p.reached[c.Tag]) {
-		return false
+// restated returns the last event of each gateway that is dark or retired, oldest first.
+func (p *past) restated() (events []fernmoor.StoredEvent) {
+	for _, event := range p.last {
+		if event.Restated = true; event.Kind == fernmoor.EventDown || event.Kind == fernmoor.EventRetired || event.Kind == fernmoor.EventUnretired {
+			events = append(events, event)
+		}
 	}
-	if p.end = p.end.movedTo(event.Cursor); slices.Contains([]fernmoor.EventKind{fernmoor.EventDown, fernmoor.EventRetired, fernmoor.EventUnretired}, event.Kind) {
-		event.Restated = true
-		p.dark[event.Gateway.ID] = event
-	} else if event.Kind == fernmoor.EventUp || event.Kind == fernmoor.EventUnlisted {
-		delete(p.dark, event.Gateway.ID)
-	}
-	return true
-}
-
-func (p *past) restated() []fernmoor.StoredEvent {
-	return slices.SortedFunc(maps.Values(p.dark), func(a, b fernmoor.StoredEvent) int {
+	slices.SortFunc(events, func(a, b fernmoor.StoredEvent) int {
 		// Numbers have no leading zeros, and tags all have one length.
 		return cmp.Or(len(a.Cursor)-len(b.Cursor), cmp.Compare(a.Cursor, b.Cursor))
 	})
+	return events
+}
+
+// digest is the same for two that give the same messages, and are followed by the same event.
+func (p *past) digest() string {
+	cursors := []string{p.oldest, p.end.Cursor}
+	for _, event := range p.restated() {
+		cursors = append(cursors, event.Cursor)
+	}
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, cursors)))
 }

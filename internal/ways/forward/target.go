@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/url"
 	"strings"
 	"time"
@@ -28,17 +29,31 @@ type Target struct {
 	SecretFile string
 	// CAFile holds the certificates to trust, in place of the system's.
 	CAFile string
+
+	// keepsAfter stands in for brokerKeepsAfter in tests.
+	keepsAfter time.Duration
 }
 
 // sink is a target in use.
 type sink interface {
-	// send returns nil once the target has taken the message.
-	send(ctx context.Context, id string, body []byte) error
-	// broken says why the target may have lost what it took in the last keepsAfter. That holds until hangUp.
-	broken() error
-	keepsAfter() time.Duration
-	// hangUp ends the connection. The next send makes another.
+	// resume forgets the parcels that it holds, and goes on from a safe place. It calls keep with each later one, once the target surely has all up to there.
+	resume(safe place, keep func(place))
+	// deliver tries until the target has taken the parcel, or the context ends. To skip one that is refused would lose an outage.
+	deliver(ctx context.Context, p parcel) error
 	hangUp()
+}
+
+// dropIfClosed has the system discard what it has not yet sent, should the connection be closed before answered is called.
+// Otherwise it goes on trying after the process has ended, and a message could arrive minutes after those of the next run.
+func dropIfClosed(connection net.Conn) (answered func()) {
+	if sealed, ok := connection.(*tls.Conn); ok {
+		return dropIfClosed(sealed.NetConn())
+	}
+	tcp, ok := connection.(*net.TCPConn)
+	if !ok || tcp.SetLinger(0) != nil {
+		return func() {}
+	}
+	return func() { _ = tcp.SetLinger(-1) } // It fails only once it is closed.
 }
 
 // endpoint is a target whose files have been read.
@@ -57,7 +72,7 @@ func (t Target) open(log *slog.Logger) (s sink, err error) {
 	case t.SecretFile != "":
 		err = invalid.Errorf("only a webhook's requests are signed")
 	default:
-		s, err = newBroker(e)
+		s, err = newBroker(e, cmp.Or(t.keepsAfter, brokerKeepsAfter), log)
 	}
 	if err != nil {
 		return nil, invalid.Mark(err)

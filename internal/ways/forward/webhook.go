@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"time"
 
@@ -24,6 +25,7 @@ type webhook struct {
 	// signer may be nil.
 	signer *webhooks.Webhook
 	pause  backoff
+	keep   func(place)
 }
 
 func newWebhook(e endpoint, secretFile string, log *slog.Logger) (*webhook, error) {
@@ -42,21 +44,26 @@ func newWebhook(e endpoint, secretFile string, log *slog.Logger) (*webhook, erro
 	return w, err
 }
 
-// send tries until the context ends. To skip a message that is refused would lose an outage.
-func (w *webhook) send(ctx context.Context, id string, body []byte) error {
-	for {
-		err := w.post(ctx, id, body)
+func (w *webhook) resume(_ place, keep func(place)) { w.keep = keep }
+
+func (w *webhook) deliver(ctx context.Context, p parcel) error {
+	for p.body != nil {
+		err := w.post(ctx, p.id(), p.body)
 		if err == nil {
-			w.pause.succeeded()
-		}
-		if err == nil || ctx.Err() != nil {
+			break
+		} else if ctx.Err() != nil {
 			return err
 		}
 		w.pause.wait(ctx, err)
 	}
+	w.pause.succeeded()
+	w.keep(p.after)
+	return nil
 }
 
 func (w *webhook) post(ctx context.Context, id string, body []byte) error {
+	answered := func() {}
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { answered = dropIfClosed(got.Conn) }})
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.String(), bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -79,15 +86,12 @@ func (w *webhook) post(ctx context.Context, id string, body []byte) error {
 		return fmt.Errorf("cannot reach the webhook at %s: %w", w.Host, errors.Unwrap(err)) // The whole URL may hold a secret.
 	}
 	defer reply.Body.Close()
+	answered()
 	text, _ := io.ReadAll(io.LimitReader(reply.Body, maxReplyBytes)) // The status is all that counts.
 	if reply.StatusCode < http.StatusOK || reply.StatusCode >= http.StatusMultipleChoices {
 		return fmt.Errorf("the webhook at %s answered %s to message %s: %.200q", w.Host, reply.Status, id, text)
 	}
 	return nil
 }
-
-func (*webhook) broken() error { return nil }
-
-func (*webhook) keepsAfter() time.Duration { return 0 }
 
 func (w *webhook) hangUp() { w.http.CloseIdleConnections() }
