@@ -112,7 +112,7 @@ func TestARetirementNeedsTheTokenAndCanBeUndone(t *testing.T) {
 	p.click(".feeders a")
 	p.sees("retire-offer", "result", "Coldwater R3")
 	p.click("[data-change]")
-	p.sees("retire-ask", "change", "Retire every dark gateway from 0002000100000000")
+	p.sees("retire-ask", "change", "Retire these 3 gateways?")
 	p.click("#change-confirm")
 	p.sees("retire-token", "change-problem", "needs this gateway's API token")
 	p.enter("#change-token", "wrong")

@@ -1,19 +1,21 @@
 // Retires gateways, and undoes that. A change is confirmed first, and needs the token even where reading does not.
 
 import { get, post, setToken, Unauthorized } from "./api.js";
-import { byId, count, html, notice } from "./dom.js";
+import { apart, byId, count, html, notice } from "./dom.js";
 
 const changes = {
   retire: {
     verb: "Retire",
-    effect: "Do this only for gateways that were removed on purpose. They no longer count as dark at this gateway, unless they run again. You can undo it.",
-    done: ({ retired }) => retired && `Retired ${count(retired, "gateway")}`,
-    idle: "Nothing was retired: no gateway there is dark now.",
+    effect: "Do this only for gateways that were removed on purpose. The whole fleet takes the change: they no longer count as dark in any control room, unless they run again. You can undo it.",
+    counted: "retired",
+    done: ({ made, named }) => `Retired ${count(made, "gateway")}${made < named ? ` of ${named}. The rest ran again, or were retired already` : ""}`,
+    idle: "Nothing was retired: none of these gateways is dark now.",
   },
   unretire: {
     verb: "Undo",
-    effect: "They count as dark again, with the dates that they had.",
-    done: ({ unretired }) => unretired && `Undid the retirement of ${count(unretired, "gateway")}`,
+    effect: "The whole fleet takes the change: they count as dark again, with the dates that they had.",
+    counted: "unretired",
+    done: ({ made }) => `Undid the retirement of ${count(made, "gateway")}`,
     idle: "Nothing was undone: no gateway there is retired now.",
   },
 };
@@ -21,6 +23,25 @@ const changes = {
 // changeButton asks a question before it changes a range.
 export const changeButton = (change, { from, to }, question, label) =>
   html("button", { type: "button", class: "plain", "data-change": change, "data-from": from, "data-to": to, "data-question": question }, label);
+
+// retireButton is for the very gateways that it is given. A range would take in one that goes dark before the change is confirmed.
+export function retireButton(gateways, label) {
+  const [from, to] = [gateways[0].id, gateways[gateways.length - 1].id];
+  const button = changeButton("retire", { from, to }, from === to ? `Retire ${from}?` : `Retire these ${gateways.length} gateways?`, label);
+  button.dataset.gateways = JSON.stringify(gateways.map(({ id, name }) => ({ id, name })));
+  return button;
+}
+
+// runsOf returns the fewest ranges that hold some gateways, which are in order, and no other id.
+function runsOf(gateways) {
+  const runs = [];
+  for (const { id } of gateways) {
+    const last = runs[runs.length - 1];
+    if (last && BigInt(`0x${id}`) - BigInt(`0x${last.to}`) === BigInt(1)) last.to = id;
+    else runs.push({ from: id, to: id });
+  }
+  return runs;
+}
 
 export const undoButton = (id, label) => changeButton("unretire", { from: id, to: id }, `Undo the retirement of ${id}?`, label);
 
@@ -33,8 +54,11 @@ const checkMs = 2000;
 const checks = 30;
 const mayStillHappen = "The gateway that serves this page has not answered. The change may still be made.";
 
-export function offerChange({ change, from, to, question }) {
-  pending = { change, from, to };
+export function offerChange({ change, from, to, question, gateways = "[]" }) {
+  const named = JSON.parse(gateways);
+  // made counts the changes so far, over all tries.
+  pending = { change, from, to, ranges: named.length ? runsOf(named) : [{ from, to }], named: named.length, made: 0 };
+  byId("change-gateways").replaceChildren(...named.map(({ id, name = "" }) => html("li", {}, html("span", { class: "mono" }, id), " ", apart(name))));
   byId("change-question").textContent = question;
   byId("change-effect").textContent = changes[change].effect;
   byId("change-confirm").textContent = changes[change].verb;
@@ -77,14 +101,17 @@ async function followUp(change, problem, changed) {
 }
 
 // send returns what was done, or else the problem, and whether that leaves the outcome open.
-async function send({ change, from, to }, token) {
+async function send(asked, token) {
+  const { counted, done, idle } = changes[asked.change];
   try {
-    const answer = await post(`v1/picture/${change}`, { from, to }, token);
-    if (token) setToken(token);
-    // An error may come with a change that is made all the same, as when it cannot be saved.
-    if (answer.reason) return { problem: `The gateway says: ${answer.reason}.`, open: true };
-    const done = changes[change].done(answer);
-    return done ? { done } : { problem: changes[change].idle };
+    for (const range of asked.ranges) {
+      const answer = await post(`v1/picture/${asked.change}`, range, token);
+      // An error may come with a change that is made all the same, as when it cannot be saved.
+      if (answer.reason) return { problem: `The gateway says: ${answer.reason}.`, open: true };
+      if (token) setToken(token);
+      asked.made += answer[counted];
+    }
+    return asked.made ? { done: done(asked) } : { problem: idle };
   } catch (error) {
     if (!(error instanceof Unauthorized)) return { problem: mayStillHappen, open: true };
     byId("change-token-field").hidden = false;

@@ -2,7 +2,7 @@
 // Nothing in it is green unless the agent vouches for it now.
 
 import { justWoke } from "./api.js";
-import { changeButton } from "./change.js";
+import { retireButton } from "./change.js";
 import { clock, dateOf } from "./dates.js";
 import { apart, apartInText, count, figure, html, notice, queryLink } from "./dom.js";
 import { inOrder } from "./follow.js";
@@ -175,11 +175,12 @@ function gatewayLists(follower, oneFeeder) {
 }
 
 // A whole feeder may have been removed. Anything wider is more likely a storm, and is left to the command.
-function retirements({ dark, retired }, { from, to }, oneFeeder) {
+function retirements(follower, { from, to }, oneFeeder) {
+  const [{ retired }, dark] = [follower.picture, follower.inState("dark")];
   const offer = (control) => html("p", { class: "suggestion" }, control);
   return [
     retired && offer(queryLink(`retired ${from} ${to}`, {}, `${count(retired, "retired gateway")}, not counted here`)),
-    oneFeeder && dark && offer(changeButton("retire", { from, to }, `Retire every dark gateway from ${from} to ${to}?`, "Retire the dark gateways…")),
+    oneFeeder && dark.length && offer(retireButton(dark, "Retire the dark gateways…")),
   ].filter(Boolean);
 }
 
@@ -198,7 +199,7 @@ export function pictureView(follower, range, expanded) {
     ...oneFeeder ? [] : feederList("Dark feeders", feeders.filter(allDark), picture.layout, expanded),
     ...oneFeeder ? [] : feederList("Partly dark feeders", feeders.filter((feeder) => feeder.dark && !allDark(feeder)), picture.layout, expanded),
     ...gatewayLists(follower, oneFeeder),
-    ...retirements(picture, range, oneFeeder),
+    ...retirements(follower, range, oneFeeder),
   ];
   return [trail(range, picture.layout), headline(follower, feeders), html("div", {}, ...caveats(follower), ...advice(picture, "watch ")),
     html("div", { class: "columns" }, html("div", { class: "lists" }, ...lists), ...oneFeeder || !feeders.length ? [] : [districts(feeders, follower)])];

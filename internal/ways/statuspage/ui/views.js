@@ -1,6 +1,6 @@
 // Turns the API's answers into elements. Only an answer that leaves nothing to worry about is green.
 
-import { changeButton, undoButton } from "./change.js";
+import { retireButton, undoButton } from "./change.js";
 import { clock, dateOf } from "./dates.js";
 import { apart, count, html, idLink, notice, queryLink, table, terms } from "./dom.js";
 import { inOrder } from "./follow.js";
@@ -105,7 +105,7 @@ const gatewayTerms = (gateway) => [
 export function lookupView(answer, dark, verb) {
   if (answer.status === "not_found" && dark) {
     const change = dark.state === "retired" ? undoButton(dark.id, "Undo its retirement…")
-      : changeButton("retire", { from: dark.id, to: dark.id }, `Retire ${dark.id}?`, "Retire it from the picture…");
+      : retireButton([dark], "Retire it from the picture…");
     return [refusal(answer), ...remarks({ ...answer, silent: [] }), stateTable([withAddress(dark, answer.silent)]), change];
   }
   if (answer.conflict) return remarks(answer);
