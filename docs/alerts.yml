@@ -33,7 +33,7 @@ groups:
           summary: The 99th percentile lookup takes more than a second.
 
       - alert: FernmoorKeyRotationUnfinished
-        expr: count(count by (fingerprint) (last_over_time(fernmoor_key_position[10m]) == 1)) > 1
+        expr: count(count by (fingerprint) (last_over_time(fernmoor_key_position[10m]) == 1 or last_over_time(fernmoor_fleet_keys[10m]))) > 1
         for: 1d
         labels: {severity: ticket}
         annotations:
@@ -41,7 +41,9 @@ groups:
 
       # Dozens of gateways report one outsider, so this is one alert for the fleet.
       - alert: FernmoorOutsider
-        expr: count(last_over_time(fernmoor_warning{code=~"retired_key|wrong_key|other_version|untrusted_certificate"}[10m]) == 1)
+        expr: >
+          count(last_over_time(fernmoor_warning{code=~"retired_key|wrong_key|other_version|untrusted_certificate"}[10m]) == 1
+            or last_over_time(fernmoor_fleet_warnings{code=~"retired_key|wrong_key|other_version|untrusted_certificate"}[10m]) > 0)
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -62,6 +64,56 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot tell who is dark. 'fernmoor outage 0/0' there says why."
+
+      # In the worst storms the counts are absent. Then the gateways in reach are set against the last total.
+      - alert: FernmoorManyGatewaysDark
+        expr: >
+          sum by (job, instance) (last_over_time(fernmoor_dark_gateways[10m]))
+            > 0.1 * last_over_time(sum by (job, instance) (fernmoor_district_gateways{state!="retired"})[10m:1m])
+          or sum by (job, instance) (last_over_time(fernmoor_reachable_gateways[10m]) and last_over_time(fernmoor_picture_complete[10m]) == 0)
+            < 0.9 * last_over_time(sum by (job, instance) (fernmoor_district_gateways{state!="retired"})[3d:5m])
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "More than a tenth of the gateways are dark to {{ $labels.instance }}."
+
+  # The rules of the next group, for the gateways that are not scraped. They go by a control center's surveys.
+  - name: fernmoor-survey
+    rules:
+      - alert: FernmoorFleetDuplicateID
+        expr: max by (code) (last_over_time(fernmoor_fleet_warnings{code="duplicate_id"}[10m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Two gateways have the same id. 'fernmoor status 0/0' names it. Stop the copy."
+
+      - alert: FernmoorFleetPartitioned
+        expr: max by (code) (last_over_time(fernmoor_fleet_lasting_warnings{code="partitioned"}[10m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} gateways reach less than half of their fleet. 'fernmoor status 0/0' names them."
+
+      - alert: FernmoorFleetTrouble
+        expr: max by (code) (last_over_time(fernmoor_fleet_lasting_warnings{code=~"isolated|revoked|silent_seed|exposed_secret|bad_file|unreachable_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget"}[10m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} gateways report {{ $labels.code }}. 'fernmoor status 0/0' names them."
+
+      # Such a gateway may be down for most surveys.
+      - alert: FernmoorFleetCrashLoop
+        expr: max by (code) (max_over_time(fernmoor_fleet_warnings{code="crash_loop"}[1h])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A gateway has kept dying within the last hour. 'fernmoor outage --history --since 1h' shows which."
+
+      - alert: FernmoorFleetCannotSave
+        expr: max by (code) (last_over_time(fernmoor_fleet_warnings{code="cannot_save"}[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} gateways cannot write their data folders. 'fernmoor status 0/0' names them."
 
   - name: fernmoor-gateway
     rules:

@@ -43,6 +43,46 @@ func (p *process) plot(t *testing.T, query, legend string) (lines string) {
 	return lines
 }
 
+// scrapeWithPrometheus starts one that has some rules, and this agent as its only target.
+func (p *process) scrapeWithPrometheus(t *testing.T, rules string) *process {
+	const form = "{global: {evaluation_interval: 1s}, rule_files: [%q], scrape_configs: [{job_name: fernmoor, scrape_interval: 1s, static_configs: [{targets: [%q]}]}]}"
+	prometheus := &process{API: freeAddress(t)}
+	settings := p.write(t, "prometheus.yml", fmt.Sprintf(form, p.write(t, "rules.yml", rules), p.API))
+	prometheus.Cmd = exec.CommandContext(t.Context(), "prometheus", "--config.file", settings, "--storage.tsdb.path", p.path("series"), "--web.listen-address", prometheus.API)
+	must(t, prometheus.Start())
+	t.Cleanup(func() { _ = prometheus.Wait() })
+	return prometheus
+}
+
+// The rules' waits are left out here, and tested with promtool.
+func TestOneControlCenterRaisesTheAlertsOfTheField(t *testing.T) {
+	if _, err := exec.LookPath("prometheus"); err != nil {
+		t.Skip("prometheus is not on PATH")
+	}
+	t.Parallel()
+	old, fresh := nodetest.Key(t), fernmoor.NewKey()
+	fleet := nodetest.Fleet(t, 3, node.Config{Keys: []fernmoor.Key{old, fresh}})
+	troubled := nodetest.Start(t, node.Config{ID: 0x99, Keys: []fernmoor.Key{fresh, old}, Seeds: nodetest.Seeds(fleet...), Troubles: func() []base.Warning {
+		return []base.Warning{
+			{Code: base.WarnDuplicateID}, {Code: base.WarnPartitioned}, {Code: base.WarnLossyLink},
+			{Code: base.WarnWrongKey}, {Code: node.WarnCrashLoop}, {Code: node.WarnCannotSave},
+		}
+	}})
+	nodetest.AwaitFound(t, fleet[0], troubled)
+	center := newProcess(t, old, fresh).start(t, 1, nil, "--picture", "0/0", "--seed", fleet[0].Address().String())
+	center.awaitDark(t, "0")
+	must(t, fleet[2].Close())
+	rules, err := os.ReadFile("../../docs/alerts.yml")
+	must(t, err)
+	atOnce := strings.NewReplacer(" for: ", " # for: ", ":1m]", ":1s]").Replace(string(rules))
+	prometheus := center.scrapeWithPrometheus(t, atOnce)
+	for name := range strings.FieldsSeq("GatewaysDark ManyGatewaysDark FleetDuplicateID FleetCannotSave FleetCrashLoop Outsider KeyRotationUnfinished FleetPartitioned FleetTrouble") {
+		nodetest.Eventually(t, name+" fires", func() bool {
+			return prometheus.plot(t, `ALERTS{alertstate="firing",alertname="Fernmoor`+name+`"}`, "") != ""
+		})
+	}
+}
+
 func TestTheDashboardShowsAFleetThroughARealPrometheus(t *testing.T) {
 	if _, err := exec.LookPath("prometheus"); err != nil {
 		t.Skip("prometheus is not on PATH")
@@ -63,11 +103,7 @@ func TestTheDashboardShowsAFleetThroughARealPrometheus(t *testing.T) {
 	agent.await(t, "GET /metrics", "", "fernmoor_fleet_versions{")
 	must(t, fleet[1].Close())
 
-	prometheus := &process{API: freeAddress(t)}
-	settings := agent.write(t, "prometheus.yml", fmt.Sprintf("scrape_configs: [{job_name: fernmoor, scrape_interval: 1s, static_configs: [{targets: [%q]}]}]", agent.API))
-	prometheus.Cmd = exec.CommandContext(t.Context(), "prometheus", "--config.file", settings, "--storage.tsdb.path", agent.path("series"), "--web.listen-address", prometheus.API)
-	must(t, prometheus.Start())
-	t.Cleanup(func() { _ = prometheus.Wait() })
+	prometheus := agent.scrapeWithPrometheus(t, "")
 
 	var dashboard struct {
 		Panels []struct {

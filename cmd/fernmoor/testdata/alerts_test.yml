@@ -91,3 +91,31 @@ tests:
         exp_samples:
           - {labels: '{alertname="FernmoorLookupsUndecided"}', value: 1}
           - {labels: '{alertname="FernmoorLookupsSlow"}', value: 1}
+  - name: only a control center is scraped, and a storm darkens a twentieth, a fifth or nearly half
+    interval: 2m
+    input_series:
+      - {series: 'fernmoor_district_gateways{instance="few",state="running"}', values: 100x4 95x9}
+      - {series: 'fernmoor_district_gateways{instance="few",state="dark"}', values: 0x4 5x9}
+      - {series: 'fernmoor_dark_gateways{instance="few"}', values: 0x4 5x9}
+      - {series: 'fernmoor_district_gateways{instance="many",state="running"}', values: 100x4 80 stale 80x7}
+      - {series: 'fernmoor_district_gateways{instance="many",state="dark"}', values: 0x4 20 stale 20x7}
+      - {series: 'fernmoor_district_gateways{instance="many",state="retired"}', values: 500x14}
+      - {series: 'fernmoor_dark_gateways{instance="many"}', values: 0x4 20 stale 20x7}
+      - {series: 'fernmoor_district_gateways{instance="most",state="running"}', values: 100x4 stale}
+      - {series: 'fernmoor_dark_gateways{instance="most"}', values: 0x4 stale}
+      - {series: 'fernmoor_picture_complete{instance="most"}', values: 1x4 0x9}
+      - {series: 'fernmoor_reachable_gateways{instance="most"}', values: 100x4 55x9}
+    promql_expr_test:
+      - eval_time: 16m
+        expr: 'count by (instance) (ALERTS{alertstate="firing",severity="page"})'
+        exp_samples: [{labels: '{instance="many"}', value: 1}, {labels: '{instance="most"}', value: 1}]
+  - name: a passing trouble at one gateway after another is no alert
+    interval: 2m
+    input_series:
+      - {series: 'fernmoor_fleet_warnings{code="partitioned"}', values: 1x20}
+      - {series: 'fernmoor_fleet_warnings{code="lossy_link"}', values: 3x20}
+      - {series: 'fernmoor_fleet_lasting_warnings{code="lossy_link"}', values: 0x9 1 0x9}
+      - {series: 'fernmoor_fleet_lasting_warnings{code="relayed"}', values: 1x5 stale 1x14}
+    promql_expr_test:
+      - {eval_time: 14m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
+      - {eval_time: 21m, expr: 'count by (code) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{code="relayed"}', value: 1}]}

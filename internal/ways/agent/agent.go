@@ -24,12 +24,14 @@ import (
 type agent struct {
 	log     *slog.Logger
 	members []*member
-	secrets *secrets
+	// recorder is the member with the standing picture, if there is one.
+	recorder *member
+	secrets  *secrets
 	// inventory has no path if there is none.
 	inventory config.InventoryFile
 	// scale is how many ordinary gateways' worth of requests the doors take.
 	scale int
-	// mostMemory is the soft limit that the process began with.
+	// mostMemory is the soft limit for all its gateways and clients.
 	mostMemory int64
 	doors      doors
 }
@@ -48,7 +50,7 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 	if err != nil {
 		return err
 	}
-	a := &agent{log: logqueue.Wrap(log), mostMemory: debug.SetMemoryLimit(-1), inventory: settings.InventoryFile(), doors: doors{closed: make(chan struct{})}}
+	a := &agent{log: logqueue.Wrap(log), inventory: settings.InventoryFile(), doors: doors{closed: make(chan struct{})}}
 	defer logqueue.Flush(a.log)
 	if err = a.start(settings); err != nil {
 		return err
@@ -72,7 +74,8 @@ func (a *agent) start(settings *config.Settings) error {
 		return err
 	}
 	a.scale = scaleOf(settings, len(gateways))
-	makeRoom(settings, len(gateways))
+	makeRoom(settings, gateways)
+	a.mostMemory = debug.SetMemoryLimit(-1)
 	if err = a.startMembers(gateways, settings); err != nil {
 		return errors.Join(err, a.close())
 	}
@@ -88,6 +91,9 @@ func (a *agent) logStart(settings *config.Settings) {
 	for _, m := range a.members {
 		m.log.Info("started", "id", m.Node.ID, "version", build.Version(), "network", m.Node.Network,
 			"listen", m.node.Address(), "api", a.doors.apiAddress(m), "keys", m.node.KeyFingerprints())
+	}
+	if len(a.members) > 1 && a.recorder.records() {
+		a.recorder.log.Info("keeping the agent's outage record", "folder", a.recorder.Node.DataDir)
 	}
 	for _, name := range settings.Ignored {
 		a.log.Warn("ignoring an environment variable that is no setting", "name", name)

@@ -56,9 +56,9 @@ type opening func() (opened, error)
 // openDoors returns an error only if the operator is likely to be there to read it: a bad setting, or a port in use at a first start.
 func (a *agent) openDoors(dnsConfig dns.Config, settings *config.Settings) error {
 	var openings []opening
-	remembers := false
+	remembers, process := false, &api.Process{Recorder: a.recorder.node}
 	for _, m := range a.members {
-		more, err := a.apiOpenings(m, settings)
+		more, err := a.apiOpenings(m, process, settings)
 		if err != nil {
 			return err
 		}
@@ -130,17 +130,17 @@ func (a *agent) retryOpening(open opening, now opened, err error) (opened, error
 	return now, nil
 }
 
-func (a *agent) apiOpenings(m *member, settings *config.Settings) (openings []opening, err error) {
+func (a *agent) apiOpenings(m *member, process *api.Process, settings *config.Settings) (openings []opening, err error) {
 	dataDir, err := filepath.Abs(m.Node.DataDir)
 	if err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
 	handler := api.Handler(api.Config{
-		Directory: m.gateway(), Node: m.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token, Callers: a.secrets.callers,
-		DataDir: dataDir, Log: m.log, RefusedElsewhere: m.dnsRefused.Load,
+		Directory: besideRecorder{m.gateway(), a.recorder}, Node: m.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token, Callers: a.secrets.callers,
+		DataDir: dataDir, Log: m.log, Tally: &m.tally, Process: process,
 	})
 	for i, wanted := range m.Listeners {
-		served := door.Config{Handler: handler, Gateway: m.turnstile, Scale: a.scale, Log: m.log}
+		served := door.Config{Handler: handler, Gateway: m.turnstile, Scale: a.scale, Tally: &m.tally, Log: m.log}
 		if wanted.TLS {
 			served.Certificate = a.secrets.certificate
 		}
@@ -174,7 +174,7 @@ func (a *agent) serveAPI(m *member, place int, wanted config.Listener, served do
 }
 
 func (a *agent) serveDNS(m *member, settings dns.Config) (opened, error) {
-	settings.Directory, settings.Gateway, settings.Refused, settings.Logger = m.gateway(), m.turnstile, &m.dnsRefused, m.log
+	settings.Directory, settings.Gateway, settings.Tally, settings.Logger = m.gateway(), m.turnstile, &m.tally, m.log
 	settings.Overloaded, settings.Expected = m.node.Overloaded, m.node.Expected
 	server, err := dns.Listen(settings)
 	if err != nil {

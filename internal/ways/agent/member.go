@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,21 +29,26 @@ type member struct {
 	turnstile *door.Turnstile
 	// apiAddresses has a place for each of its listeners. It is under the mutex of the doors.
 	apiAddresses []string
-	// dnsRefused counts for the metrics, which the API serves.
-	dnsRefused atomic.Uint64
-	warned     []fernmoor.Warning
+	// tally counts for the metrics, at all its doors.
+	tally  door.Tally
+	warned []fernmoor.Warning
 }
 
 // startMembers has the others join through the first, unless they have seeds.
 func (a *agent) startMembers(gateways []config.Gateway, settings *config.Settings) error {
-	for _, g := range gateways {
+	recorder := chooseRecorder(gateways)
+	for i, g := range gateways {
 		m := &member{Gateway: g, log: a.log, apiAddresses: make([]string, len(g.Listeners))}
 		if len(gateways) > 1 {
 			m.log, m.Node.TakeSeat = a.log.With("gateway", g.Node.ID), loops.TakeSeat
 		}
 		m.Node.Logger, m.Node.Troubles = m.log, func() []base.Warning { return a.secrets.troublesOf(g.Row) }
+		if i != recorder {
+			m.Node.Picture, m.Node.Inventory = nil, nil
+		}
 		a.members = append(a.members, m)
 	}
+	a.recorder = a.members[recorder]
 	first := a.members[0]
 	if err := first.start(settings); err != nil {
 		return err
@@ -57,7 +61,13 @@ func (a *agent) startMembers(gateways []config.Gateway, settings *config.Setting
 		}
 		starts.Go(func() error { return m.start(settings) })
 	}
-	return starts.Wait()
+	if err := starts.Wait(); err != nil {
+		return err
+	}
+	if ids := a.recorder.Node.Inventory; len(ids) > 0 {
+		a.shareInventory(ids)
+	}
+	return nil
 }
 
 // onThisMachine returns where a socket is reached from its own machine.
@@ -91,12 +101,14 @@ func (m *member) start(settings *config.Settings) (err error) {
 
 func (m *member) gateway() *fernmoor.Gateway { return (*fernmoor.Gateway)(m.node) }
 
-// logWarnings logs each kind of trouble when it begins and when it ends.
-func (m *member) logWarnings() {
+// logWarnings logs each kind of trouble when it begins and when it ends. One gateway speaks for the files that all share.
+func (m *member) logWarnings(speaksForAll bool) {
 	if len(m.warned) == 0 && len(m.node.Status().Warnings) == 0 {
 		return
 	}
-	current := m.gateway().Status().Warnings
+	current := slices.DeleteFunc(m.gateway().Status().Warnings, func(w fernmoor.Warning) bool {
+		return !speaksForAll && (w.Code == string(node.WarnExposedSecret) || w.Code == string(node.WarnBadFile))
+	})
 	has := func(warnings []fernmoor.Warning, code string) bool {
 		return slices.ContainsFunc(warnings, func(w fernmoor.Warning) bool { return w.Code == code })
 	}

@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/ways/config"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	maxScale       = 8
 	// furtherBytes is for each further gateway, with the roster of a full fleet.
 	furtherBytes = 2 << 20
+	// A gateway holds its socket and its lock. A listener holds its own, and that of a client who waits for a place.
+	gatewayFiles, listenerFiles = 2, 2
 	// busyGarbagePercent has an agent with a raised budget collect a quarter as often, for about 12 MiB more.
 	busyGarbagePercent = 400
 )
@@ -40,20 +43,21 @@ func FitProcess(settings *config.Settings) {
 }
 
 // makeRoom widens what FitProcess has set, if the process has several gateways.
-func makeRoom(settings *config.Settings, gateways int) {
+func makeRoom(settings *config.Settings, all []config.Gateway) {
+	gateways, files := len(all), 0
 	if gateways == 1 {
 		return
 	}
+	for _, g := range all {
+		files += gatewayFiles + listenerFiles*len(g.Listeners)
+	}
+	door.KeepFiles(files, gateways)
 	if os.Getenv("GOMAXPROCS") == "" {
 		const minThreads = 2 // their loop keeps one while it sleeps
 		runtime.SetDefaultGOMAXPROCS()
 		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minThreads))
 	}
-	each := int64(furtherBytes)
-	if len(settings.Picture) > 0 || settings.Inventory != "" {
-		each = softLimitBytes // each keeps a record of its own
-	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(softLimitBytes*int64(scaleOf(settings, gateways)) + each*int64(gateways-1))
+		debug.SetMemoryLimit(softLimitBytes*int64(scaleOf(settings, gateways)) + furtherBytes*int64(gateways-1))
 	}
 }

@@ -44,7 +44,7 @@ func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) {
 			case <-ctx.Done():
 				return
 			case <-pulses[i]:
-				m.logWarnings()
+				m.logWarnings(i == 0)
 			}
 		}
 		select {

@@ -49,7 +49,7 @@ func (h *handler) log(q *quota, most int, r *http.Request, message string, detai
 
 // audit logs a change.
 func (h *handler) audit(r *http.Request, message string, details ...any) {
-	h.log(&h.changes, changesLogged, r, message, details...)
+	h.log(&h.Process.changes, changesLogged, r, message, details...)
 }
 
 // deny refuses a caller, and logs that. The query is left out, as it may hold a token in the wrong place.
@@ -58,6 +58,6 @@ func (h *handler) deny(w http.ResponseWriter, r *http.Request, code int, reason 
 		w.Header().Set("WWW-Authenticate", `Bearer realm="fernmoor"`)
 	}
 	h.metrics.denied.Add(1)
-	h.log(&h.refusals, refusalsLogged, r, "a client is refused", "reason", reason)
+	h.log(&h.Process.refusals, refusalsLogged, r, "a client is refused", "reason", reason)
 	refuse(w, code, "%s", reason)
 }

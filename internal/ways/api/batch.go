@@ -50,6 +50,7 @@ func (h *handler) lookups(w http.ResponseWriter, r *http.Request) {
 		if err != nil || !h.admits(r) || !h.mayKnow(r, result.ID) || lines.write(answer.Line(short[result.ID], result)) != nil {
 			return
 		}
+		h.count(h.metrics.lookups, result.Err)
 	}
 }
 

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/VictoriaMetrics/metrics"
-
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/deadline"
 	"fernmoor.example/fernmoor/internal/ways/answer"
@@ -123,11 +121,12 @@ func (h *handler) list(w http.ResponseWriter, r *http.Request) {
 }
 
 // ask runs one request of the directory, within its time.
-func (h *handler) ask(ctx context.Context, timeout time.Duration, waits *metrics.PrometheusHistogram, request func(context.Context) error) error {
-	defer waits.UpdateDuration(time.Now())
+func (h *handler) ask(ctx context.Context, timeout time.Duration, kind requestKind, request func(context.Context) error) error {
+	defer kind.waits.UpdateDuration(time.Now())
 	ctx, release := deadline.In(ctx, timeout-door.Waited(ctx))
 	defer release()
 	if err := request(ctx); !errors.Is(err, context.Canceled) {
+		h.count(kind, err)
 		return err
 	}
 	return errCanceled

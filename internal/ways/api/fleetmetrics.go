@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
@@ -50,9 +52,12 @@ func prefixOf(d ledger.District) string { return fmt.Sprintf("%s/%d", d.ID, d.Bi
 
 // fleetCounts is what a survey has found.
 type fleetCounts struct {
-	versions, warnings map[string]int
-	complete           bool
-	endedAt            time.Time
+	versions, keys, warnings map[string]int
+	// troubled has the gateways with each warning, in order. Lasting counts those that had it in the survey before too.
+	troubled map[string][]fernmoor.ID
+	lasting  map[string]int
+	complete bool
+	endedAt  time.Time
 }
 
 // surveyor asks the fleet only for as long as somebody scrapes, and never makes a scrape wait.
@@ -64,13 +69,15 @@ type surveyor struct {
 }
 
 // latest returns the last survey, and starts the next if that is due.
-func (s *surveyor) latest(directory Directory, ranges []fernmoor.Range) fleetCounts {
+func (s *surveyor) latest(asker *node.Node, ranges []fernmoor.Range) fleetCounts {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if began := time.Now(); !s.running && began.After(s.dueAt) {
 		s.running = true
+		before := s.last
 		go func() {
-			found := survey(directory, ranges)
+			found := survey(asker, ranges)
+			found.compareWith(before)
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.last, s.running = found, false
@@ -81,25 +88,49 @@ func (s *surveyor) latest(directory Directory, ranges []fernmoor.Range) fleetCou
 }
 
 // survey takes ranges that do not overlap.
-func survey(directory Directory, ranges []fernmoor.Range) fleetCounts {
+func survey(asker *node.Node, ranges []fernmoor.Range) fleetCounts {
 	ctx, cancel := context.WithTimeout(context.Background(), longestSurvey)
 	defer cancel()
-	found := fleetCounts{versions: map[string]int{}, warnings: map[string]int{}, complete: true}
+	found := fleetCounts{versions: map[string]int{}, keys: map[string]int{}, troubled: map[string][]fernmoor.ID{}, complete: true}
 	for _, code := range warningCodes {
-		found.warnings[string(code)] = 0
+		found.troubled[string(code)] = nil
 	}
 	for _, r := range ranges {
-		report, err := directory.Health(ctx, r, nil)
-		found.complete = found.complete && err == nil && !report.Partitioned
-		for _, group := range report.Versions {
-			found.versions[validText(group.Value)] += group.Count
+		tally := asker.Survey(ctx, r, func(int) {})
+		twinned := tally.Warnings[string(base.WarnDuplicateID)] != nil // One of the two is in no count.
+		found.complete = found.complete && len(tally.Unanswered)+len(tally.Unlisted) == 0 && !tally.Partitioned && !twinned
+		for version, set := range tally.Versions {
+			found.versions[validText(version)] += len(set.IDs)
 		}
-		for _, group := range report.Warnings {
-			found.warnings[validText(group.Value)] += group.Count
+		for keys, set := range tally.Keys {
+			if sealing, _, _ := strings.Cut(keys, ","); sealing != "" {
+				found.keys[sealing] += len(set.IDs)
+			}
+		}
+		for code, set := range tally.Warnings {
+			found.troubled[validText(code)] = append(found.troubled[validText(code)], set.IDs...)
 		}
 	}
 	found.endedAt = time.Now()
 	return found
+}
+
+// compareWith counts the warnings. In a large fleet some gateway always has a passing one, which no count alone tells from one that lasts.
+func (c *fleetCounts) compareWith(before fleetCounts) {
+	c.warnings, c.lasting = map[string]int{}, map[string]int{}
+	for code, ids := range c.troubled {
+		slices.Sort(ids)
+		c.warnings[code], c.lasting[code] = len(ids), inBoth(ids, before.troubled[code])
+	}
+}
+
+func inBoth(ids, sorted []fernmoor.ID) (count int) {
+	for _, id := range ids {
+		if _, found := slices.BinarySearch(sorted, id); found {
+			count++
+		}
+	}
+	return count
 }
 
 func (p metricsPage) fleet(found fleetCounts) {
@@ -108,6 +139,8 @@ func (p metricsPage) fleet(found fleetCounts) {
 	}
 	writeCommonest(found.versions, p.family("fernmoor_fleet_versions", "gauge", "version", "Gateways of the standing picture that run this build, as of the last survey."))
 	writeCommonest(found.warnings, p.family("fernmoor_fleet_warnings", "gauge", "code", "Gateways of the standing picture that have this trouble, as of the last survey."))
+	writeCommonest(found.lasting, p.family("fernmoor_fleet_lasting_warnings", "gauge", "code", "Gateways of the standing picture that had this trouble in both of the last two surveys."))
+	writeCommonest(found.keys, p.family("fernmoor_fleet_keys", "gauge", "fingerprint", "Gateways of the standing picture that seal with this key, as of the last survey."))
 	p.gauge("fernmoor_fleet_survey_complete", "1 if every running gateway answered the last survey.", float64(oneIf(found.complete)))
 	p.gauge("fernmoor_fleet_survey_age_seconds", "Time since the last survey ended.", time.Since(found.endedAt).Seconds())
 }

@@ -38,8 +38,9 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) {
 	shown := request.Heartbeats
 	request.Heartbeats = true
 	events := h.Directory.History(r.Context(), request)
-	defer h.historyReaders.Add(-1)
-	if h.historyReaders.Add(1) > maxHistoryReaders {
+	defer h.Process.historyReaders.Add(-1)
+	if h.Process.historyReaders.Add(1) > maxHistoryReaders {
+		h.Tally.Refused.Add(1)
 		events = refusedWith(errManyReaders)
 	} else if !door.Reserve(r.Context(), historyBytes) {
 		events = refusedWith(errTooMany)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/VictoriaMetrics/metrics"
 
+	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -35,16 +37,34 @@ var (
 // requestMetrics are those that the API keeps itself. The rest are read off the node at each scrape.
 type requestMetrics struct {
 	waits           *metrics.Set
-	lookups, ranges *metrics.PrometheusHistogram
+	lookups, ranges requestKind
 	denied          atomic.Uint64
 }
 
-func newRequestMetrics() *requestMetrics {
+// requestKind has the waits of one kind of request, and the count of its successes.
+type requestKind struct {
+	waits     *metrics.PrometheusHistogram
+	successes *atomic.Uint64
+}
+
+func newRequestMetrics(tally *door.Tally) *requestMetrics {
 	waits := metrics.NewSet()
 	return &requestMetrics{
 		waits:   waits,
-		lookups: waits.NewPrometheusHistogramExt(waitsName+`{kind="lookup"}`, waitBucketsS),
-		ranges:  waits.NewPrometheusHistogramExt(waitsName+`{kind="range"}`, waitBucketsS),
+		lookups: requestKind{waits.NewPrometheusHistogramExt(waitsName+`{kind="lookup"}`, waitBucketsS), &tally.Found},
+		ranges:  requestKind{waits.NewPrometheusHistogramExt(waitsName+`{kind="range"}`, waitBucketsS), &tally.Complete},
+	}
+}
+
+// count notes what a client gets. The door has counted its own refusals, and a client that has gone gets nothing.
+func (h *handler) count(kind requestKind, err error) {
+	switch {
+	case err == nil:
+		kind.successes.Add(1)
+	case errors.Is(err, fernmoor.ErrNotFound):
+		h.Tally.NotFound.Add(1)
+	case errors.As(err, new(*fernmoor.RetryError)) && !errors.Is(err, errTooMany):
+		h.Tally.Retry.Add(1)
 	}
 }
 
@@ -56,10 +76,10 @@ func (h *handler) writeMetrics(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	setHeaders(w, "text/plain; version=0.0.4; charset=utf-8")
-	writeCompressed(w, r, func(w io.Writer) { h.printMetrics(w, r, district) })
+	writeCompressed(w, r, func(w io.Writer) { h.printMetrics(w, district) })
 }
 
-func (h *handler) printMetrics(w io.Writer, r *http.Request, districtBits int) {
+func (h *handler) printMetrics(w io.Writer, districtBits int) {
 	page := metricsPage{w}
 	page.family("fernmoor_build_info", "gauge", "version", "Always 1. The label names the build.")(build.Version(), 1)
 	if h.Node != nil {
@@ -68,18 +88,16 @@ func (h *handler) printMetrics(w io.Writer, r *http.Request, districtBits int) {
 		page.traffic(status.Counters)
 		page.runtime(h.Node.Counters())
 		page.keys(h.Node.KeyFingerprints())
-		if picture, exists := h.Node.StandingPicture(districtBits); exists {
+	}
+	if recorder := h.Process.Recorder; recorder != nil {
+		if picture, exists := recorder.StandingPicture(districtBits); exists {
 			page.picture(picture)
-			if status.Joined {
-				page.fleet(h.surveyor.latest(h.Directory, picture.Ranges))
+			if recorder.Status().Joined {
+				page.fleet(h.Process.surveyor.latest(recorder, picture.Ranges))
 			}
 		}
 	}
-	refused := door.Refused(r.Context())
-	if h.RefusedElsewhere != nil {
-		refused += h.RefusedElsewhere()
-	}
-	page.counter("fernmoor_api_refused_total", "HTTP and DNS requests refused at once, for want of budget or memory.", refused)
+	page.requests(h.Tally)
 	page.counter("fernmoor_api_denied_total", "API requests denied for their token, host or origin.", h.metrics.denied.Load())
 	page.describe(waitsName, "histogram", "Time taken by lookups and ranges through the API.")
 	h.metrics.waits.WritePrometheus(w)
@@ -169,16 +187,20 @@ func (p metricsPage) traffic(c base.Counters) {
 	dropped("retired_key", c.RetiredKey)
 	dropped("malformed", c.Malformed)
 	p.counter("fernmoor_unknown_messages_total", "Messages skipped because only a later build knows their kind.", c.Unknown)
-	requests := p.family("fernmoor_requests_total", "counter", "outcome", "Lookups and ranges of this gateway's own clients.")
-	requests(search.Found.String(), c.Found)
-	requests(search.NotFound.String(), c.NotFound)
-	requests(search.Complete.String(), c.Complete)
-	requests(search.Retry.String(), c.Retry)
 	p.counter("fernmoor_forwarded_total", "Requests passed on for other gateways.", c.Forwarded)
 	p.counter("fernmoor_hedged_total", "Requests repeated along another path.", c.Hedged)
 	p.counter("fernmoor_shed_total", "Messages dropped for want of budget.", c.Shed)
 	p.counter("fernmoor_neighbor_changes_total", "Entries to and exits from the stable set.", c.NeighborChanges)
 	p.counter("fernmoor_evictions_total", "Neighbors given up for silence.", c.Evictions)
+}
+
+func (p metricsPage) requests(t *door.Tally) {
+	requests := p.family("fernmoor_requests_total", "counter", "outcome", "Lookups and ranges of this gateway's HTTP and DNS clients, by what they got.")
+	requests(search.Found.String(), t.Found.Load())
+	requests(search.NotFound.String(), t.NotFound.Load())
+	requests(search.Complete.String(), t.Complete.Load())
+	requests(search.Retry.String(), t.Retry.Load())
+	p.counter("fernmoor_api_refused_total", "HTTP and DNS requests refused at once, for want of budget or memory.", t.Refused.Load())
 }
 
 func (p metricsPage) runtime(c node.Counters) {

@@ -3,6 +3,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 	"fernmoor.example/fernmoor/internal/ways/access"
+	"fernmoor.example/fernmoor/internal/ways/door"
 	"fernmoor.example/fernmoor/internal/ways/openapi"
 	"fernmoor.example/fernmoor/internal/ways/statuspage"
 )
@@ -51,16 +53,19 @@ type Config struct {
 	Callers func() access.List
 	// DataDir, unless empty, is the absolute path of a folder whose writers may make changes with no token.
 	DataDir string
-	// RefusedElsewhere, unless nil, returns how many requests the other ways in have refused at once.
-	RefusedElsewhere func() uint64
+	// Tally, unless nil, is shared with the gateway's doors.
+	Tally *door.Tally
+	// Process, unless nil, is shared with the APIs of the agent's other gateways.
+	Process *Process
 	// Log, unless nil, is told who makes each change, and who is refused.
 	Log *slog.Logger
 }
 
-type handler struct {
-	Config
-	metrics *requestMetrics
-	disk    store.Probe
+// Process is what belongs to an agent as a whole, however many gateways it runs.
+type Process struct {
+	// Recorder is the gateway that has the standing picture. It may be nil.
+	Recorder *node.Node
+
 	// changes and refusals bound the log.
 	changes, refusals quota
 	// historyReaders counts the requests for the history that are under way.
@@ -69,9 +74,16 @@ type handler struct {
 	surveyor surveyor
 }
 
+type handler struct {
+	Config
+	metrics *requestMetrics
+	disk    store.Probe
+}
+
 // Handler returns the whole API.
 func Handler(config Config) http.Handler {
-	h := &handler{Config: config, metrics: newRequestMetrics()}
+	config.Tally, config.Process = cmp.Or(config.Tally, new(door.Tally)), cmp.Or(config.Process, &Process{Recorder: config.Node})
+	h := &handler{Config: config, metrics: newRequestMetrics(config.Tally)}
 	guarded := http.NewServeMux()
 	route(guarded, http.MethodGet, lookupPath+"{id...}", h.lookup)
 	guarded.HandleFunc("GET /v1/gateways/{id}/status", h.statusOf)

@@ -55,7 +55,7 @@ func (s *Settings) Gateways() ([]Gateway, error) {
 			return nil, s.Blame(gateways[i], err)
 		}
 	}
-	return gateways, nil
+	return gateways, s.protect(gateways)
 }
 
 // of returns the settings with a row's id. Its credentials are in a folder of that name, as 'fernmoor enroll --inventory' writes them.
@@ -83,7 +83,7 @@ func (s *Settings) gatewayOf(row gatewayRow, common node.Config, takesFlag bool)
 		own.API = append(own.API, row.api)
 	}
 	if len(own.API) > 0 {
-		g.Listeners, err = own.Listeners()
+		g.Listeners, err = own.parseListeners()
 	}
 	return g, cmp.Or(err, g.Node.Check())
 }

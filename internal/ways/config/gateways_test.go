@@ -33,7 +33,7 @@ func describeGateways(t *testing.T, file string, args ...string) (string, error)
 		}
 		fmt.Fprintf(&lines, "%x %s %q", uint64(g.Node.ID), g.Node.Listen, g.Node.Profile.Name)
 		for _, l := range g.Listeners {
-			fmt.Fprint(&lines, " ", l.Address.Port)
+			fmt.Fprint(&lines, " ", l.Address.Port, map[bool]string{true: "+tls"}[l.TLS], map[bool]string{true: "+token"}[l.Token])
 		}
 		lines.WriteString("\n")
 	}
@@ -86,6 +86,19 @@ func TestABadFileOfGatewaysIsRefusedWithItsCause(t *testing.T) {
 	} {
 		if _, err := describeGateways(t, c[0], c[1:]...); !errors.Is(err, invalid.Err) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", c, err, want)
+		}
+	}
+}
+
+func TestEveryRowsLoopbackStaysPlainBesideTLS(t *testing.T) {
+	secrets := []string{"--token-file=t", "--tls-cert=c", "--tls-key=k"}
+	for want, c := range map[string][]string{
+		"1 :1 \"\" 80+tls+token 81\n2 :2 \"\" 82\n":        {"id,listen,api\n1,:1,127.0.0.1:81\n2,:2,127.0.0.1:82\n", "--api=10.0.0.1:80"},
+		"1 :1 \"\" 81\n2 :2 \"\" 82+tls+token\n":           {"id,listen,api\n1,:1,127.0.0.1:81\n2,:2,https://127.0.0.1:82\n"},
+		"1 :1 \"\" 81+tls+token\n2 :2 \"\" 82+tls+token\n": {"id,listen,api\n1,:1,127.0.0.1:81\n2,:2,127.0.0.1:82\n"},
+	} {
+		if got, err := describeGateways(t, c[0], append(c[1:], secrets...)...); err != nil || got != want {
+			t.Errorf("%q gives %q, %v", c, got, err)
 		}
 	}
 }

@@ -22,15 +22,23 @@ const (
 // Listener is one address of the API.
 type Listener struct {
 	// Address is nil while its name has not been resolved. See [Settings.ResolveName].
-	Address        *net.TCPAddr
-	text, hostPort string
+	Address *net.TCPAddr
+	// scheme is the "http://" or "https://" in front of the address, if any.
+	text, scheme, hostPort string
 	// TLS and Token say what callers need there.
 	TLS, Token bool
 }
 
 // Listeners returns where the API is to listen, if it is protected well enough to listen there.
-// Beside TLS, plain loopback needs no token, so that opening the API changes nothing for the gateway's own programs.
 func (s *Settings) Listeners() ([]Listener, error) {
+	listeners, err := s.parseListeners()
+	if err != nil {
+		return nil, err
+	}
+	return listeners, s.protect([]Gateway{{Listeners: listeners}})
+}
+
+func (s *Settings) parseListeners() ([]Listener, error) {
 	switch {
 	case len(s.API) == 0 || slices.Contains(s.API, ""):
 		return nil, invalid.Errorf("api is missing: give --api, %sAPI, or api in the config file", envPrefix)
@@ -39,32 +47,46 @@ func (s *Settings) Listeners() ([]Listener, error) {
 	case (s.TLSCert == "") != (s.TLSKey == ""):
 		return nil, invalid.Errorf("--tls-cert and --tls-key go together: give both")
 	}
-	listeners, resolved := make([]Listener, len(s.API)), make([]string, len(s.API))
+	listeners := make([]Listener, len(s.API))
 	for i, text := range s.API {
 		l := &listeners[i]
-		scheme, err := l.parse(text)
-		if err != nil {
+		if err := l.parse(text); err != nil {
 			return nil, err
 		}
-		if err = l.resolve(namePatience); err != nil && !errors.As(err, new(*net.DNSError)) {
-			return nil, err
-		}
-		// An empty host is loopback to dial, but every address to listen on.
-		resolved[i] = scheme + "0.0.0.0:0"
-		if s.isLocal(*l) {
-			resolved[i] = scheme + "127.0.0.1:0"
-		}
-	}
-	schemes := loopback.Schemes(resolved, s.TLSCert != "")
-	for i := range listeners {
-		l := &listeners[i]
-		l.TLS = schemes[i] == "https"
-		l.Token = s.TokenFile+s.CallersFile != "" && (l.TLS || !slices.Contains(schemes, "https"))
-		if err := s.checkProtection(*l); err != nil {
+		if err := l.resolve(namePatience); err != nil && !errors.As(err, new(*net.DNSError)) {
 			return nil, err
 		}
 	}
 	return listeners, nil
+}
+
+// protect decides what callers need at each address, by all the addresses of the agent.
+// Beside TLS, plain loopback needs no token, so that opening the API changes nothing for the machine's own programs.
+func (s *Settings) protect(gateways []Gateway) error {
+	var resolved []string
+	for _, g := range gateways {
+		for _, l := range g.Listeners {
+			// An empty host is loopback to dial, but every address to listen on.
+			host := "0.0.0.0:0"
+			if s.isLocal(l) {
+				host = "127.0.0.1:0"
+			}
+			resolved = append(resolved, l.scheme+host)
+		}
+	}
+	schemes := loopback.Schemes(resolved, s.TLSCert != "")
+	anyTLS := slices.Contains(schemes, "https")
+	for _, g := range gateways {
+		for i := range g.Listeners {
+			l := &g.Listeners[i]
+			l.TLS, schemes = schemes[0] == "https", schemes[1:]
+			l.Token = s.TokenFile+s.CallersFile != "" && (l.TLS || !anyTLS)
+			if err := s.checkProtection(*l); err != nil {
+				return s.Blame(g, err)
+			}
+		}
+	}
+	return nil
 }
 
 // ResolveName gives a listener its address, unless it has one.
@@ -91,16 +113,15 @@ func (s *Settings) isLocal(l Listener) bool {
 	return l.Address.IP.IsLoopback()
 }
 
-// parse returns the "http://" or "https://" in front of the address, if any.
-func (l *Listener) parse(text string) (scheme string, err error) {
+func (l *Listener) parse(text string) error {
 	l.text, l.hostPort = text, text
 	if name, rest, found := strings.Cut(text, "://"); found {
-		scheme, l.hostPort = strings.ToLower(name)+"://", strings.TrimSuffix(rest, "/")
+		l.scheme, l.hostPort = strings.ToLower(name)+"://", strings.TrimSuffix(rest, "/")
 	}
-	if !slices.Contains([]string{"", "http://", "https://"}, scheme) {
-		return "", invalid.Errorf("API address %.80q may begin only with http:// or https://", text)
+	if !slices.Contains([]string{"", "http://", "https://"}, l.scheme) {
+		return invalid.Errorf("API address %.80q may begin only with http:// or https://", text)
 	}
-	return scheme, nil
+	return nil
 }
 
 // resolve stops waiting for a name after a time. The net package has no way to interrupt that for a TCP address.

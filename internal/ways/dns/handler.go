@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -46,7 +45,7 @@ type handler struct {
 	allow     []netip.Prefix
 	gateway   door.Gateway
 	slots     *semaphore.Weighted
-	refused   *atomic.Uint64
+	tally     *door.Tally
 	crew      crew
 	resolver  resolver
 	oversized oversized
@@ -73,9 +72,7 @@ func (h *handler) serve(text []byte, from asker) bool {
 		if err == nil {
 			return true
 		}
-		if h.refused != nil {
-			h.refused.Add(1)
-		}
+		h.tally.Refused.Add(1)
 		h.fill(q, records{}, err)
 	}
 	q.finish()
@@ -101,9 +98,25 @@ func (h *handler) start(q *query) error {
 		defer h.slots.Release(slots)
 		found, err := h.resolve(q)
 		h.fill(q, found, err)
+		h.count(q, err)
 		q.finish()
 	})
 	return nil
+}
+
+// count goes by the reply. A truncated one is none yet, as its client asks again over TCP.
+func (h *handler) count(q *query, err error) {
+	switch name, code := q.question().Name, q.reply.Rcode; {
+	case q.reply.Truncated, code == dns.RcodeRefused, errors.Is(err, fernmoor.ErrInvalid), h.resolver.isOwnName(name):
+	case code == dns.RcodeServerFailure:
+		h.tally.Retry.Add(1)
+	case code == dns.RcodeNameError:
+		h.tally.NotFound.Add(1)
+	case h.resolver.isFeeder(name):
+		h.tally.Complete.Add(1)
+	default:
+		h.tally.Found.Add(1)
+	}
 }
 
 // resolve spreads a burst over TCP out in time. Over UDP, the client asks again by itself.

@@ -39,6 +39,12 @@ func (r resolver) isFeeder(name string) bool {
 	return strings.HasSuffix(strings.ToLower(name), "."+feederLabel+"."+r.zone)
 }
 
+// isOwnName reports whether a name is one that the zone has whatever the fleet.
+func (r resolver) isOwnName(name string) bool {
+	label, _ := strings.CutSuffix(strings.ToLower(name), r.zone)
+	return label == "" || label == serverLabel+"." || label == feederLabel+"."
+}
+
 // resolve answers a question that was sent to the address local.
 func (r resolver) resolve(ctx context.Context, question dns.Question, local netip.Addr) (records, error) {
 	switch {

@@ -19,7 +19,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -73,8 +72,8 @@ type Config struct {
 	Overloaded func() bool
 	// Expected, if set, counts the gateways that a range is known to have had, up to most.
 	Expected func(ids fernmoor.Range, most int) int
-	// Refused, if set, counts the queries that are refused at once for want of budget or room.
-	Refused *atomic.Uint64
+	// Tally, if set, counts the answers about gateways and feeders.
+	Tally *door.Tally
 	// Logger defaults to slog's.
 	Logger *slog.Logger
 }
@@ -117,7 +116,7 @@ func Listen(config Config) (*Server, error) {
 	s := &Server{
 		address: stream.Addr().(*net.TCPAddr).AddrPort(), log: log, packets: packets, cancel: cancel,
 		handler: &handler{
-			ctx: ctx, allow: config.Allow, overloaded: config.Overloaded, expected: config.Expected, refused: config.Refused, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
+			ctx: ctx, allow: config.Allow, overloaded: config.Overloaded, expected: config.Expected, tally: cmp.Or(config.Tally, new(door.Tally)), gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
 			slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
 			crew: crew{jobs: make(chan func()), dismissed: ctx.Done()},
 		},

@@ -247,3 +247,16 @@ func TestAHandshakeOverALongRoundTripIsNotEvicted(t *testing.T) {
 	must(t, <-asked)
 	visitor{conn, t, bufio.NewReader(conn)}.expect("200 /a")
 }
+
+func TestAServerCountsOnlyItsOwnRefusals(t *testing.T) {
+	h := openHouse(t)
+	beside := h.openBeside(t, func(c *Config) {
+		c.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { Reserve(r.Context(), allBytes) })
+	})
+	response, err := http.Get("http://" + beside.address)
+	must(t, err)
+	must(t, response.Body.Close())
+	if own, others := beside.refused.Load(), h.refused.Load(); own != 1 || others != 0 {
+		t.Errorf("it counts %d, and the one beside it %d", own, others)
+	}
+}

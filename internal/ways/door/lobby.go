@@ -12,6 +12,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/rawio"
@@ -106,7 +107,7 @@ func OpenLobby(listener net.Listener, places *Places, log *slog.Logger, serve fu
 	l.running.Go(func() {
 		for {
 			var conn net.Conn
-			if Persist(ctx, log, func() (err error) { conn, err = listener.Accept(); return err }) != nil {
+			if Persist(ctx, log, func() (err error) { conn, err = l.accept(); return err }) != nil {
 				return
 			}
 			guest := &Guest{Conn: rawio.Wrap(conn)}
@@ -121,6 +122,15 @@ func OpenLobby(listener net.Listener, places *Places, log *slog.Logger, serve fu
 		}
 	})
 	return l
+}
+
+// accept makes room if the process has run out of files before the places have.
+func (l *Lobby) accept() (net.Conn, error) {
+	conn, err := l.listener.Accept()
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		l.places.evictOne()
+	}
+	return conn, err
 }
 
 // Close admits nobody more, gives requests under way the grace to be answered, and closes every connection.

@@ -128,11 +128,3 @@ func Reserve(ctx context.Context, bytes int) bool {
 	e.caller.server.shedIdle()
 	return true
 }
-
-// Refused returns how many requests have been refused by the Server that this one came through.
-func Refused(ctx context.Context) uint64 {
-	if e, ok := ctx.Value(exchangeKey{}).(*exchange); ok {
-		return e.caller.server.refused.Load()
-	}
-	return 0
-}

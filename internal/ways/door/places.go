@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -37,7 +38,22 @@ type Places struct {
 
 // NewPlaces returns so many places. If the process may open too few files for all kinds of connection, each kind gets its part.
 func NewPlaces(wanted int) *Places {
-	return &Places{taken: make(chan struct{}, affordable(wanted, fileLimit())), guests: map[*Guest]*Lobby{}}
+	return &Places{taken: make(chan struct{}, affordable(wanted, filesBesideGateways())), guests: map[*Guest]*Lobby{}}
+}
+
+// furtherFiles are those of a process's further gateways: what they always hold, and what they may open at once to save.
+var furtherFiles struct{ held, saving atomic.Int64 }
+
+// KeepFiles keeps so many more of the process's files from its clients. Call it before any door opens.
+func KeepFiles(held, saving int) {
+	furtherFiles.held.Store(int64(held))
+	furtherFiles.saving.Store(int64(saving))
+}
+
+// filesBesideGateways leaves clients a quarter of the free files in any case, since gateways seldom all save at once.
+func filesBesideGateways() int {
+	free := fileLimit() - keptFiles - int(furtherFiles.held.Load())
+	return keptFiles + max(free-int(furtherFiles.saving.Load()), free/4)
 }
 
 func affordable(wanted, files int) int {

@@ -2,6 +2,7 @@ package door
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -40,6 +41,8 @@ type Config struct {
 	PutOff func(head []byte) (contentType string, body []byte)
 	// Scale multiplies the memory for questions, for a gateway whose budget carries more of them.
 	Scale int
+	// Tally, if set, counts the requests that the Server refuses.
+	Tally *Tally
 	// Beside, if set, is a Server whose memory and connections this one shares.
 	Beside *Server
 	// Certificate, if set, turns on TLS and is called for each handshake.
@@ -52,6 +55,7 @@ type Server struct {
 	config Config
 	// refusals are refusalsPerWrite whole responses.
 	refusals []byte
+	refused  *atomic.Uint64
 	tls      *tls.Config
 
 	*hall
@@ -69,7 +73,6 @@ type Server struct {
 // ledger is what Servers beside one another have in common.
 type ledger struct {
 	accounts      [classes]account
-	refused       atomic.Uint64
 	plain, sealed *hall
 	// handshaking has an entry while a TLS handshake computes.
 	handshaking chan struct{}
@@ -122,6 +125,7 @@ func Serve(listener net.Listener, config Config) *Server {
 	// These are made in advance, so they have no Date. RFC 9110 allows that for a code from 500 up.
 	head, body := s.response(http.StatusServiceUnavailable, "", "Connection: keep-alive\r\n")
 	s.refusals = bytes.Repeat(append(head, body...), refusalsPerWrite)
+	s.refused = &cmp.Or(config.Tally, new(Tally)).Refused
 	if s.ledger = newLedger(config.Scale); config.Beside != nil {
 		s.ledger = config.Beside.ledger
 	}
