@@ -109,6 +109,13 @@ groups:
         annotations:
           summary: "A gateway has kept dying within the last hour. 'fernmoor outage --history --since 1h' shows which."
 
+      - alert: FernmoorFleetRepairStuck
+        expr: max(last_over_time(fernmoor_fleet_unstable[10m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} gateways have not been stable for a quarter of an hour. The control center's log names them."
+
       - alert: FernmoorFleetCannotSave
         expr: max by (code) (last_over_time(fernmoor_fleet_warnings{code="cannot_save"}[10m])) > 0
         labels: {severity: ticket}

@@ -119,3 +119,9 @@ tests:
     promql_expr_test:
       - {eval_time: 14m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
       - {eval_time: 21m, expr: 'count by (code) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{code="relayed"}', value: 1}]}
+  - name: a gateway in the field stays unstable
+    interval: 2m
+    input_series:
+      - {series: fernmoor_fleet_unstable, values: 0 1x10}
+    promql_expr_test:
+      - {eval_time: 17m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="FernmoorFleetRepairStuck"}', value: 1}]}

@@ -78,6 +78,7 @@ func (m *Condition) fields(c *codec) {
 	c.words(&m.Signers)
 	integer(c, &m.Stored.Sum, 4)
 	c.varying(&m.Stored.Weight)
+	c.ids(&m.Findings.Unstable)
 }
 
 func (c *codec) words(words *[]uint32) {
@@ -108,6 +109,8 @@ type Findings struct {
 	Groups []Group
 	// Unanswered were listed, and Silent were not.
 	Unanswered, Silent []skipplus.ID
+	// Unstable have answered that they are repairing. A collector of release 0.6.0 names none.
+	Unstable []skipplus.ID
 }
 
 // Group is gateways that are alike.

@@ -34,8 +34,8 @@ type collection struct {
 // entry is a gateway of the page. Traits stays nil unless it answers.
 type entry struct {
 	wire.Pointer
-	silent bool
-	traits *wire.Traits
+	silent, stable bool
+	traits         *wire.Traits
 }
 
 // Collect lists the first page of a range, asks each member how it is doing, and calls done with what fits one datagram.
@@ -83,7 +83,7 @@ func (c *collection) inquire() {
 
 func (c *collection) answered(e *entry, answer search.Answer) {
 	if c.open--; answer.Outcome == search.Found {
-		e.traits = &answer.Condition.Traits
+		e.traits, e.stable = &answer.Condition.Traits, answer.Condition.Stable
 	} else if answer.Reason != search.ReasonTimeout {
 		c.refused = true // The trouble is here, and is not to be blamed on that gateway.
 	}
@@ -113,7 +113,9 @@ func (c *collection) findingsOf(told, left []entry) wire.Findings {
 		case e.traits == nil:
 			f.Unanswered = append(f.Unanswered, e.ID)
 		default:
-			f.Successor = e.Pointer
+			if f.Successor = e.Pointer; !e.stable {
+				f.Unstable = append(f.Unstable, e.ID)
+			}
 			i := slices.IndexFunc(f.Groups, func(g wire.Group) bool { return alike(&g.Traits, e.traits) })
 			if i < 0 {
 				i, f.Groups = len(f.Groups), append(f.Groups, wire.Group{Traits: *e.traits})

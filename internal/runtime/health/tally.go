@@ -21,6 +21,8 @@ type Tally struct {
 	Versions, Keys, Warnings Sets
 	// Unanswered were listed and did not answer. Silent were not listed, and are known to have stopped answering.
 	Unanswered, Silent []skipplus.ID
+	// Unstable have answered that they are repairing.
+	Unstable []skipplus.ID
 	// Unlisted are the stretches whose gateways are not known.
 	Unlisted []skipplus.Range
 	// Partitioned says that the asker was cut off meanwhile.
@@ -50,6 +52,7 @@ type Set struct {
 
 func (t *Tally) add(found *wire.Findings) {
 	t.Unanswered, t.Silent = append(t.Unanswered, found.Unanswered...), append(t.Silent, found.Silent...)
+	t.Unstable = append(t.Unstable, found.Unstable...)
 	for _, group := range found.Groups {
 		if t.Answered += len(group.IDs); len(group.Signers) > 0 {
 			t.certified = append(t.certified, group)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"strings"
@@ -56,8 +57,10 @@ type fleetCounts struct {
 	// troubled has the gateways with each warning, in order. Lasting counts those that had it in the survey before too.
 	troubled map[string][]fernmoor.ID
 	lasting  map[string]int
-	complete bool
-	endedAt  time.Time
+	// unstable is in order too, and stuck has those that were so before.
+	unstable, stuck []fernmoor.ID
+	complete        bool
+	endedAt         time.Time
 }
 
 // surveyor asks the fleet only for as long as somebody scrapes, and never makes a scrape wait.
@@ -69,7 +72,7 @@ type surveyor struct {
 }
 
 // latest returns the last survey, and starts the next if that is due.
-func (s *surveyor) latest(asker *node.Node, ranges []fernmoor.Range) fleetCounts {
+func (s *surveyor) latest(asker *node.Node, ranges []fernmoor.Range, log *slog.Logger) fleetCounts {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if began := time.Now(); !s.running && began.After(s.dueAt) {
@@ -77,7 +80,9 @@ func (s *surveyor) latest(asker *node.Node, ranges []fernmoor.Range) fleetCounts
 		before := s.last
 		go func() {
 			found := survey(asker, ranges)
-			found.compareWith(before)
+			if found.compareWith(before); len(found.stuck) > 0 && log != nil {
+				log.Warn("some gateways stay unstable", "count", len(found.stuck), "first", fmt.Sprint(found.stuck[:min(len(found.stuck), maxValues)]))
+			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.last, s.running = found, false
@@ -99,6 +104,7 @@ func survey(asker *node.Node, ranges []fernmoor.Range) fleetCounts {
 		tally := asker.Survey(ctx, r, func(int) {})
 		twinned := tally.Warnings[string(base.WarnDuplicateID)] != nil // One of the two is in no count.
 		found.complete = found.complete && len(tally.Unanswered)+len(tally.Unlisted) == 0 && !tally.Partitioned && !twinned
+		found.unstable = append(found.unstable, tally.Unstable...)
 		for version, set := range tally.Versions {
 			found.versions[validText(version)] += len(set.IDs)
 		}
@@ -120,17 +126,19 @@ func (c *fleetCounts) compareWith(before fleetCounts) {
 	c.warnings, c.lasting = map[string]int{}, map[string]int{}
 	for code, ids := range c.troubled {
 		slices.Sort(ids)
-		c.warnings[code], c.lasting[code] = len(ids), inBoth(ids, before.troubled[code])
+		c.warnings[code], c.lasting[code] = len(ids), len(inBoth(ids, before.troubled[code]))
 	}
+	slices.Sort(c.unstable)
+	c.stuck = inBoth(c.unstable, before.unstable)
 }
 
-func inBoth(ids, sorted []fernmoor.ID) (count int) {
+func inBoth(ids, sorted []fernmoor.ID) (both []fernmoor.ID) {
 	for _, id := range ids {
 		if _, found := slices.BinarySearch(sorted, id); found {
-			count++
+			both = append(both, id)
 		}
 	}
-	return count
+	return both
 }
 
 func (p metricsPage) fleet(found fleetCounts) {
@@ -141,6 +149,7 @@ func (p metricsPage) fleet(found fleetCounts) {
 	writeCommonest(found.warnings, p.family("fernmoor_fleet_warnings", "gauge", "code", "Gateways of the standing picture that have this trouble, as of the last survey."))
 	writeCommonest(found.lasting, p.family("fernmoor_fleet_lasting_warnings", "gauge", "code", "Gateways of the standing picture that had this trouble in both of the last two surveys."))
 	writeCommonest(found.keys, p.family("fernmoor_fleet_keys", "gauge", "fingerprint", "Gateways of the standing picture that seal with this key, as of the last survey."))
+	p.gauge("fernmoor_fleet_unstable", "Gateways of the standing picture that were not stable in both of the last two surveys.", float64(len(found.stuck)))
 	p.gauge("fernmoor_fleet_survey_complete", "1 if every running gateway answered the last survey.", float64(oneIf(found.complete)))
 	p.gauge("fernmoor_fleet_survey_age_seconds", "Time since the last survey ended.", time.Since(found.endedAt).Seconds())
 }

@@ -93,7 +93,7 @@ func (h *handler) printMetrics(w io.Writer, districtBits int) {
 		if picture, exists := recorder.StandingPicture(districtBits); exists {
 			page.picture(picture)
 			if recorder.Status().Joined {
-				page.fleet(h.Process.surveyor.latest(recorder, picture.Ranges))
+				page.fleet(h.Process.surveyor.latest(recorder, picture.Ranges, h.Log))
 			}
 		}
 	}
