@@ -81,12 +81,8 @@ type Memo interface {
 	Store(key, value any)
 }
 
-// Remember comes before any other use. While there are several signers, each revocation is then checked only once, so that a handover sorts them quickly.
-func (t *Trust) Remember(memo Memo) {
-	if t.changing {
-		t.traced = memo
-	}
-}
+// Remember comes before any other use. Each revocation is then checked only once, so that a handover sorts them quickly.
+func (t *Trust) Remember(memo Memo) { t.traced = memo }
 
 // Changing reports whether more than one of the network's own authorities is trusted, as while one is being replaced.
 func (t *Trust) Changing() bool { return t.changing }

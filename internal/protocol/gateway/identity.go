@@ -44,6 +44,7 @@ func (g *Gateway) wireIdentity() {
 		Parts: register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, Own: own, Certificates: &id.guard.Certificates,
 		Rekeyed: func() { g.Reconnect(g.self.Now) },
 		Revised: id.expel,
+		Met:     g.contacts.Knocks.Meet,
 	}, g.config.Keys, g.config.Keyring)
 	id.stored, g.config.Keyring = keyring.CopyOf(g.config.Keyring.Revocations), Keyring{}
 	g.port.SetNotary(func(to netip.AddrPort, messages []byte, room int) ([]byte, *wire.Sealer) {

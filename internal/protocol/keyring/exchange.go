@@ -15,10 +15,6 @@ import (
 )
 
 const (
-	// Greetings are greetingGap apart, and at most one datagram in greetingShare.
-	greetingGap, greetingShare = 100 * time.Millisecond, 8
-	// greetingBurst may go at once. One answer is enough, and each costs its giver a key agreement.
-	greetingBurst = 2
 	// lonelyAfter is how long a gateway goes without neighbors before it doubts its key.
 	lonelyAfter = 3 * time.Second
 	// visitLasts is how long revocations are exchanged with an address under the public key.
@@ -28,15 +24,20 @@ const (
 	leadTries, leadGap = 8, time.Second
 )
 
-// exchange is the state of asking others for keys. Giving one needs none.
+// exchange is the state of asking others for keys. The desk gives them.
 type exchange struct {
 	outbox proof.Outbox
 	// sending: the datagram that is leaving is from that.
 	sending bool
 	lead    lead
 	// greeted and visitors have when each address last was, or was one.
-	greeted, visitors   proof.Cache[netip.AddrPort, base.Time]
-	greetings, arrivals pace
+	greeted, visitors            proof.Cache[netip.AddrPort, base.Time]
+	greetings, invited, referred pace
+	// members are the last that referrals have named, the latest at referredAt.
+	members    [4]netip.AddrPort
+	referredAt base.Time
+	// chainAt is when a long chain last went to a stranger unasked, and chainGap how long after that it next may.
+	chainAt, chainGap base.Time
 	// ahead has the addresses that have the next key and may lack the current one, with that key's id.
 	ahead proof.Cache[netip.AddrPort, uint64]
 	// accompaniedAt is when the gateway last had a neighbor.
@@ -61,7 +62,10 @@ func (e *exchange) audit(now base.Time) {
 // wants reports whether a key would replace this gateway's best.
 func (k *Keyring) wants(key wire.KeyName) bool {
 	own := k.ring.best().KeyName
-	return k.fits(key) && !k.Lenient() && (!k.fits(own) || better(key, own))
+	if !k.fits(key) {
+		return k.interim(key) && later(key, own)
+	}
+	return !k.Lenient() && key.ID != k.outdated && (!k.fits(own) || better(key, own))
 }
 
 func (k *Keyring) noteLead(address netip.AddrPort, set uint64) {
@@ -99,30 +103,31 @@ func (k *Keyring) followLead() base.Time {
 	return l.dueAt
 }
 
-func (k *Keyring) greetAgainAfter() base.Time { return max(k.Pacer.Timeout(0), 2*k.Self.Round) }
-
-// greet shows another gateway this one's certificate and key, unless that was done just now.
-func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
-	e, now := &k.exchange, k.Self.Now
-	if k.revocations.Fetching() {
-		return // It would be given no key yet, and on a jammed link its greetings would leave the fetch no room.
-	}
-	at, found := e.greeted.Get(to, maxStrangers)
-	if found && (now-at).Abs() < k.greetAgainAfter() || k.Revoked(k.Own.Number) || !e.greetings.allows(now, max(greetingGap, k.Pacer.Takes(greetingShare)), greetingBurst) {
-		return
-	}
-	e.greeted.Put(to, now, maxStrangers)
-	k.post(to, step, k.private.PublicKey().Bytes(), nil)
-}
-
-// post signs a step. A Handout's signature also covers the public key that it answers, so it is of no use to another run.
-func (k *Keyring) post(to netip.AddrPort, step wire.KeyingStep, content, answered []byte) {
-	m := &wire.Keying{
+func (k *Keyring) step(step wire.KeyingStep, content []byte) *wire.Keying {
+	return &wire.Keying{
 		Step: step, Key: k.ring.best().KeyName, Set: k.set.digest, Sum: k.summary.Sum, Weight: k.summary.Weight,
 		Sender: k.Own.ID, Number: uint64(k.Own.Number), Content: content, Lenient: k.Lenient(),
 	}
-	m.Signature = k.Own.Sign(k.statement(*m, answered))
-	k.exchange.outbox.Post(to, append(k.Certificates.Pieces(k.Own.ID, k.Own.Number), m)...)
+}
+
+// post signs a step, and sends it after a chain, whole or not at all.
+// A Handout's signature also covers the public key that it answers, so it is of no use to another run.
+func (k *Keyring) post(to netip.AddrPort, chain []wire.Message, m *wire.Keying, answered []byte) {
+	if k.exchange.outbox.Room() > len(chain) {
+		m.Signature = k.Own.Sign(k.statement(*m, answered))
+		k.exchange.outbox.Post(to, append(chain, m)...)
+	}
+}
+
+// handOut answers a greeting, with the keys or without.
+func (k *Keyring) handOut(to netip.AddrPort, greeting *wire.Keying, withKeys bool) {
+	m := k.step(wire.Handout, nil)
+	if withKeys {
+		m.Content = k.sealRing(greeting.Content)
+		k.desk.noteServed(k.Self.Now, to)
+	}
+	k.book(k.takes(len(k.Own.Chain) + stepBytes))
+	k.post(to, k.chain(), m, greeting.Content)
 }
 
 func (k *Keyring) statement(m wire.Keying, answered []byte) credential.Statement {
@@ -130,29 +135,52 @@ func (k *Keyring) statement(m wire.Keying, answered []byte) credential.Statement
 	return credential.Statement{Purpose: "keying", Network: k.Self.Network, Content: new(wire.Encoder).Append(nil, &m)}
 }
 
+// onKeying decides whether a step is worth its checks.
 func (k *Keyring) onKeying(from netip.AddrPort, m *wire.Keying) {
-	number, answered := credential.Number(m.Number), []byte(nil)
-	switch m.Step {
-	case wire.Offer:
-		return
-	case wire.Refusal:
-		k.onRefusal(from, m)
-		return
-	case wire.Handout:
-		answered = k.private.PublicKey().Bytes()
-	default:
-	}
-	switch key, err := k.Certificates.KeyOf(m.Sender, number, from); {
+	number, greets := credential.Number(m.Number), m.Step == wire.Hello || m.Step == wire.HelloBack
+	switch {
+	case m.Step == wire.Offer:
+	case m.Step == wire.Referral:
+		k.onReferral(from, m)
+	case m.Step == wire.Refusal:
+		if k.mayRead(k.isNeighbor(from)) {
+			k.onRefusal(from, m)
+		}
 	case k.Revoked(number):
-		k.Refuse(from, number)
+		if k.mayRead(false) {
+			k.Refuse(from, number)
+		}
+	case !k.Certificates.Shown(m.Sender, number, from):
+		if greets && !k.settled(m) {
+			k.askForChain(from, m)
+		}
+	case greets && !k.owes(from) && !k.settled(m) && k.busy(k.hasMuchToFetch(m)):
+		k.sendOn(from, m)
+	case k.mayRead(k.owes(from) || !greets && k.lately(&k.exchange.greeted, from)):
+		k.onSigned(from, m)
+	default:
+		k.sendOn(from, m)
+	}
+}
+
+func (k *Keyring) onSigned(from netip.AddrPort, m *wire.Keying) {
+	var answered []byte
+	if m.Step == wire.Handout {
+		answered = k.private.PublicKey().Bytes()
+	}
+	key, err := k.Certificates.KeyOf(m.Sender, credential.Number(m.Number), from)
+	switch {
 	case err != nil && !errors.Is(err, proof.ErrNotShown):
 		k.exchange.outbox.Post(from, &wire.Keying{Step: wire.Refusal})
 	case err != nil || k.settled(m) || !k.statement(*m, answered).SignedBy(key, m.Signature) || k.Revoked(k.Own.Number):
 	case m.Step == wire.Handout:
-		k.noteFiler(m)
+		k.noteFiler(from, m)
 		k.onHandout(from, m)
 	default:
 		k.onHello(from, m)
+	}
+	if err == nil && m.Step != wire.Handout {
+		k.nameLender(from, m)
 	}
 }
 
@@ -187,17 +215,31 @@ func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 	if m.Key.ID == k.ring.next.ID && m.Key.Rank >= established {
 		k.exchange.ahead.Put(from, m.Key.ID, maxStrangers) // It seals with that already.
 	}
-	own := k.ring.best().KeyName
-	switch {
-	case m.Set != k.set.digest && m.Weight > k.summary.Weight: // It has nothing to fetch from here yet.
-	case m.Set != k.set.digest, k.Lenient() && m.Key.ID == own.ID:
-		k.post(from, wire.Handout, nil, m.Content)
-	case k.fits(own) && !k.behind() && (!k.fits(m.Key) || better(own, m.Key)):
-		k.post(from, wire.Handout, k.sealRing(m.Content), m.Content)
+	own, same := k.ring.best().KeyName, m.Set == k.set.digest
+	switch k.takeOn(from, m); {
+	case (!same || !k.fits(own)) && k.isSpreading(m):
+		k.handOut(from, m, true)
+	case !same && m.Weight > k.summary.Weight: // It has nothing to fetch from here yet.
+	case !same, k.Lenient() && m.Lenient && m.Key.ID == own.ID:
+		k.handOut(from, m, false)
+	case k.Lenient() && !m.Lenient, k.fits(own) && !k.behind() && (!k.fits(m.Key) || better(own, m.Key)):
+		k.handOut(from, m, true)
 	}
-	if k.fetchRevocations(from, m); m.Step == wire.Hello && k.wants(m.Key) {
+	if m.Key.ID != own.ID || !same {
+		k.Met(from, false)
+	}
+	if k.fetchRevocations(from, m); k.isOtherFile(m) {
+		k.lender = from
+	}
+	if m.Step == wire.Hello && k.fits(m.Key) && k.wants(m.Key) || k.isOtherFile(m) {
 		k.greet(from, wire.HelloBack)
 	}
+}
+
+// isSpreading reports whether a caller may be able to take the next key, though one of the two has further revocations. It knows that itself.
+func (k *Keyring) isSpreading(caller *wire.Keying) bool {
+	next := k.ring.next.KeyName
+	return k.insists() && next.Rank == shared && caller.Weight >= uint64(next.Count) && later(next, caller.Key) && !k.behind()
 }
 
 // fetchRevocations does so if another gateway's differ. The lighter of two fetches first.
@@ -209,12 +251,24 @@ func (k *Keyring) fetchRevocations(from netip.AddrPort, m *wire.Keying) {
 	}
 }
 
+// onHandout takes a key only with all the revocations that it was made after. Its giver has those.
 func (k *Keyring) onHandout(from netip.AddrPort, m *wire.Keying) {
-	if k.fetchRevocations(from, m); m.Set != k.set.digest || !k.wants(m.Key) {
+	if k.fetchRevocations(from, m); m.Set != k.set.digest {
+		k.Met(from, false)
+	}
+	if !k.holdsAllOf(m.Set) && !k.holdsAllOf(m.Key.Set) || !k.wants(m.Key) && !k.isLender(m) {
 		return
 	}
-	if given, ok := k.openRing(m.Content); ok && k.wants(given.best().KeyName) {
-		k.exchange.lead = lead{}
-		k.takeRing(given)
+	given, ok := k.openRing(m.Content)
+	switch best := given.best().KeyName; {
+	case ok && k.isLender(m):
+		k.mirror(given)
+	case ok && k.wants(best) && (k.fits(best) || given.next.ID != 0):
+		k.exchange.lead, k.exchange.chainGap = lead{}, 0
+		clear(k.exchange.members[:])
+		if k.takeRing(given); given.next.ID == 0 {
+			k.exchange.ahead.Put(from, best.ID, maxStrangers)
+		}
+		k.Met(from, true)
 	}
 }

@@ -38,10 +38,10 @@ func (k *Keyring) info() []byte { return []byte("fernmoor handout\x00" + k.Self.
 func (k *Keyring) sealRing(to []byte) []byte {
 	r, now := &k.ring, k.Self.Now
 	var plain []byte
-	for place, t := range append([]timed{{r.current, now}, r.next}, r.former[:min(len(r.former), 1)]...) {
+	for place, t := range slices.Concat([]timed{{r.current, now}, r.next}, r.former[:min(len(r.former), 1)], k.furtherFileKeys()) {
 		if t.sound() && t.Count <= k.set.count {
 			seconds := uint8(min(max(t.at, now)-now, lingerFor) / time.Second)
-			plain, _ = binary.Append(plain, binary.BigEndian, handed{t.Secret, t.Set, t.Count, t.Rank, uint8(place), seconds}) // Its size is fixed.
+			plain, _ = binary.Append(plain, binary.BigEndian, handed{t.Secret, t.Set, t.Count, t.Rank, min(uint8(place), placeFormer), seconds}) // Its size is fixed.
 		}
 	}
 	public, err := kem.NewPublicKey(to)

@@ -9,6 +9,7 @@ import (
 	"crypto/hpke"
 	"crypto/sha256"
 	"encoding/binary"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -25,6 +26,8 @@ type Parts struct {
 	Certificates *proof.Certificates
 	// Rekeyed is told when the gateway has just become able to talk to others, and Revised when its revocations have changed.
 	Rekeyed, Revised func()
+	// Met is told of a gateway that had no key in common with this one, and whether it has by now.
+	Met func(at netip.AddrPort, canRead bool)
 }
 
 // set sums up the revoked numbers.
@@ -39,7 +42,11 @@ type Keyring struct {
 	// fileKeys are those of a fleet that is moving to certificates.
 	fileKeys []wire.Key
 	// filers are the last two gateways to have signed that they have some.
-	filers             [2]credential.Holder
+	filers [2]credential.Holder
+	// lender is where one of them runs, and outdated the id of a key that its file has replaced.
+	lender   netip.AddrPort
+	outdated uint64
+
 	revocations, aside register.Register
 	asideSummary       register.Summary
 	// set is derived from the table that summary sums up, and last changed at changedAt.
@@ -48,7 +55,9 @@ type Keyring struct {
 	changedAt base.Time
 
 	ring     ring
+	stream   stream
 	exchange exchange
+	desk     desk
 
 	// public seals what needs no group key. Anybody can open that.
 	public *wire.Sealer
@@ -64,10 +73,13 @@ func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	*k = Keyring{Parts: parts, fileKeys: fileKeys, public: wire.NewSealer(parts.Self.Network, []wire.Key{{}}), decoder: new(wire.Decoder)}
 	k.holdRevocations(saved.Revocations)
 	k.aside = register.New(parts.Parts, register.Config{Topic: asideTopic, Admits: parts.Own.Trust.Admits}, saved.Aside)
-	k.exchange = exchange{outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now, greetings: pace{base.LongAgo}, arrivals: pace{base.LongAgo}}
+	idle := pace{base.LongAgo}
+	k.exchange = exchange{outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now, greetings: idle, invited: idle, referred: idle}
+	k.desk = desk{strangers: idle, expected: idle, invitations: idle, referrals: idle}
 	seed := k.drawSecret()
 	k.private, _ = kem.DeriveKeyPair(seed[:]) // X25519 takes any seed.
-	if saved.Key.sound() && int(saved.Key.Count) <= saved.Revocations.Summary().Len {
+	// A key file may have been rotated since.
+	if saved.Key.sound() && saved.Key.Rank != filed && int(saved.Key.Count) <= saved.Revocations.Summary().Len {
 		k.ring.current = saved.Key
 	}
 	k.Audit()
@@ -114,8 +126,7 @@ func (k *Keyring) review() {
 	}
 	k.set.digest = binary.BigEndian.Uint64(hash.Sum(nil))
 	if k.set != before {
-		k.changedAt = k.Self.Now
-		k.ring.dropNext(k.Self.Now)
+		k.followSet(before)
 		k.exchange.lead.dueAt = min(k.exchange.lead.dueAt, k.leadDueAt())
 	}
 	if aside := k.aside.Table().Summary(); k.set != before || aside != k.asideSummary {
@@ -161,20 +172,19 @@ func (k *Keyring) changed() { k.Self.Notice(base.Event{Kind: base.EventRegisterC
 
 // Advance does what is due, and returns when it is next needed.
 func (k *Keyring) Advance() base.Time {
-	return min(k.revocations.Advance(), k.aside.Advance(), k.makeKey(), k.turnRing(), k.followLead(), k.send())
+	return min(k.revocations.Advance(), k.aside.Advance(), k.turnRing(), k.makeKey(), k.followLead(), k.serveFetches(), k.send())
 }
 
 // Audit drops junk, and pulls the timers back into their range.
 func (k *Keyring) Audit() {
 	k.revocations.Audit()
 	k.aside.Audit()
-	k.changedAt = min(k.changedAt, k.Self.Now)
+	k.changedAt, k.stream.beganAt = min(k.changedAt, k.Self.Now), min(k.stream.beganAt, k.Self.Now)
+	k.desk.audit(k.Self.Now)
 	k.ring.audit(k.Self.Now)
 	k.exchange.audit(k.Self.Now)
 	k.review()
-	if k.seeksFilers() && len(k.Overlay.Neighbors) > 0 {
-		k.greet(k.Overlay.Draw().Address, wire.Hello)
-	}
+	k.askAboutFiles()
 }
 
 // Warnings returns the trouble that lasts as long as its cause.

@@ -9,33 +9,15 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// pace spaces events, after a burst.
-type pace struct{ at base.Time }
-
-func (p *pace) allows(now, gap base.Time, burst int) bool {
-	if (p.at - now).Abs() < gap {
-		return false
-	}
-	p.at = min(max(p.at, now-base.Time(burst)*gap)+gap, now)
-	return true
-}
-
-// mayRead bounds what strangers can make this gateway check and send, to about half of its budget.
-func (k *Keyring) mayRead() bool {
-	return k.exchange.arrivals.allows(k.Self.Now, 2*k.Self.Round/base.Time(min(k.Self.Budget, base.DefaultBudget)), 2*base.DefaultBudget)
-}
-
 // OnUnopened takes a datagram that no group key opens, and reports whether it was under the public key. The sender of any other is greeted.
 func (k *Keyring) OnUnopened(source netip.AddrPort, datagram []byte) (public bool) {
 	header, payload, err := k.public.Open(nil, datagram)
 	if err != nil {
-		if len(datagram) > wire.SealBytes { // an empty one answers a greeting
+		// An empty one answers a greeting. A greeting may have its receiver fetch, so it waits while the desk is busy.
+		if len(datagram) > wire.SealBytes && (!k.busy(true) || k.isNeighbor(source)) {
 			k.greet(source, wire.Hello)
 		}
 		return false
-	}
-	if !k.mayRead() {
-		return true
 	}
 	from := &session.Sender{Pointer: wire.Pointer{ID: header.Sender, Address: source}, Source: source}
 	for message := range k.decoder.All(payload) {
@@ -45,29 +27,30 @@ func (k *Keyring) OnUnopened(source netip.AddrPort, datagram []byte) (public boo
 		case *wire.Keying:
 			k.onKeying(source, m)
 		case *wire.Fetch:
-			k.onFetch(from, m)
+			k.onFetch(source, m)
 		case *wire.Excerpt:
-			k.Hear(from, m)
+			k.onExcerpt(from, m)
 		}
 	}
 	return true
 }
 
-// onFetch gives anybody the revocations, which are no secret.
-func (k *Keyring) onFetch(from *session.Sender, m *wire.Fetch) {
-	granted := uint8(1)
-	for granted < m.Excerpts && k.mayRead() {
-		granted++
+func (k *Keyring) onExcerpt(from *session.Sender, m *wire.Excerpt) {
+	expected := k.revocations.Fetching() && k.lately(&k.exchange.visitors, from.Source)
+	if expected {
+		k.exchange.visitors.Put(from.Source, k.Self.Now, maxStrangers)
 	}
-	m.Excerpts = granted
-	k.exchange.visitors.Put(from.Source, k.Self.Now, maxStrangers)
-	k.revocations.Hear(from, m)
+	if k.mayRead(expected) {
+		k.Hear(from, m)
+	}
 }
 
 // Hear takes in a message of a register, or a neighbor's offer.
 func (k *Keyring) Hear(from *session.Sender, message wire.Message) {
-	if m, ok := message.(*wire.Keying); ok && m.Step == wire.Offer && (k.wants(m.Key) || m.Key.Count > k.set.count) {
-		k.noteLead(from.Address, m.Key.Set)
+	if m, ok := message.(*wire.Keying); ok && m.Step == wire.Offer {
+		if k.noteOffer(m); k.wants(m.Key) || m.Key.Count > k.set.count {
+			k.noteLead(from.Address, m.Key.Set)
+		}
 	}
 	if k.revocations.Hear(from, message); k.Own.Trust.Changing() {
 		k.aside.Hear(from, message)
@@ -84,7 +67,7 @@ func (k *Keyring) Accompany(n *overlay.Neighbor) {
 		k.greet(n.Address, wire.Hello)
 	}
 	if k.ring.next.ID != 0 && k.Port.Room() > session.MaxMessageBytes/2 {
-		k.Port.Put(&wire.Keying{Step: wire.Offer, Key: k.ring.next.KeyName})
+		k.Port.Put(k.offer())
 	}
 }
 
@@ -94,14 +77,14 @@ func (k *Keyring) SealerFor(to netip.AddrPort, messages []byte) *wire.Sealer {
 	if k.exchange.sending {
 		return k.public
 	}
-	if at, found := k.exchange.visitors.Get(to, maxStrangers); found && (k.Self.Now-at).Abs() < visitLasts && onlyRevocations(messages) {
+	if k.lately(&k.exchange.visitors, to) && onlyRevocations(messages) {
 		return k.public
 	}
 	if len(k.Overlay.Neighbors) > 0 {
 		k.exchange.accompaniedAt = k.Self.Now
 	}
 	if k.ring.current.Rank == lone || (k.Self.Now-k.exchange.accompaniedAt).Abs() > lonelyAfter {
-		k.greet(to, wire.Hello)
+		k.call(to)
 	}
 	if id, found := k.exchange.ahead.Get(to, maxStrangers); found && id == k.ring.next.ID && k.Port.NextHop(to) == to {
 		return k.early

@@ -8,7 +8,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
@@ -87,6 +86,7 @@ func (k *Keyring) turnRing() base.Time {
 		if r.next = (timed{}); due.sound() {
 			r.seal(now, due.Key)
 		}
+		k.changedAt = now // After an interim key, the turns to make the next begin.
 		k.tellPort()
 	} else if due.ID != 0 {
 		next = due.at
@@ -103,7 +103,7 @@ func (k *Keyring) turnRing() base.Time {
 
 // makeKey makes the next key once it is this gateway's turn, unless one has come by then.
 func (k *Keyring) makeKey() base.Time {
-	if k.fits(k.ring.best().KeyName) || k.Revoked(k.Own.Number) {
+	if k.fits(k.ring.best().KeyName) || k.interim(k.ring.next.KeyName) || k.Revoked(k.Own.Number) {
 		return base.Never
 	}
 	dueAt := k.changedAt + makeAfter
@@ -122,7 +122,7 @@ func (k *Keyring) makeKey() base.Time {
 		return dueAt
 	}
 	k.adopt(newKey(k.drawSecret(), k.set, shared))
-	return base.Never
+	return k.ring.next.at
 }
 
 // inFleet reports whether others rely on being able to read this gateway.
@@ -137,7 +137,7 @@ func (k *Keyring) adopt(key Key) {
 	k.tellPort()
 	k.changed()
 	for _, n := range k.Overlay.Neighbors {
-		k.Pacer.Post(pacer.Chores, n.Address, &wire.Keying{Step: wire.Offer, Key: key.KeyName})
+		k.Pacer.Post(pacer.Chores, n.Address, k.offer())
 	}
 	k.Self.RepairSoon()
 }
@@ -145,7 +145,13 @@ func (k *Keyring) adopt(key Key) {
 // takeRing takes in another gateway's keys, whose best is better than this one's. Outside a fleet there is nobody to wait for, so it does as the giver does.
 func (k *Keyring) takeRing(given ring) {
 	now, own := k.Self.Now, k.ring.current
+	if k.interim(given.next.KeyName) {
+		k.stream.beganAt = min(k.stream.beganAt, now-insistAfter)
+	}
 	if k.inFleet() {
+		if given.next.ID != 0 && given.current.Count > own.Count {
+			k.ring.keep(timed{given.current, now + lingerFor}) // It has missed the one that seals meanwhile.
+		}
 		k.adopt(given.best())
 		return
 	}

@@ -68,6 +68,12 @@ func (c *Certificates) known(id skipplus.ID, number credential.Number) (credenti
 	return h.key, found && h.id == id && h.check == checkOf(id, h.key)
 }
 
+// Shown reports whether [Certificates.KeyOf] has anything to go by.
+func (c *Certificates) Shown(id skipplus.ID, number credential.Number, from netip.AddrPort) bool {
+	_, found := c.known(id, number)
+	return found || c.shown(id, from) != nil
+}
+
 // KeyOf returns the key of a trusted certificate, if that is known or has just come whole from an address. It may be revoked.
 func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from netip.AddrPort) (credential.PublicKey, error) {
 	if key, found := c.known(id, number); found {

@@ -39,11 +39,14 @@ func (o *Outbox) Post(to netip.AddrPort, messages ...wire.Message) {
 		switch {
 		case last >= 0 && o.parcels[last].to == to && len(o.parcels[last].payload)+len(encoded) <= session.MaxMessageBytes:
 			o.parcels[last].payload = append(o.parcels[last].payload, encoded...)
-		case base.Usable(to) && len(o.parcels) < outboxRounds*o.self.Budget+wire.MaxPieces:
+		case base.Usable(to) && o.Room() > 0:
 			o.parcels = append(o.parcels, parcel{to, encoded})
 		}
 	}
 }
+
+// Room is how many more datagrams may wait.
+func (o *Outbox) Room() int { return outboxRounds*o.self.Budget + wire.MaxPieces - len(o.parcels) }
 
 // crowded reports whether more waits than can go in a round.
 func (o *Outbox) crowded() bool { return len(o.parcels) >= o.pacer.Budget() }

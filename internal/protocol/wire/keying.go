@@ -16,6 +16,8 @@ const (
 	Handout
 	// Refusal does so with the revocation of the asker's certificate, or with nothing if that is not trusted.
 	Refusal
+	// Referral does so with the address of another to ask, or asks for the certificate. Release 0.6.0 drops it.
+	Referral
 	keyingSteps
 )
 
@@ -50,6 +52,7 @@ type Keying struct {
 	Sender skipplus.ID
 	Number uint64
 	// Content is a Hello's public key for HPKE, a Handout's sealed keys if it has any, or a Refusal's signature, whose version is in Weight.
+	// A Referral's is the start of the asker's public key, and then the address.
 	Content   []byte
 	Signature []byte
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -61,11 +60,10 @@ func Open(dir string) (*Authority, error) {
 	if i < 0 {
 		return nil, invalid.Errorf("%s has no certificate for the key in %s, with the network as its OU", trustPath, authorityKeyFile)
 	}
-	trust, err := credential.NewTrust(trusted[i].Subject.OrganizationalUnit[0], trusted)
+	trust, err := newTrust(trusted[i].Subject.OrganizationalUnit[0], trusted)
 	if err != nil {
 		return nil, invalid.Errorf("%s: %w", trustPath, err)
 	}
-	trust.Remember(new(sync.Map))
 	return &Authority{trust, dir, key, trusted[i], trusted}, nil
 }
 

@@ -10,7 +10,6 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"path/filepath"
-	"sync"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -30,11 +29,10 @@ func ReadCredentials(dir string) (*credential.Credentials, error) {
 	if err != nil {
 		return nil, invalid.Errorf("%s: %w", chainPath, err)
 	}
-	trust, err := credential.NewTrust(network, trusted)
+	trust, err := newTrust(network, trusted)
 	if err != nil {
 		return nil, invalid.Errorf("%s: %w", trustPath, err)
 	}
-	trust.Remember(new(sync.Map))
 	own, err := credential.New(trust, chain, key)
 	if err != nil {
 		return nil, invalid.Errorf("%s: %w", chainPath, err)

@@ -3,7 +3,9 @@ package sim
 import (
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/keyring"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -27,4 +29,14 @@ func (n *Node) saveKeyring() {
 	g.Revoke(n.clock(), slices.Collect(n.disk.keyring.All().Since(g.Keyring().All()))...)
 	held := g.Keyring()
 	n.disk.keyring = gateway.Keyring{Revocations: held.Revocations.Mended(), Aside: held.Aside.Mended(), Key: held.Key}
+}
+
+// Install gives a gateway that is off other credentials, by which its disk is judged as the agent judges it.
+func (n *Node) Install(own *credential.Credentials) {
+	saved := keyring.Recall(own.Trust, nil, n.disk.keyring.All())
+	saved.Key = n.disk.keyring.Key
+	if before := n.Config.Credentials; before == nil || before.Number != own.Number {
+		saved.Key = keyring.Key{}
+	}
+	n.Config.Credentials, n.disk.keyring = own, saved
 }

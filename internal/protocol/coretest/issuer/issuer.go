@@ -5,7 +5,12 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/binary"
 	"fmt"
+	"iter"
+	"sync"
 
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -14,6 +19,9 @@ import (
 
 // Authority issues real certificates, whose keys follow from its name.
 type Authority struct {
+	// ChainBytes, unless zero, is about how long its certificates are. A utility's own CA with RSA makes them 2,400.
+	ChainBytes int
+
 	name        string
 	key         ed25519.PrivateKey
 	certificate *x509.Certificate
@@ -38,19 +46,59 @@ func sure[T any](value T, err error) T {
 func New(name string) *Authority {
 	a := &Authority{name: name, key: keyFrom(name)}
 	a.certificate = sure(credential.NewAuthority(skipplus.DefaultNetwork, a.key))
-	a.trust = sure(credential.NewTrust(skipplus.DefaultNetwork, []*x509.Certificate{a.certificate}))
+	a.trust = a.Trust()
 	return a
 }
 
 // Enroll returns new credentials each time.
-func (a *Authority) Enroll(id skipplus.ID) *credential.Credentials {
+func (a *Authority) Enroll(id skipplus.ID) *credential.Credentials { return a.Issue(id).Under(a.trust) }
+
+// Certificate is a gateway's, with its key.
+type Certificate struct {
+	certificate *x509.Certificate
+	key         ed25519.PrivateKey
+}
+
+// Issue returns a new certificate each time.
+func (a *Authority) Issue(id skipplus.ID) Certificate {
 	a.issued++
 	key := keyFrom(a.name, a.issued)
-	certificate := sure(credential.Issue(a.certificate, a.key, credential.GatewayName(skipplus.DefaultNetwork, id), credential.SerialFrom(a.issued<<8), key.Public()))
-	return sure(credential.New(a.trust, []*x509.Certificate{certificate}, key))
+	c := sure(credential.Issue(a.certificate, a.key, credential.GatewayName(skipplus.DefaultNetwork, id), credential.SerialFrom(binary.BigEndian.Uint64(key)), key.Public()))
+	if a.ChainBytes > 0 {
+		c.ExtraExtensions = []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 999}, Value: make([]byte, a.ChainBytes-len(c.Raw))}}
+		c = sure(x509.ParseCertificate(sure(x509.CreateCertificate(nil, c, a.certificate, key.Public(), a.key))))
+	}
+	return Certificate{c, key}
+}
+
+// Under returns the credentials of a gateway that has this certificate and trusts some authorities.
+func (c Certificate) Under(trust *credential.Trust) *credential.Credentials {
+	return sure(credential.New(trust, []*x509.Certificate{c.certificate}, c.key))
+}
+
+// Trust returns the list of this authority and any that it replaces.
+func (a *Authority) Trust(replaced ...*Authority) *credential.Trust {
+	certificates := []*x509.Certificate{a.certificate}
+	for _, old := range replaced {
+		certificates = append(certificates, old.certificate)
+	}
+	trust := sure(credential.NewTrust(skipplus.DefaultNetwork, certificates))
+	trust.Remember(new(sync.Map)) // All gateways of a process then share one check of each revocation.
+	return trust
 }
 
 // Revocation signs one.
 func (a *Authority) Revocation(number credential.Number) wire.Entry {
 	return a.trust.Revoke(number, 1, a.key)
+}
+
+// Renewal signs anew those of some revocations that another has signed, and adds its handover.
+func (a *Authority) Renewal(held iter.Seq[wire.Entry]) (entries []wire.Entry) {
+	for e := range held {
+		if !a.trust.Admits(e) {
+			entries = append(entries, a.trust.Revoke(credential.Number(e.Key), e.Version+1, a.key))
+		}
+	}
+	signer := credential.Signer(a.key.Public().(ed25519.PublicKey))
+	return append(entries, a.trust.Revoke(signer.Handover(), credential.HandoverVersion, a.key))
 }

@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// rsaChainBytes is a gateway's certificate and its issuer's, both signed with RSA 4096.
+const rsaChainBytes = 2400
+
+func isJoined(n *Node) bool { return n.Status().Joined }
+
+// revokeOthers revokes certificates that no gateway has.
+func (f fleet) revokeOthers(through *Node, count int) {
+	entries := make([]register.Entry, count)
+	for i := range entries {
+		entries[i] = f.Authority.Revocation(credential.Number(uint64(f.Now())+uint64(i)) * 0x9e3779b97f4a7c15)
+	}
+	through.Revoke(entries...)
+}
+
+// FERNMOOR_CROWD overrides the gateways, the revocations and the bytes of a chain, as in "1000 1000 2400".
+func TestACrowdGetsTheKeyFromOneSeed(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ size, revoked, chain int }{"long chains": {300, 0, rsaChainBytes}, "old revocations": {100, 600, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, _ = fmt.Sscan(os.Getenv("FERNMOOR_CROWD"), &c.size, &c.revoked, &c.chain)
+			f := fleet{NewWorld(Settings{Seed: 1, Certificates: true}), t}
+			f.Authority.ChainBytes = c.chain
+			for i := range c.size + 6 {
+				f.Add(skipplus.ID((i+1)*idSpacing), FieldLink)
+			}
+			members, crowd := f.Nodes()[:6], f.Nodes()[6:]
+			for _, n := range members {
+				n.Start(members[0].Address())
+			}
+			f.mustSettle(members)
+			f.revokeOthers(members[3], c.revoked)
+			f.RunFor(time.Minute)
+			for _, n := range crowd {
+				n.Start(members[0].Address())
+			}
+			calls := f.load(members, 30*time.Second)
+			f.mustAll(crowd, f.Now(), 45*time.Second, "it has joined", isJoined)
+			f.mustNeverGet(search.NotFound, f.finish(calls))
+			f.mustKeepBudget()
+		})
+	}
+}
+
+func TestAStreamOfRevocationsKeepsNoKeyInUse(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{300, 1400, 8000} {
+		t.Run(fmt.Sprint(gap*time.Millisecond), func(t *testing.T) {
+			f, nodes := certifiedFleet(t, 1, 30)
+			calls, firstSeen := f.load(nodes[1:], 100*time.Second), map[wire.Key]time.Duration{}
+			nodes[0].Stop()
+			for i, began := 0, f.Now(); f.Now()-began < 100*time.Second; i++ {
+				for _, n := range nodes[1:] {
+					for _, key := range keysOf(n) {
+						if _, seen := firstSeen[key]; !seen {
+							firstSeen[key] = f.Now()
+						} else if f.Now()-firstSeen[key] > time.Minute {
+							t.Fatalf("%v still accepts a key of %v ago", n.ID(), f.Now()-firstSeen[key])
+						}
+					}
+				}
+				if !nodes[0].Up() && f.Now()-began > time.Minute {
+					nodes[0].SetDisk(nil)
+					nodes[0].Start(nodes[1].Address())
+				}
+				f.revokeOthers(nodes[1+i*7%(len(nodes)-1)], 1)
+				f.RunFor(gap * time.Millisecond)
+			}
+			if !isJoined(nodes[0]) {
+				t.Error("a newcomer has not joined meanwhile")
+			}
+			f.mustAnswer(calls)
+			f.RunFor(time.Minute)
+			f.mustShareOneKey(nodes)
+		})
+	}
+}
+
+// The knock that began the exchange was not repeated for over a minute.
+func TestAHealGoesOnAsSoonAsTheKeyHasCome(t *testing.T) {
+	t.Parallel()
+	for bothSides, limit := range map[bool]time.Duration{false: 3 * time.Second, true: 25 * time.Second} {
+		t.Run(fmt.Sprint("both sides revoke: ", bothSides), func(t *testing.T) {
+			f, nodes := certifiedFleet(t, 1, 120)
+			site, rest := nodes[60:62], allBut(nodes, nodes[60:62]...)
+			kept := f.At(site[1].Status().Neighbors[0].Address)
+			heal := f.Partition(site)
+			f.RunFor(10 * time.Second)
+			if f.revokeOthers(rest[0], 2); bothSides {
+				site[0].Revoke(f.Authority.Revocation(1))
+			}
+			// Only the site can knock, and only one of its knocks gets through.
+			for i, n := range site {
+				n.Readdress(f.Address(len(nodes) + i))
+				n.Start(site[0].Address())
+			}
+			f.Block(site[:1], rest)
+			f.Block(site[1:], allBut(rest, kept))
+			f.RunFor(4 * time.Minute)
+			if heal(); !holdsID(site[1], site[0].ID()) {
+				t.Fatal("the site has fallen apart")
+			}
+			f.mustAll(site[1:], f.Now(), repairLimit, "a knock has crossed", func(n *Node) bool { table, _ := n.Keyring(); return table.Summary().Len >= 2 })
+			f.mustAll(site[1:], f.Now(), limit, "it has met the fleet", func(n *Node) bool { return len(n.Status().Neighbors) > 1 })
+		})
+	}
+}
+
+func TestGatewaysWithNoKeyFileFollowItsRotation(t *testing.T) {
+	t.Parallel()
+	f, nodes := newFleet(t, Settings{Seed: 1}, 40)
+	f.Authority = issuer.New("fleet")
+	filers, borrowers := nodes[:15], nodes[15:]
+	for _, group := range [][]*Node{filers, borrowers} {
+		for _, n := range group {
+			if n.Config.Credentials = f.Authority.Enroll(n.ID()); slices.Contains(borrowers, n) {
+				n.Config.Keys = nil
+			}
+			n.Start(nodes[0].Address())
+		}
+		f.mustSettle(f.Up())
+	}
+	old := FleetKey
+	for turn := range byte(4) {
+		key := wire.Key{turn + 2}
+		for _, keys := range [][]wire.Key{{old, key}, {key, old}, {key}} {
+			calls := f.load(nodes, 40*time.Second)
+			for _, n := range filers {
+				n.SetKeys(keys...)
+				f.RunFor(time.Duration(turn) * time.Second)
+			}
+			f.mustAnswer(calls)
+		}
+		f.mustAll(nodes, f.Now(), time.Minute, "only the new key counts", func(n *Node) bool { return slices.Equal(keysOf(n), []wire.Key{key}) })
+		old = key
+	}
+}
+
+// An agent asked only its neighbors.
+func TestAKeyFileIsKnownFarFromItsGateway(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 60)
+	nodes[0].Config.Keys = []wire.Key{FleetKey}
+	nodes[0].Start(nodes[1].Address())
+	f.mustAll(nodes, f.Now(), repairLimit, "it would refuse a revocation", func(n *Node) bool {
+		_, known := n.current().KeyFileAt(nil)
+		return known
+	})
+}
+
+// They used up the one allowance for all that comes under the public key.
+func TestStrangersCannotKeepTheNextKeyFromAGateway(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 20)
+	victim, old := nodes[7], keysOf(nodes[7])[0]
+	sealer := wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{{}})
+	junk := sealer.Seal(nil, wire.Header{Sender: 1, Boot: 1}, new(wire.Encoder).Append(nil, &wire.Keying{Step: wire.Refusal}))
+	f.revokeOthers(nodes[0], 1)
+	for range 10 * time.Second / time.Millisecond {
+		victim.Inject(netip.MustParseAddrPort("192.0.2.1:7470"), slices.Clone(junk))
+		f.RunFor(time.Millisecond / 4)
+		victim.Inject(netip.MustParseAddrPort("192.0.2.1:7470"), slices.Clone(junk))
+		f.RunFor(time.Millisecond / 4)
+	}
+	if slices.Equal(keysOf(victim), []wire.Key{old}) {
+		t.Error("it has only the old key")
+	}
+}

@@ -1,0 +1,84 @@
+package keyring
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// insistAfter is how long further revocations may make the change of key start over.
+	// With two changes of key and the lingering of the old one, any revocation then takes under a minute.
+	insistAfter = 8 * time.Second
+	// maxHad is more sets than a gateway passes through while one key spreads.
+	maxHad = 64
+)
+
+// stream is what a gateway knows of revocations that keep coming. Once it insists, a key that has been overtaken still spreads and seals.
+// That is an interim key. It shuts out all who were revoked before it was made, and the next is made after it.
+type stream struct {
+	// beganAt is when the current key ceased to fit.
+	beganAt base.Time
+	// had are the digests of the last sets before this one.
+	had []uint64
+	// amidOlder: some gateway takes no interim key, as in release 0.6.0, and would be shut out by one.
+	amidOlder bool
+}
+
+func (k *Keyring) insists() bool {
+	return !k.stream.amidOlder && k.Self.Now-k.stream.beganAt >= insistAfter
+}
+
+// followSet acts on a change of the set.
+func (k *Keyring) followSet(before set) {
+	s, r, now := &k.stream, &k.ring, k.Self.Now
+	if before == (set{}) || before == (set{r.current.Set, r.current.Count}) {
+		s.beganAt, s.amidOlder = now, false
+	}
+	if s.had = append(s.had[max(len(s.had)+1-maxHad, 0):], before.digest); k.set.count <= before.count {
+		s.had = nil
+	}
+	if !k.insists() || !k.interim(r.next.KeyName) {
+		r.dropNext(now)
+	}
+	if !k.insists() || !k.inFleet() {
+		k.changedAt = now
+	}
+}
+
+// interim reports whether a key is on its way, and was made before the last revocations.
+func (k *Keyring) interim(key wire.KeyName) bool {
+	return key.Rank == shared && 0 < key.Count && key.Count < k.set.count && !k.stream.amidOlder
+}
+
+// later orders keys that need not have been made after the same revocations.
+func later(a, b wire.KeyName) bool {
+	return b.Rank == lone || a.Count > b.Count || a.Count == b.Count && better(a, b)
+}
+
+// holdsAllOf reports whether this gateway has every revocation of the set with a digest.
+func (k *Keyring) holdsAllOf(digest uint64) bool {
+	return digest == k.set.digest || slices.Contains(k.stream.had, digest)
+}
+
+// offer names a set only if all are thought to take interim keys.
+func (k *Keyring) offer() *wire.Keying {
+	m := &wire.Keying{Step: wire.Offer, Key: k.ring.next.KeyName}
+	if !k.stream.amidOlder {
+		m.Set = k.set.digest
+	}
+	return m
+}
+
+func (k *Keyring) noteOffer(m *wire.Keying) {
+	if m.Set != 0 {
+		return
+	}
+	if k.interim(k.ring.next.KeyName) {
+		k.ring.dropNext(k.Self.Now)
+		k.tellPort()
+	}
+	k.stream.amidOlder = true
+}
