@@ -1,14 +1,12 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 
-	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
@@ -40,18 +38,6 @@ func (o *office) awaitRevocations(p *process, want int) {
 		_, list := send(plainClient, p.request(o.t, "GET /v1/revocations", ""))
 		return strings.Count(list, "signature") == want
 	})
-}
-
-// awaitNextKey spares agents that are about to restart the wait for one.
-func (o *office) awaitNextKey(agents ...*process) {
-	o.t.Helper()
-	for _, p := range agents {
-		nodetest.Eventually(o.t, "it has the next key", func() bool {
-			var status fernmoor.Status
-			_, text := send(plainClient, p.request(o.t, "GET /v1/status", ""))
-			return json.Unmarshal([]byte(text), &status) == nil && len(status.Keys) > 1
-		})
-	}
 }
 
 func TestRevocationsThroughAnAgentAmongThemReachTheFleet(t *testing.T) {
@@ -158,7 +144,6 @@ func TestRevocationsOutlastTheirRevoker(t *testing.T) {
 	// The gateways are given the new certificate in place of the old, with no renewal before.
 	o.expect(0, "at the top", "authority init --request --dir new --replaces old")
 	o.sh(sign + "-set_serial 2 -in new/revoker.csr -out new.crt; cat new.crt old/ca.crt > new/ca.crt; cat new.crt root.crt | tee 0/ca.crt 1/ca.crt 2/ca.crt")
-	o.awaitNextKey(o.agents...)
 	o.restart(0)
 	o.restart(1)
 	o.awaitRevocations(o.agents[0], 1)

@@ -92,8 +92,8 @@ func (k *Keyring) drawSecret() (secret wire.Key) {
 	return secret
 }
 
-// Saved returns what to keep on disk, at no cost.
-func (k *Keyring) Saved() Saved { return Saved{k.revocations.Table(), k.aside.Table(), k.ring.best()} }
+// Saved returns what to keep on disk, at no cost. The next key is left out, since the others may yet drop it.
+func (k *Keyring) Saved() Saved { return Saved{k.revocations.Table(), k.aside.Table(), k.ring.current} }
 
 // Held sums up the revocations. It also returns the best key, and whether that was made after just these.
 func (k *Keyring) Held() (held wire.Copy, key wire.Key, fits bool) {

@@ -85,6 +85,7 @@ func (k *Keyring) turnRing() base.Time {
 	if due := r.next; due.ID != 0 && due.at <= now {
 		if r.next = (timed{}); due.sound() {
 			r.seal(now, due.Key)
+			k.changed()
 		}
 		k.changedAt = now // After an interim key, the turns to make the next begin.
 		k.tellPort()
@@ -180,5 +181,6 @@ func (k *Keyring) Opened(from *session.Sender) {
 	if i := slices.IndexFunc(r.former, func(t timed) bool { return t.at == base.Never && t.Secret == secret }); i >= 0 {
 		r.seal(k.Self.Now, r.former[i].Key)
 		k.tellPort()
+		k.changed()
 	}
 }

@@ -60,6 +60,31 @@ func TestACrowdGetsTheKeyFromOneSeed(t *testing.T) {
 	}
 }
 
+func (f fleet) mustAcceptNoOldKey(firstSeen map[wire.Key]time.Duration) {
+	f.t.Helper()
+	for _, n := range f.Up() {
+		for _, key := range keysOf(n) {
+			if _, seen := firstSeen[key]; !seen {
+				firstSeen[key] = f.Now()
+			} else if f.Now()-firstSeen[key] > time.Minute {
+				f.t.Fatalf("%v still accepts a key of %v ago", n.ID(), f.Now()-firstSeen[key])
+			}
+		}
+	}
+}
+
+// It came back with only the next key, which the second revocation then had all others drop.
+func TestAGatewayThatRestartsBetweenTwoRevocationsStaysIn(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 20)
+	f.revokeOthers(nodes[0], 1)
+	f.mustAll(nodes[7:8], f.Now(), 5*time.Second, "the next key is accepted", func(n *Node) bool { return len(keysOf(n)) > 1 })
+	f.RunFor(100 * time.Millisecond)
+	nodes[7].Start(nodes[0].Address())
+	f.mustJoin(nodes[7])
+	f.revokeOthers(nodes[0], 1)
+	f.mustAnswer(f.keepAsking(20*time.Second, nodes, nodes[7].ID()))
+}
+
 func TestAStreamOfRevocationsKeepsNoKeyInUse(t *testing.T) {
 	t.Parallel()
 	for _, gap := range []time.Duration{300, 1400, 8000} {
@@ -68,15 +93,7 @@ func TestAStreamOfRevocationsKeepsNoKeyInUse(t *testing.T) {
 			calls, firstSeen := f.load(nodes[1:], 100*time.Second), map[wire.Key]time.Duration{}
 			nodes[0].Stop()
 			for i, began := 0, f.Now(); f.Now()-began < 100*time.Second; i++ {
-				for _, n := range nodes[1:] {
-					for _, key := range keysOf(n) {
-						if _, seen := firstSeen[key]; !seen {
-							firstSeen[key] = f.Now()
-						} else if f.Now()-firstSeen[key] > time.Minute {
-							t.Fatalf("%v still accepts a key of %v ago", n.ID(), f.Now()-firstSeen[key])
-						}
-					}
-				}
+				f.mustAcceptNoOldKey(firstSeen)
 				if !nodes[0].Up() && f.Now()-began > time.Minute {
 					nodes[0].SetDisk(nil)
 					nodes[0].Start(nodes[1].Address())

@@ -70,7 +70,7 @@ func (o *operator) renewal(by *issuer.Authority) func() {
 func (o *operator) step(name string, work func(*Node), commands ...func()) {
 	o.t.Log(name)
 	var heal func()
-	acts := append(commands,
+	acts := append(slices.Clone(commands),
 		func() { heal = o.Partition(o.honest[len(o.honest)-1-o.random.IntN(len(o.honest)/2):]) },
 		func() { o.start(o.anyone()) },
 		func() { o.wipe(o.anyone()) })
