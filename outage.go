@@ -2,15 +2,18 @@ package fernmoor
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"math"
 	"time"
 
 	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 // Outage returns who is dark in some ranges, or anywhere, and since when. It starts no watch.
+// With no ranges, it is not complete while it has a gateway that is no longer watched.
 func (g *Gateway) Outage(ranges ...Range) Outage { return g.OutagePage(0, math.MaxInt, ranges...) }
 
 // OutagePage is like [Gateway.Outage], with up to limit dark gateways from an id on.
@@ -45,7 +48,7 @@ func emptyOutage(known *ledger.Ledger, ranges []Range, now time.Time) Outage {
 	}
 	trust := known.Trust(asked, now)
 	outage.Since, outage.Gaps, outage.Partitioned, outage.Lost = trust.Since, trust.Gaps, trust.Partitioned, trust.Lost
-	outage.Complete = trust.Complete()
+	outage.Complete = trust.Complete() && (len(ranges) > 0 || !known.HasUnwatchedDark())
 	return outage
 }
 
@@ -62,12 +65,15 @@ func (g *Gateway) Picture(request PictureRequest) (Picture, error) {
 
 // Retire takes the gateways of a range that this one has as dark out of the outage and pictures of the whole fleet, unless they return.
 // It is for those that were removed on purpose, and returns how many they are. The change is logged and saved before it returns, and spreads within seconds.
-// A gateway that is stopping changes nothing, and gives a [*RetryError].
+// A gateway that is stopping, or cannot tell within 5 s who is dark there now, changes nothing, and gives a [*RetryError].
 func (g *Gateway) Retire(r Range) (int, error) {
 	if err := directory.CheckRange(r); err != nil {
 		return 0, err
 	}
 	count, err := g.node().Retire(r)
+	if errors.Is(err, node.ErrUnwatched) {
+		return 0, &RetryError{Reason: err.Error(), After: retryAfter}
+	}
 	return count, watchError(err)
 }
 

@@ -29,7 +29,6 @@ func (g *Gateway) audit() {
 	g.roster.Audit()
 	g.merge.Audit()
 	g.retirements.Audit()
-	g.retirements.AuditTimeline(g.config.Center)
 	g.identity.audit()
 	g.publisher.Audit()
 	g.detector.Watched = g.publisher.HasSubscribers()

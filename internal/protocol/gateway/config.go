@@ -69,7 +69,7 @@ type Config struct {
 	Retirements register.Table
 	// Witnessed is what Gateway.Witnessed returned then.
 	Witnessed register.Witnessed
-	// Center says that it keeps a standing picture. Its fleet then dates sightings even before the first retirement.
+	// Center says that an operator may retire gateways at it. Its fleet then dates sightings even before the first retirement.
 	Center bool
 	// MeasuredRate is what Gateway.MeasuredRate returned then. StatedRate, unless zero, states the link's rate instead, in bytes a second.
 	MeasuredRate, StatedRate int

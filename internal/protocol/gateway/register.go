@@ -1,11 +1,10 @@
 package gateway
 
 import (
-	"math"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -18,12 +17,15 @@ func (g *Gateway) Witnessed() register.Witnessed { return g.retirements.Witnesse
 // CutOff reports whether it marks its answers by its own count or its neighbors'.
 func (g *Gateway) CutOff() bool { return g.mark.CutOff() }
 
-// RetirementsCaughtUp reports whether that copy has, once in this run, had all that the neighbors have.
+// RetirementsCaughtUp reports whether that copy has, once in this run, had all from the gateways that it has heard.
 func (g *Gateway) RetirementsCaughtUp() bool { return g.retirements.CaughtUp() }
 
-// RetirementsBehind reports whether it has not, or is known to lack something now.
+// RetirementsCompared reports whether any of those had a register.
+func (g *Gateway) RetirementsCompared() bool { return g.retirements.Compared() }
+
+// RetirementsBehind reports whether the copy may be a backup's, or is known to lack something now.
 func (g *Gateway) RetirementsBehind() bool {
-	return !g.retirements.CaughtUp() || g.retirements.Fetching()
+	return !g.retirements.CaughtUp() || !g.retirements.Compared() || g.retirements.Fetching()
 }
 
 // WriteRetirements merges decisions, or what a disk held, into the register.
@@ -32,9 +34,18 @@ func (g *Gateway) WriteRetirements(now base.Time, entries ...register.Entry) {
 	g.retirements.Write(entries...)
 }
 
+// SetDate gives the time of day, in Unix milliseconds, for the notes of that register.
+func (g *Gateway) SetDate(now base.Time, date int64) { g.retirements.SetDate(now, date) }
+
+// SawRun ends a gateway's retirement if that is older than a time at which a watch saw it run.
+func (g *Gateway) SawRun(now base.Time, id skipplus.ID, at base.Time) {
+	g.setClock(now)
+	g.retirements.Ran(id, at)
+}
+
 func (g *Gateway) versionCeiling() uint64 {
 	if g.identity == nil {
-		return math.MaxUint64
+		return register.MaxVersion
 	}
 	return register.Ceiling(g.identity.keyring.InForce())
 }

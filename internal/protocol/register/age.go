@@ -11,7 +11,7 @@ import (
 )
 
 // An entry travels with how long it has existed at least. Each holder adds the time for which it has had it in this run,
-// and time on the way or on a disk counts for nothing. Ages decide no merge, and no time of day goes into them.
+// and time on the way or on a disk counts for nothing. No time of day goes into them.
 
 // tick is a time in units of [wire.AgeUnit] from the start of this run.
 type tick int32
@@ -27,9 +27,33 @@ func (r *Register) tickAt(at base.Time) tick {
 	return tick(min(max((at-r.began)/wire.AgeUnit, -maxTicks), maxTicks))
 }
 
+func (r *Register) timeAt(t tick) base.Time { return r.began + base.Time(t)*wire.AgeUnit }
+
 // madeBy returns a time by which an entry that now has this age was made.
 func (r *Register) madeBy(age uint64) tick {
 	return r.tickAt(r.Self.Now) + 1 - tick(min(age, maxTicks))
+}
+
+// aged yields entries that have come in a message, each with a time by which it was made.
+func (r *Register) aged(entries []wire.AgedEntry) iter.Seq2[Entry, tick] {
+	return func(yield func(Entry, tick) bool) {
+		for _, e := range entries {
+			if !yield(e.Entry, r.madeBy(e.Age)) {
+				return
+			}
+		}
+	}
+}
+
+// ageless is the same for entries that have no age.
+func (r *Register) ageless(entries []Entry) iter.Seq2[Entry, tick] {
+	return func(yield func(Entry, tick) bool) {
+		for _, e := range entries {
+			if !yield(e, r.madeBy(0)) {
+				return
+			}
+		}
+	}
 }
 
 // fitting returns as many of some items as a message holds, less any junk, and the part of the keys that they cover.

@@ -72,12 +72,18 @@ func reverse(at *sim.Node, ids ...skipplus.ID) (entries []register.Entry) {
 	return entries
 }
 
-// mustAgree waits until all that run have the same copy, which must have these entries.
+// mustAgree waits until all that run have the same copy, which must have these entries. An undoing with no note stands for any by a witness.
 func (f fleet) mustAgree(what string, within time.Duration, entries ...register.Entry) {
 	f.t.Helper()
 	up, began, sent := f.Up(), f.Now(), f.Meter().PacketBytes
 	differs := func(n *sim.Node) bool { return n.Retirements().Summary() != up[0].Retirements().Summary() }
-	lacks := func(e register.Entry) bool { return up[0].Retirements().Get(e.Key) != e }
+	lacks := func(e register.Entry) bool {
+		held := up[0].Retirements().Get(e.Key)
+		if e.Note == "" && !register.IsRetired(e.Version) {
+			return held.Version < e.Version || register.IsRetired(held.Version)
+		}
+		return held != e
+	}
 	if !f.RunUntil(within, func() bool { return !slices.ContainsFunc(up, differs) && !slices.ContainsFunc(entries, lacks) }) {
 		f.t.Errorf("%s: after %v, %d of %d copies are like the first, which has %+v", what, within, len(slices.DeleteFunc(slices.Clone(up), differs)), len(up), up[0].Retirements().Summary())
 	}

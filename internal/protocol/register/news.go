@@ -173,10 +173,12 @@ func (r *Register) postFar(m *wire.Digest) {
 	r.Pacer.Post(pacer.Notices, far[r.Self.Random.IntN(len(far))], m)
 }
 
+func isOlder(n *overlay.Neighbor) bool { return n.Revision < since && n.Confirmed() }
+
 func (r *Register) auditGossip() {
 	g, soon := &r.gossip, r.Self.Now+r.roundTakes()
 	g.tellAt, g.answerAt = min(g.tellAt, soon), min(g.answerAt, soon)
-	g.amidOlder = slices.ContainsFunc(r.Overlay.Neighbors, func(n *overlay.Neighbor) bool { return n.Revision < since && n.Confirmed() })
+	g.amidOlder = slices.ContainsFunc(r.Overlay.Neighbors, isOlder)
 	if g.amidOlder && len(r.table.pieces) > 0 {
 		r.postFar(new(r.digest()))
 	}

@@ -34,6 +34,8 @@ type pull struct {
 	tries, excerpts uint8
 	// gained: the answer under way has brought something. untold: the pull has, and no neighbor has been told.
 	gained, untold bool
+	// asking: nothing was offered, and the source may have no more.
+	asking bool
 }
 
 // noteOffer gives news its time before it fetches anything, unless none can be expected.
@@ -89,7 +91,8 @@ func (r *Register) advancePull() base.Time {
 		r.changeSource()
 		return r.advancePull()
 	}
-	if p.dueAt = now + r.patience(); !r.yields() {
+	// A mere question is small, and a complete outage list waits for its answer.
+	if p.dueAt = now + r.patience(); !r.yields() || p.asking && p.from == 0 {
 		r.fetch()
 	}
 	return p.dueAt
@@ -151,7 +154,7 @@ func (r *Register) differing(m *wire.Fetch) (keys skipplus.Range, found bool) {
 }
 
 func (r *Register) onFetch(from netip.AddrPort, m *wire.Fetch) {
-	if r.yields() {
+	if r.yields() && len(r.table.pieces) > 0 {
 		return
 	}
 	rest, differs := r.differing(m)

@@ -69,15 +69,7 @@ func (r *Register) CaughtUp() bool { return r.caughtUp }
 func (r *Register) Fetching() bool { return r.offer.source.IsValid() || r.pull.source.IsValid() }
 
 // Write merges entries of this gateway's own making, or from its disk, and spreads those that are new.
-func (r *Register) Write(entries ...Entry) {
-	r.spread(r.merge(func(yield func(Entry, tick) bool) {
-		for _, e := range entries {
-			if !yield(e, r.madeBy(0)) {
-				return
-			}
-		}
-	}))
-}
+func (r *Register) Write(entries ...Entry) { r.spread(r.merge(r.ageless(entries))) }
 
 // hear merges entries from another gateway, and returns those that were new.
 func (r *Register) hear(entries []wire.AgedEntry) []Entry {

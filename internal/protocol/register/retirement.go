@@ -2,24 +2,29 @@ package register
 
 import (
 	"encoding/binary"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // In the register of retirements, a key is a gateway's id, and an odd version says that it is retired.
-// Each decision adds one. So it outranks all that its maker knew of, and yields only to one who has made the same decision and then reversed it.
+// Each decision adds one, so it outranks all that its maker knew of. Its note says when it was made, which orders those that cross: see order.go.
 
 const retirementTopic wire.Topic = 0
 
+// A note begins with a date. Its length says what follows.
 const (
-	// A note has the date, and then either a run or a moment.
-	dateBytes, runBytes, momentBytes = 6, 4, 8
-
-	// Decisions count from firstDecision. Below it lie those of release 0.5.0, which numbered them by the Unix time.
-	// After a rollback that release finds numbers far beyond its clock in its file, and counts on from them.
-	firstDecision = 0xf000_0000
+	dateBytes = 6
+	// A decision that has just been made has only the date, until [Retirements.Write] adds its moment. A copy that lacks one has a zero.
+	freshNote, momentNote = dateBytes, dateBytes + 8
+	// Of those made under release 0.5.0, an undoing has two zeros, and a retirement the run that it came after.
+	earlierUndoingNote, earlierRetirementNote = dateBytes + 2, dateBytes + 4
 )
+
+// Decisions count from firstDecision. Below it lie those of release 0.5.0, which numbered them by the Unix time, and so from firstRank on.
+// After a rollback that release finds numbers far beyond its clock in its file, and counts on from them.
+const firstRank, firstDecision = 1 << 30, 0xf000_0000
 
 // IsRetired reports whether a version is that of a retirement that stands.
 func IsRetired(version uint64) bool { return version%2 == 1 }
@@ -34,38 +39,73 @@ func Overruling(version uint64) uint64 { return Reversed(version) + 1000 }
 // So a member that uses up an id's versions keeps no gateway retired, and those above are free again once it is shut out.
 func Ceiling(revocations uint32) uint64 { return (uint64(min(revocations, MaxEntries)) + 1) << 36 }
 
-// Retirement returns a gateway's entry. The date, in Unix milliseconds or zero, is only ever shown, and only while it is retired.
+// MaxVersion is the ceiling at its highest, and that of a fleet that cannot revoke.
+const MaxVersion = (MaxEntries + 1) << 36
+
+// Retirement returns the entry for a decision that is being made. The date is in Unix milliseconds.
 func Retirement(id skipplus.ID, version uint64, date int64) Entry {
-	e := Entry{Key: id, Version: version}
-	if IsRetired(version) && date > 0 {
-		e.Note = wire.Note(binary.BigEndian.AppendUint64(nil, uint64(date))[8-dateBytes:])
+	return Entry{Key: id, Version: version, Note: wire.Note(binary.BigEndian.AppendUint64(nil, uint64(max(date, 0)))[8-dateBytes:])}
+}
+
+// Copied returns an entry from a disk in a form that cannot pass for a decision that is being made.
+func Copied(e Entry) Entry {
+	if len(e.Note) == freshNote {
+		e.Note += "\x00"
 	}
 	return e
 }
 
-// WithRun adds to a retirement of an earlier release the run that it came after. Such a one did not spread, so a return may have failed to undo it.
-func WithRun(e Entry, run uint32) Entry {
-	if e.Version < firstDecision && len(e.Note) == dateBytes {
+// Recalled returns the entry for a decision of which only an outage file knows. That dates no undoing.
+func Recalled(id skipplus.ID, version uint64, date int64, run uint32) Entry {
+	switch {
+	case !IsRetired(version) || date <= 0:
+		return Entry{Key: id, Version: version}
+	case version < firstDecision:
+		return Inherited(id, version, date, run)
+	}
+	return Copied(Retirement(id, version, date))
+}
+
+// Inherited returns the entry for a decision under release 0.5.0. An undoing's date is the latest that it can have.
+// A retirement names the run that it came after: it did not spread, so a return may have failed to undo it.
+func Inherited(id skipplus.ID, version uint64, date int64, run uint32) Entry {
+	e := Retirement(id, version, date)
+	if IsRetired(version) {
 		e.Note += wire.Note(binary.BigEndian.AppendUint32(nil, run))
+	} else {
+		e.Note += "\x00\x00"
 	}
 	return e
 }
 
-// withMoment adds to a retirement a moment by which it was made.
+// IsInherited reports whether an entry has come from [Inherited].
+func IsInherited(e Entry) bool {
+	return len(e.Note) == earlierUndoingNote || len(e.Note) == earlierRetirementNote
+}
+
+// RankDate returns the date by which release 0.5.0 has numbered a decision, or zero if the version is a count.
+func RankDate(version uint64) int64 {
+	if version < firstRank || version >= firstDecision {
+		return 0
+	}
+	return time.Unix(int64(version-1)&^1, 0).UnixMilli()
+}
+
+// withMoment adds its moment to a decision that is being made.
 func withMoment(e Entry, m Moment) Entry {
 	e.Note += wire.Note(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, m.Timeline), m.Seconds))
 	return e
 }
 
 func momentOf(e Entry) (m Moment, known bool) {
-	if len(e.Note) != dateBytes+momentBytes {
+	if len(e.Note) != momentNote {
 		return m, false
 	}
 	both := binary.BigEndian.Uint64([]byte(e.Note[dateBytes:]))
 	return Moment{uint32(both >> 32), uint32(both)}, true
 }
 
-// DateOf returns the date that [Retirement] was given.
+// DateOf returns the date that [Retirement] was given, or zero.
 func DateOf(e Entry) (date int64) {
 	for _, next := range []byte(e.Note[:min(len(e.Note), dateBytes)]) {
 		date = date<<8 | int64(next)
@@ -73,9 +113,9 @@ func DateOf(e Entry) (date int64) {
 	return date
 }
 
-// RunOf returns the run that [WithRun] has added, if any.
+// RunOf returns the run that [Inherited] has added, if any.
 func RunOf(e Entry) (run uint32, known bool) {
-	if len(e.Note) != dateBytes+runBytes {
+	if len(e.Note) != earlierRetirementNote {
 		return 0, false
 	}
 	return binary.BigEndian.Uint32([]byte(e.Note[dateBytes:])), true

@@ -22,9 +22,13 @@ const maxSightings = 192
 // Retirements is the register of the gateways that are dark on purpose.
 type Retirements struct {
 	Register
+	center bool
 	// sightings are of those that are or were neighbors.
 	sightings []sighting
 	timeline  timeline
+	catchUp   catchUp
+	// dateOffset is the Unix time in milliseconds at which this run's clock read zero, or zero if that is not known.
+	dateOffset int64
 }
 
 // Sighting says that a gateway ran at a moment, or later.
@@ -54,12 +58,12 @@ func (s sighting) hash() uint16 {
 	return uint16(hashOf(Entry{Key: s.ID ^ skipplus.ID(s.Timeline), Version: uint64(s.Seconds)<<32 | uint64(uint32(s.at))}))
 }
 
-// NewRetirements is [New] for that register. It admits no version above the ceiling.
-func NewRetirements(parts Parts, saved Table, earlier Witnessed, ceiling func() uint64) Retirements {
+// NewRetirements is [New] for that register. It admits no version above the ceiling. A center is a gateway at which the first retirement may be made.
+func NewRetirements(parts Parts, saved Table, earlier Witnessed, center bool, ceiling func() uint64) Retirements {
 	admits := func(e Entry) bool {
-		return len(e.Note) <= dateBytes+momentBytes && e.Version <= ceiling()
+		return len(e.Note) <= momentNote && e.Version <= ceiling()
 	}
-	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), timeline: timeline{toldAt: base.LongAgo}}
+	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), center: center, timeline: timeline{toldAt: base.LongAgo}}
 	for _, seen := range earlier.Sightings {
 		s := r.addSighting(sighting{Sighting: seen, at: -maxTicks})
 		s.check = s.hash()
@@ -69,6 +73,9 @@ func NewRetirements(parts Parts, saved Table, earlier Witnessed, ceiling func() 
 	}
 	return r
 }
+
+// inUse is false for one that need send nothing.
+func (r *Retirements) inUse() bool { return r.center || len(r.table.pieces) > 0 }
 
 // Witnessed returns what is for the disk.
 func (r *Retirements) Witnessed() (w Witnessed) {
@@ -85,20 +92,40 @@ func (r *Retirements) Witnessed() (w Witnessed) {
 
 func byTime(a, b sighting) int { return cmp.Compare(a.at, b.at) }
 
-// Write also dates each new retirement on the timeline.
+// SetDate gives the time of day, in Unix milliseconds. That only orders returns against decisions under release 0.5.0.
+func (r *Retirements) SetDate(now base.Time, date int64) { r.dateOffset = date - now.Milliseconds() }
+
+func (r *Retirements) dateAt(at base.Time) int64 {
+	if r.dateOffset == 0 {
+		return 0
+	}
+	return r.dateOffset + at.Milliseconds()
+}
+
+// Write also dates each new decision on the timeline.
 func (r *Retirements) Write(entries ...Entry) {
-	entries = slices.Clone(entries)
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return e.Version > MaxVersion })
 	for i, e := range entries {
-		switch held := r.table.Get(e.Key); {
-		case len(e.Note) != dateBytes || e.Version < firstDecision:
-		case held.Version == e.Version && DateOf(held) == DateOf(e):
-			entries[i] = held
-		default:
-			r.needTimeline()
-			entries[i] = withMoment(e, r.timeline.momentOf(r.Self.Now))
+		if len(e.Note) == freshNote {
+			entries[i] = r.placed(e, r.present())
 		}
 	}
+	rivals := r.rivals(r.ageless(entries))
 	r.Register.Write(entries...)
+	r.reinstate(rivals)
+}
+
+func (r *Retirements) present() Moment {
+	r.needTimeline()
+	return r.timeline.momentOf(r.Self.Now)
+}
+
+// placed gives a decision its moment. That is never before the moment of the one that it follows, though two readings of a timeline differ.
+func (r *Retirements) placed(e Entry, at Moment) Entry {
+	if last, known := momentOf(r.table.Get(e.Key)); known && last.Timeline == at.Timeline {
+		at.Seconds = max(at.Seconds, last.Seconds)
+	}
+	return withMoment(e, at)
 }
 
 // Rumored takes in gateways that are only said to run. Each that is retired is told so, and undoes that itself if it does run.
@@ -117,7 +144,7 @@ func (r *Retirements) Sighted(since base.Time, gateways ...wire.Pointer) {
 	if len(r.table.pieces) > 0 {
 		for _, g := range gateways {
 			if r.tickAt(since) >= r.table.item(g.ID).madeBy {
-				r.undo(g.ID)
+				r.runs(g.ID)
 			}
 		}
 	}
@@ -171,37 +198,79 @@ func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 	} else if m, is := message.(*wire.Timeline); is {
 		r.onTimeline(from.ID, m)
 	}
+	rivals, source := r.rivals(r.aged(entries)), r.pull.source
 	r.Register.Hear(from, message)
+	r.noteComparison(from.Address, source, message)
+	r.reinstate(rivals)
 	for _, e := range entries {
-		s := r.sightingOf(e.Key)
-		if s != nil && s.check == s.hash() && r.table.Get(e.Key) == e.Entry && s.follows(e.Entry, r.madeBy(e.Age)) {
-			r.undo(e.Key)
+		if s := r.sightingOf(e.Key); s != nil && s.check == s.hash() {
+			r.holdAgainst(*s, e)
 		}
 	}
 }
 
-// follows goes by the timeline if that is sure, as it is even after all who shared it have lost power, or a clock has leapt. Otherwise it goes by the age.
-func (s *sighting) follows(retirement Entry, madeBy tick) bool {
-	if made, known := momentOf(retirement); known && (s.surelyAfter(made) || made.surelyAfter(s.Moment)) {
-		return s.surelyAfter(made)
+// holdAgainst ends a retirement that a sighting follows. The message that has brought it may know it to be older than this copy does.
+func (r *Retirements) holdAgainst(s sighting, heard wire.AgedEntry) {
+	held := r.table.item(s.ID)
+	if held.Entry == heard.Entry {
+		held.madeBy = min(held.madeBy, r.madeBy(heard.Age))
 	}
-	return s.at >= madeBy
+	if !IsRetired(held.Version) || !r.follows(s, held) {
+		return
+	}
+	date := r.dateAt(r.Self.Now)
+	if s.at > -maxTicks {
+		date = r.dateAt(r.timeAt(s.at))
+	}
+	r.undo(held.Entry, s.Moment, date)
 }
 
-func (r *Retirements) undo(id skipplus.ID) {
-	if version := r.table.Get(id).Version; IsRetired(version) {
-		r.Write(Entry{Key: id, Version: Reversed(version)})
+// follows goes by the timeline if that is sure, as it is even after all who shared it have lost power, or a clock has leapt. Otherwise it goes by the age.
+func (r *Retirements) follows(s sighting, retirement item) bool {
+	made, known := momentOf(retirement.Entry)
+	if known && (s.surelyAfter(made) || made.surelyAfter(s.Moment)) {
+		return s.surelyAfter(made)
 	}
+	if at, known := r.timeOf(made); known && s.at < r.tickAt(at-timelineMargin) {
+		return false
+	}
+	return s.at >= retirement.madeBy
+}
+
+// Ran takes in that a watch has seen a gateway run at a time, which may be before this run began.
+func (r *Retirements) Ran(id skipplus.ID, at base.Time) {
+	if at -= safety.LongestRoundTrip; at < r.timeline.leaptAt {
+		at -= max(r.timeline.leapt, 0)
+	}
+	r.holdAgainst(sighting{Sighting: Sighting{id, r.timeline.momentOf(at)}, at: r.tickAt(at)}, wire.AgedEntry{})
+}
+
+// runs ends the retirement of a gateway that runs now.
+func (r *Retirements) runs(id skipplus.ID) {
+	if held := r.table.Get(id); IsRetired(held.Version) {
+		r.undo(held, r.present(), r.dateAt(r.Self.Now))
+	}
+}
+
+// undo gives the undoing the time of the run, and not that at which it came to light. So a retirement that is later than the run still stands.
+func (r *Retirements) undo(retirement Entry, ran Moment, date int64) {
+	r.Write(r.placed(Following(retirement, Retirement(retirement.Key, Reversed(retirement.Version), date)), ran))
 }
 
 // Advance also undoes this gateway's own retirement, since it runs.
 func (r *Retirements) Advance() base.Time {
-	r.undo(r.Self.ID)
-	return r.Register.Advance()
+	r.runs(r.Self.ID)
+	r.askAround()
+	next := r.Register.Advance()
+	if r.askAround() {
+		return r.Register.Advance()
+	}
+	return next
 }
 
 // Audit also drops junk sightings.
 func (r *Retirements) Audit() {
 	r.Register.Audit()
+	r.auditTimeline()
 	r.sightings = slices.DeleteFunc(r.sightings, func(s sighting) bool { return s.check != s.hash() })
 }

@@ -86,7 +86,7 @@ func TestADecisionOutranksAllThatItsMakerKnew(t *testing.T) {
 			t.Errorf("%#x is followed by %#x", version, next)
 		}
 	}
-	if date := int64(1799246691519); DateOf(Retirement(1, 1, date)) != date || Retirement(1, 2, date).Note != "" {
-		t.Error("a retirement loses its date, or an undoing has one")
+	if date := int64(1799246691519); DateOf(Retirement(1, 1, date)) != date || DateOf(Retirement(1, 2, date)) != date {
+		t.Error("a decision loses its date")
 	}
 }

@@ -35,34 +35,55 @@ func (m Moment) surelyAfter(other Moment) bool {
 	return m.Timeline == other.Timeline && (time.Duration(m.Seconds)-time.Duration(other.Seconds))*time.Second > timelineMargin
 }
 
-type timeline struct {
+// origin says when a timeline began, by this run's clock.
+type origin struct {
 	name uint32
 	// check tells it from junk, which would spread, and date sightings too late.
 	check uint32
 	began base.Time
+}
+
+type timeline struct {
+	origin
+	// former is the one that this has replaced. What was decided behind a cut may be dated on it.
+	former origin
+	// leapt is by how much this run's clock has been found to have stood still, last at leaptAt.
+	leapt, leaptAt base.Time
 
 	toldAt, pause base.Time
 	// behind was last heard with a junior one, or a reading that lags.
 	behind skipplus.ID
 }
 
-func (t *timeline) set(name uint32, began base.Time) {
-	t.name, t.began = name, began
-	t.check = t.hash()
+func (o *origin) set(name uint32, began base.Time) {
+	o.name, o.began = name, began
+	o.check = o.hash()
 }
 
-func (t *timeline) hash() uint32 {
-	return hashOf(Entry{Key: skipplus.ID(t.name), Version: uint64(t.began)})
+func (o *origin) hash() uint32 {
+	return hashOf(Entry{Key: skipplus.ID(o.name), Version: uint64(o.began)})
 }
 
-func (t *timeline) exists() bool { return t.name != 0 && t.check == t.hash() }
+func (o *origin) exists() bool { return o.name != 0 && o.check == o.hash() }
 
 // momentOf is zero if there was none. That is after nothing.
-func (t *timeline) momentOf(at base.Time) Moment {
-	if !t.exists() || at < t.began {
+func (o *origin) momentOf(at base.Time) Moment {
+	if !o.exists() || at < o.began {
 		return Moment{}
 	}
-	return Moment{t.name, uint32((at - t.began) / time.Second)}
+	return Moment{o.name, uint32((at - o.began) / time.Second)}
+}
+
+func (o *origin) timeOf(m Moment) base.Time { return o.began + base.Time(m.Seconds)*time.Second }
+
+// timeOf returns a moment by this run's clock, if that has known its timeline.
+func (r *Retirements) timeOf(m Moment) (at base.Time, known bool) {
+	for _, o := range [...]origin{r.timeline.origin, r.timeline.former} {
+		if o.exists() && o.name == m.Timeline {
+			return o.timeOf(m), true
+		}
+	}
+	return 0, false
 }
 
 // seniority is coarse, so that two which began at about the same time are ordered alike everywhere, by their names.
@@ -91,6 +112,11 @@ func (r *Retirements) onTimeline(from skipplus.ID, m *wire.Timeline) {
 // takeUp also tells a few, since Syncs at rest would take a minute. One that is joining has only heard what its neighbors have.
 func (r *Retirements) takeUp(name uint32, began base.Time) {
 	t := &r.timeline
+	if t.exists() && t.name == name {
+		r.allowForStandstill(t.began - began)
+	} else if t.exists() {
+		t.former = t.origin
+	}
 	t.set(name, began)
 	t.pause = 0
 	r.restoreAges()
@@ -100,7 +126,21 @@ func (r *Retirements) takeUp(name uint32, began base.Time) {
 	}
 }
 
-// restoreAges dates by this run's clock all that has a moment on the timeline.
+// allowForStandstill follows a leap of the timeline. This run's clock may have stood still, so all that it has dated may be that much older.
+func (r *Retirements) allowForStandstill(leap base.Time) {
+	t := &r.timeline
+	if t.leapt, t.leaptAt = t.leapt+leap, r.Self.Now; t.former.exists() {
+		t.former.set(t.former.name, t.former.began-leap)
+	}
+	for i := range r.sightings {
+		if s := &r.sightings[i]; s.check == s.hash() {
+			s.at = r.tickAt(r.timeAt(s.at) - leap)
+			s.check = s.hash()
+		}
+	}
+}
+
+// restoreAges dates by this run's clock all that has a moment on the timeline, and on the timeline each sighting that has only a time by that clock.
 func (r *Retirements) restoreAges() {
 	t := &r.timeline
 	r.table = r.table.redated(func(i item) tick {
@@ -110,14 +150,17 @@ func (r *Retirements) restoreAges() {
 		return i.madeBy
 	})
 	for i := range r.sightings {
-		if s := &r.sightings[i]; s.Timeline == t.name && s.check == s.hash() && s.at == -maxTicks {
+		switch s := &r.sightings[i]; {
+		case s.check != s.hash():
+		case s.Timeline == t.name && s.at == -maxTicks:
 			s.at = r.tickAt(min(t.timeOf(s.Moment)-safety.LongestRoundTrip, r.began))
+			s.check = s.hash()
+		case s.Timeline != t.name && s.at > -maxTicks && r.timeAt(s.at) >= t.began:
+			s.Moment = t.momentOf(r.timeAt(s.at))
 			s.check = s.hash()
 		}
 	}
 }
-
-func (t *timeline) timeOf(m Moment) base.Time { return t.began + base.Time(m.Seconds)*time.Second }
 
 func (r *Retirements) needTimeline() {
 	if !r.timeline.exists() {
@@ -139,10 +182,10 @@ func (r *Retirements) Accompany(n *overlay.Neighbor) {
 	}
 }
 
-// AuditTimeline begins one if it is needed. A center is a gateway at which the first retirement may be made.
-func (r *Retirements) AuditTimeline(center bool) {
+// auditTimeline begins one if it is needed.
+func (r *Retirements) auditTimeline() {
 	t, now := &r.timeline, r.Self.Now
-	if r.Self.Joined && (center || len(r.table.pieces) > 0) {
+	if r.Self.Joined && r.inUse() {
 		r.needTimeline()
 	}
 	t.toldAt, t.pause = min(max(t.toldAt, base.LongAgo), now), min(max(t.pause, 0), lastTellPause)

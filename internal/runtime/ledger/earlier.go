@@ -64,6 +64,8 @@ func (r *loader) numberDecisions(source Source, sound bool, known register.Table
 	})
 	for _, m := range r.ledger.members {
 		switch standing := known.Get(m.ID).Version; {
+		case m.version != 0 && r.topRank != 0:
+			r.ranked = append(r.ranked, m)
 		case m.version != 0:
 		case m.phase == retired && lastWord:
 			m.version = max(r.topRank, lastRank) + retiredAtUpgrade

@@ -51,6 +51,9 @@ type Ledger struct {
 	register   register.Table
 	followedAt instant
 	unshared   bool
+	// made are for [Ledger.Decisions], and setAside for [Ledger.TakeSetAside].
+	made     []register.Entry
+	setAside []SetAside
 	// cleared are for [Ledger.TakeCleared].
 	cleared []skipplus.ID
 	// behind: that copy may lack some of the fleet's decisions.

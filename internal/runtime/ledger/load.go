@@ -38,6 +38,8 @@ type loader struct {
 	widened bool
 	// topRank is the highest that release 0.5.0 had given when it last wrote the file, or zero.
 	topRank uint64
+	// ranked are the members about which it had a decision.
+	ranked []*member
 	// cleared are for [Ledger.TakeCleared].
 	cleared []skipplus.ID
 	// bytes have been read, and the last sound record ends at end.
@@ -65,6 +67,8 @@ func (l *Ledger) SetNetwork(tag uint32) {
 // Source is a stored record, and what lay beside it.
 type Source struct {
 	Content io.Reader
+	// Modified, unless it is zero, is the time of day at which that was last written.
+	Modified time.Time
 	// Network, unless it is zero, stands in for a tag that the content lacks.
 	Network uint32
 	// Sealed, unless it is nil, is the file's second name. It has what is missing from one that release 0.3.0 has replaced it with.
@@ -93,6 +97,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	}
 	r.numberDecisions(source, err == nil, known, present)
 	corrected := r.setClock(present)
+	inherited := r.inherit(known, source.Modified, l.Chronicled())
 	if err != nil {
 		r.ledger.noteDamage(now)
 	}
@@ -103,6 +108,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer l.followLoad(now)
+	defer l.takeInherited(inherited, now)
 	l.cleared = append(l.cleared, r.cleared...)
 	if !l.empty() {
 		if r.widened {
@@ -119,7 +125,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 		l.file.renew()
 		return err
 	}
-	if r.ledger.network != network || r.sealed && r.records > r.promised {
+	if r.ledger.network != network || r.topRank != 0 || r.sealed && r.records > r.promised {
 		l.file.tidy()
 	}
 	l.file.extendable, l.file.records, l.file.bytes, l.file.torn = r.sealed, r.records, r.end, true

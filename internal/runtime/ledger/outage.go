@@ -128,17 +128,29 @@ func (l *Ledger) Deaths(state State, start skipplus.ID, ranges []skipplus.Range)
 	}
 }
 
+// HasUnwatchedDark reports whether [Ledger.Deaths] has any as dark for which no watch vouches.
+func (l *Ledger) HasUnwatchedDark() bool {
+	return l.hasUnwatched(skipplus.WholeLine, func(m *member) bool { return m.phase == dark && l.shows(m) })
+}
+
+// hasUnwatched takes time only for the members that no watch vouches for.
+func (l *Ledger) hasUnwatched(r skipplus.Range, test func(*member) bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(Outside(r, l.vouched()), func(part skipplus.Range) bool { return slices.ContainsFunc(l.within(part), test) })
+}
+
 // withRetiredUnseen yields the members from an id on, and among them the retired that only the register has.
 func (l *Ledger) withRetiredUnseen(start skipplus.ID) iter.Seq[*member] {
 	return func(yield func(*member) bool) {
 		rest := skipplus.Range{From: start, To: skipplus.MaxID}
-		members := l.within(rest)
+		members, vouched := l.within(rest), l.vouched()
 		for e := range l.register.Within(rest) {
 			seen := false
 			for ; len(members) > 0 && members[0].ID <= e.Key; members = members[1:] {
-				// One that only an older file has as living has gone since.
+				// One that was living when it was last watched has gone since.
 				m := members[0]
-				if seen = m.ID == e.Key && (!m.living() || m.sighted); !yield(m) {
+				if seen = m.ID == e.Key && (!m.living() || vouched.has(m.ID) || m.version > e.Version); !yield(m) {
 					return
 				}
 			}

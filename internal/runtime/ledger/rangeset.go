@@ -25,6 +25,23 @@ func unionOf(ranges []skipplus.Range) (set rangeSet) {
 // Union returns the same ids as ranges in order that do not overlap.
 func Union(ranges []skipplus.Range) []skipplus.Range { return unionOf(ranges) }
 
+// Outside returns, in order, the parts of a range that lie in none of some others.
+func Outside(r skipplus.Range, others []skipplus.Range) (parts []skipplus.Range) {
+	for _, other := range unionOf(others) {
+		if other.To < r.From || other.From > r.To {
+			continue
+		}
+		if other.From > r.From {
+			parts = append(parts, skipplus.Range{From: r.From, To: other.From - 1})
+		}
+		if other.To >= r.To {
+			return parts
+		}
+		r.From = other.To + 1
+	}
+	return append(parts, r)
+}
+
 func (set rangeSet) has(id skipplus.ID) bool {
 	i := sort.Search(len(set), func(i int) bool { return set[i].To >= id })
 	return i < len(set) && set[i].From <= id

@@ -16,7 +16,7 @@ import (
 var errRegisterFull = invalid.Errorf("the register of retirements has room for %d ids, and these would pass that", register.MaxWritten)
 
 // Retire stops counting the gateways of a range that are dark, and returns how many they are.
-// It fails, and changes nothing, if the register has no room for them.
+// It fails, and changes nothing, if the register has no room for them. It goes by what was last seen: see [Ledger.Outdated].
 func (l *Ledger) Retire(r skipplus.Range, t time.Time) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -34,6 +34,11 @@ func (l *Ledger) Retire(r skipplus.Range, t time.Time) (int, error) {
 		l.decide(m, instantOf(t))
 	}
 	return len(chosen), nil
+}
+
+// Outdated reports whether a range has a gateway that might be retired, and for whose state no watch vouches.
+func (l *Ledger) Outdated(r skipplus.Range) bool {
+	return l.hasUnwatched(r, func(m *member) bool { return m.phase != retired })
 }
 
 // Unretire counts the retired gateways of a range as dark again, with the dates that they had, and returns how many they are.
@@ -70,14 +75,16 @@ func (l *Ledger) decide(m *member, now instant) {
 	if l.behind {
 		next = register.Overruling
 	}
-	l.setVersion(m, next(m.version), now, now)
-	l.unshared = true
+	l.reverse(m, next(m.version), now)
 }
 
 // undo follows a sighting.
-func (l *Ledger) undo(m *member, now instant) {
-	l.setVersion(m, register.Reversed(m.version), now, now)
-	l.unshared = true
+func (l *Ledger) undo(m *member, now instant) { l.reverse(m, register.Reversed(m.version), now) }
+
+func (l *Ledger) reverse(m *member, version uint64, now instant) {
+	e := register.Following(l.register.Get(m.ID), register.Retirement(m.ID, version, l.clock.unixMilli(now)))
+	l.made = append(l.made, e)
+	l.setVersion(m, e.Version, now, now)
 }
 
 // setVersion takes in a decision. One that lives is retired only when it is seen to go, unless it undoes that first.
@@ -106,9 +113,10 @@ func (l *Ledger) follow(m *member, e register.Entry, now instant) {
 	switch {
 	case e.Version <= m.version:
 	case l.ranAfter(m, e):
+		l.made = append(l.made, register.Inherited(m.ID, e.Version+1, l.clock.unixMilli(m.aliveAt), 0))
 		l.setVersion(m, e.Version+1, 0, now)
-		l.unshared = true
 	default:
+		l.noteSetAside(m, e)
 		l.setVersion(m, e.Version, instant(register.DateOf(e)), now)
 	}
 }
@@ -123,31 +131,66 @@ func (l *Ledger) Follow(table register.Table, t time.Time) {
 	before := l.register
 	l.followedAt = instantOf(t)
 	// A copy gets lighter only by junk, or at its cap.
-	l.register, l.unshared = table, l.unshared || table.Summary().Weight <= before.Summary().Weight
+	l.unshared = l.unshared || table.Summary().Weight <= before.Summary().Weight
 	for e := range table.Since(before) {
 		if i, found := l.search(e.Key); found {
 			l.follow(l.members[i], e, instantOf(t))
 		}
 	}
+	l.register = table
 }
 
-// Decisions returns what the ledger has, and the register lacked when it was last followed.
+// Decisions returns those that have been made or inherited since the last call. If there are none, it returns what else the register lacked when it was last followed.
 func (l *Ledger) Decisions() (entries []register.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if len(l.made) > 0 {
+		entries, l.made, l.unshared = l.made, nil, true
+		return entries
+	}
 	if !l.unshared {
 		return nil
 	}
 	for _, m := range l.members {
 		if m.version > 0 && m.version > l.register.Get(m.ID).Version {
-			entries = append(entries, register.WithRun(register.Retirement(m.ID, m.version, l.clock.unixMilli(m.retiredAt)), m.run))
+			entries = append(entries, register.Recalled(m.ID, m.version, l.clock.unixMilli(m.retiredAt), m.run))
 		}
 	}
 	l.unshared = len(entries) > 0
 	return entries
 }
 
+// Run says that a gateway ran at a time of the steady clock.
+type Run struct {
+	ID skipplus.ID
+	At time.Time
+}
+
+// RunsOfRetired returns when each retired gateway was last seen to run in this boot, since that may have been behind a cut, and after its retirement.
+// One that this agent has retired itself had stopped by then.
+func (l *Ledger) RunsOfRetired() (runs []Run) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, m := range l.members {
+		if !register.IsRetired(m.version) || m.retiredAt.ofThisBoot() {
+			continue
+		}
+		if at := l.ranAt(m); at.ofThisBoot() {
+			runs = append(runs, Run{m.ID, time.UnixMilli(int64(at - thisBoot))})
+		}
+	}
+	return runs
+}
+
+// ranAt is the latest time at which a gateway surely ran.
+func (l *Ledger) ranAt(m *member) instant {
+	if !m.living() {
+		return m.aliveAt
+	}
+	return account{member: m, until: l.watchedUntil(m.ID)}.ranAt()
+}
+
 // retiredUnseen stands in for a gateway of which only the register knows. The date there is by another clock, so it dates no death.
 func (l *Ledger) retiredUnseen(e register.Entry) *member {
-	return &member{Pointer: wire.Pointer{ID: e.Key}, phase: retired, cause: silent, at: l.followedAt, retiredAt: instant(register.DateOf(e))}
+	return &member{Pointer: wire.Pointer{ID: e.Key}, phase: retired, cause: silent, at: max(l.followedAt, l.watchedUntil(e.Key)), retiredAt: instant(register.DateOf(e))}
 }

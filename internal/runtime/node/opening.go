@@ -141,8 +141,9 @@ func (n *Node) Remembers() bool {
 
 // takeUpRecord goes on from the outage record once that has been read, and has the standing ranges watched in any case.
 func (n *Node) takeUpRecord(l legacy) {
-	if l.recalled {
+	if n.dateRegister(); l.recalled {
 		n.memory.recalling.Store(false)
+		n.memory.runsDue = true
 		n.takeUpKept(l.kept)
 	}
 	if len(n.memory.kept) > 0 || l.recorded {

@@ -44,6 +44,9 @@ type memory struct {
 	compared rosterMark
 	// inventoried: there is an inventory, which stands in for the roster.
 	inventoried bool
+	canvass     canvass
+	// runsDue: the register or the ledger has changed since the retirements were held against the runs that watches have seen.
+	runsDue bool
 }
 
 // rosterMark differs between two rosters of a run, since within a generation one only grows. The register's ids are expected too.
@@ -111,8 +114,9 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 		return false
 	}
 	m, now, roster, retirements := &n.memory, steadyNow(), n.core.Roster(), n.core.Retirements()
+	n.dateRegister()
 	// With an old or empty disk, it would list some who are retired, or leave out some who no longer are.
-	trusted := n.core.RetirementsCaughtUp() && !m.recalling.Load() && (m.inventoried || n.core.RosterTrusted())
+	trusted := n.retirementsCaughtUp(!tick) && !m.recalling.Load() && (m.inventoried || n.core.RosterTrusted())
 	var unsearched []*Feed
 	for f := range n.feeds.open {
 		if trusted && f.synced && !f.searched {
@@ -140,13 +144,18 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 }
 
 func (n *Node) tend() {
-	m, awake := &n.memory, false
+	m, awake, runsDue := &n.memory, false, false
 	n.turn(func() {
 		if awake = n.updateLedger(true); awake {
 			n.tendKept()
+			runsDue, m.runsDue = m.runsDue, false
 		}
 	})
 	m.scribe.flush()
+	if runsDue {
+		n.testifyToRuns()
+	}
+	n.logSetAside()
 	empty := m.ledger.Empty()
 	n.turn(func() {
 		// With no watch open, dates must still follow the clock.
@@ -180,6 +189,7 @@ func (n *Node) saveOutage(last bool, change func()) error {
 			n.log.Warn("the outage file has been changed from outside: keeping both what it has and what this run knows")
 			kept := m.ledger.Kept()
 			n.turn(func() {
+				m.runsDue = true
 				n.takeUpKept(kept)
 				n.saveSoon()
 				n.planTending()

@@ -5,13 +5,30 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
-// Retire is [ledger.Ledger.Retire], logged, saved and spread. It fails with [ErrStopping] if nothing was changed.
+const (
+	// runsInATurn keep the core from other work for well under a millisecond.
+	runsInATurn = 256
+	// A retirement waits up to lookTakes for a watch, which leaves a client half of its usual time.
+	lookTakes, lookEvery = 5 * time.Second, 20 * time.Millisecond
+)
+
+// ErrUnwatched says that it is not yet known which gateways of a range are dark now.
+var ErrUnwatched = errors.New("nothing is changed: the agent cannot yet tell which of those gateways are dark now. Try again once 'fernmoor outage' has a live list of them")
+
+// Retire is [ledger.Ledger.Retire], logged, saved and spread. With [ErrStopping] or [ErrUnwatched] nothing was changed.
 func (n *Node) Retire(r skipplus.Range) (int, error) {
+	done, err := n.lookAgain(r)
+	defer done()
+	if err != nil {
+		return 0, err
+	}
 	return n.change("retired dark gateways", r, func() (int, error) { return n.memory.ledger.Retire(r, n.setClock()) })
 }
 
@@ -91,6 +108,56 @@ func (n *Node) noticeRegister() {
 		table, now := n.core.Retirements(), steadyNow()
 		m.scribe.post(func() { m.ledger.Follow(table, now) })
 	}
+	n.memory.runsDue = true
 	n.planTending()
 	n.noticeSighting()
+}
+
+func (n *Node) dateRegister() { n.core.SetDate(Clock(), n.memory.timeOfDay().UnixMilli()) }
+
+// testifyToRuns has the core end each retirement that is older than a run which a watch has seen. The gateway's neighbors may all have died with it.
+func (n *Node) testifyToRuns() {
+	for runs := range slices.Chunk(n.memory.ledger.RunsOfRetired(), runsInATurn) {
+		n.call(func() {
+			for _, run := range runs {
+				n.core.SawRun(n.now, run.ID, run.At.Sub(steadyAt(0)))
+			}
+		})
+	}
+}
+
+func (n *Node) logSetAside() {
+	for _, r := range n.memory.ledger.TakeSetAside() {
+		n.log.Warn("a retirement is set aside, since an earlier release has an undoing or a return that may be later: retire the gateway again if it is gone for good",
+			"gateway", r.ID, "retired", r.RetiredAt)
+	}
+}
+
+// lookAgain has a watch vouch for a range, if the ledger has only what was last seen there. The caller must call done.
+// It fails with [ErrUnwatched] if that takes too long, unless this gateway reaches no other: then all are dark to it.
+func (n *Node) lookAgain(r skipplus.Range) (done func(), err error) {
+	outdated := func() (is bool) {
+		n.ReadLedger(func(known *ledger.Ledger, _ time.Time) { is = known.Outdated(r) })
+		return is
+	}
+	if !outdated() {
+		return func() {}, nil
+	}
+	feed, err := n.Watch([]skipplus.Range{r})
+	if err != nil {
+		return func() {}, err
+	}
+	for deadline := Clock() + lookTakes; outdated(); time.Sleep(lookEvery) {
+		late, alone := Clock() > deadline, false
+		n.mu.Lock()
+		alone, err = !n.seen.joined && late || n.seen.joined && n.seen.stable == 0, feed.err
+		n.mu.Unlock()
+		if alone || err != nil {
+			break
+		}
+		if late {
+			return feed.Close, ErrUnwatched
+		}
+	}
+	return feed.Close, err
 }

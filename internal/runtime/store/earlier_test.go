@@ -83,7 +83,7 @@ func TestAnOldRetirementFromElsewhereHidesNoGatewayThatHasRunSince(t *testing.T)
 			dir := t.TempDir()
 			put(t, dir, outageName, fmt.Sprintf(stored, c.run))
 			e := startRun(t, dir, "net").save().copy.Get(1)
-			e = register.WithRun(register.Retirement(1, e.Version, noon.Add(-c.ago).UnixMilli()), uint32(c.run))
+			e = register.Inherited(1, e.Version, noon.Add(-c.ago).UnixMilli(), uint32(c.run))
 
 			center := startRun(t, t.TempDir(), "net").see(1, watch.Up, watch.Synced, watch.Down)
 			center.write([]register.Entry{e})

@@ -135,6 +135,9 @@ func (o *Outage) read(name string, source ledger.Source, now time.Time) error {
 	}
 	defer file.Close()
 	source.Content = file
+	if info, err := file.Stat(); err == nil {
+		source.Modified = info.ModTime()
+	}
 	return o.ledger.Load(source, now)
 }
 

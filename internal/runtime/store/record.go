@@ -29,6 +29,8 @@ type Record struct {
 	// restsUntil is when the register may next be saved, unless the ledger has decided something since the last time.
 	restsUntil time.Time
 	decided    bool
+	// found: the register's files have brought something that the fleet has yet to be shown.
+	found bool
 }
 
 // Record ties a new ledger to the folder, and to the fleet.
@@ -57,7 +59,9 @@ func (r *Record) Refresh(now time.Time) (replaced bool, err error) {
 }
 
 func (r *Record) readRetirements() error {
+	before := r.retirements.Table().Summary()
 	err := r.retirements.Refresh()
+	r.found = r.found || r.retirements.Table().Summary() != before
 	r.outage.upgraded = len(r.retirements.files) > 0
 	return err
 }
@@ -67,8 +71,14 @@ func (r *Record) share(now time.Time) register.Table {
 	r.decided = r.decided || len(news) > 0
 	if stored := r.retirements.Table(); stored.Summary() != table.Summary() {
 		_, lacking := table.With(stored.Since(table))
-		news = slices.Concat(news, lacking)
+		if r.found {
+			lacking = slices.Collect(stored.Since(table)) // One with a lower version may be the later.
+		}
+		for _, e := range lacking {
+			news = append(news, register.Copied(e))
+		}
 	}
+	r.found = false
 	if len(news) > 0 {
 		table = r.fleet(news)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,8 +38,9 @@ var ErrRegisterDamaged = errors.New("damaged, cut short or in an unknown format"
 
 // Register keeps a register in a folder. Only one of its methods may run at a time.
 type Register struct {
-	folder *Folder
-	prefix string
+	folder     *Folder
+	prefix     string
+	maxVersion uint64
 	// table has all that has been read or given to Save, and stored sums up what the file that is current has.
 	table   register.Table
 	stored  register.Summary
@@ -54,7 +56,11 @@ type registerFile struct {
 
 // Register has read nothing yet. Another network's files are left alone.
 func (f *Folder) Register(name, network string) *Register {
-	return &Register{folder: f, prefix: fmt.Sprintf("%s-%08x-", name, ledger.NetworkTag(network)), files: map[string]registerFile{}}
+	r := &Register{folder: f, prefix: fmt.Sprintf("%s-%08x-", name, ledger.NetworkTag(network)), maxVersion: math.MaxUint64, files: map[string]registerFile{}}
+	if name == RetirementsName {
+		r.maxVersion = register.MaxVersion
+	}
+	return r
 }
 
 // Table returns all that has been read or given to Save.
@@ -69,7 +75,7 @@ func (r *Register) Refresh() (damage error) {
 		if found[name] = r.files[name]; err != nil || unchanged(found[name].FileInfo, info) {
 			continue
 		}
-		table, err := readRegister(path)
+		table, err := readRegister(path, r.maxVersion)
 		if found[name] = (registerFile{info, err == nil}); err != nil {
 			damage = errors.Join(damage, fmt.Errorf("%w: %w", ErrRegisterDamaged, err))
 		}
@@ -92,16 +98,19 @@ func (r *Register) merge(table register.Table) {
 	r.table, _ = table.With(r.table.All())
 }
 
-func readRegister(path string) (table register.Table, err error) {
+// readRegister leaves out versions above a limit, which a member could plant under release 0.6.0.
+func readRegister(path string, maxVersion uint64) (table register.Table, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return table, err
 	}
 	defer file.Close()
 	var entries []register.Entry
-	promised, faults := "", 0
+	promised, faults, planted := "", 0, 0
 	err = readLines(file, 0, func(l line) bool {
-		if e, sound := parseRegisterEntry(l.fields); sound {
+		if e, sound := parseRegisterEntry(l.fields); sound && e.Version > maxVersion {
+			planted++
+		} else if sound {
 			entries = append(entries, e)
 		} else if l.start == 0 && len(l.fields) == 4 && l.fields[2] == "1" {
 			promised = l.fields[3]
@@ -115,7 +124,7 @@ func readRegister(path string) (table register.Table, err error) {
 		return true
 	})
 	table, _ = table.With(slices.Values(entries))
-	if err == nil && (faults > 0 || promised != strconv.Itoa(table.Summary().Len)) {
+	if err == nil && (faults > 0 || promised != strconv.Itoa(table.Summary().Len+planted)) {
 		err = errors.New(path)
 	}
 	return table, err

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Under release 0.5.0 each agent decided alone. Its ranks order only its own decisions, so each enters the register with a date.
+// A retirement has one. An undoing gets the latest that the file allows, so that a doubt hides no outage.
+
+// inherit returns the entries for what release 0.5.0 has decided, less those that the register has or overrules. They may have higher versions than their members.
+// Standing says that the agent has a standing picture.
+func (r *loader) inherit(known register.Table, modified time.Time, standing bool) (entries []register.Entry) {
+	l := r.ledger
+	// The highest rank comes first, since all that rank below a retirement were made by its date.
+	slices.SortFunc(r.ranked, func(a, b *member) int { return cmp.Compare(b.version, a.version) })
+	// An undoing adds no date to the file, which may have none as late unless a clean stop has ended a watch.
+	noted := l.clock.unixMilli(l.latest())
+	madeBy := max(noted, min(modified.UnixMilli(), l.clock.unixMilli(r.now)))
+	if standing {
+		madeBy = min(madeBy, noted+maxRangePause.Milliseconds()) // Copying may have changed the file's own time.
+	}
+	for _, m := range r.ranked {
+		held := known.Get(m.ID)
+		date := l.clock.unixMilli(m.retiredAt)
+		switch isBackup := m.version < held.Version; {
+		case m.phase == retired:
+			madeBy = min(madeBy, cmp.Or(date, madeBy))
+		case isBackup:
+			date = l.undoneBy(m, min(madeBy, noted))
+		default:
+			date = l.undoneBy(m, madeBy)
+		}
+		if e := register.Inherited(m.ID, m.version, date, m.run); e.Version > held.Version {
+			entries = append(entries, register.Following(held, e)) // This folder had that one before its rollback.
+		} else if e.Version < held.Version && register.Settled(held, e) != held {
+			entries = append(entries, register.Settled(held, e))
+		}
+	}
+	slices.SortFunc(entries, func(a, b register.Entry) int { return cmp.Compare(a.Key, b.Key) })
+	return entries
+}
+
+// undoneBy returns the date of an undoing that was made by a given one. Its rank is no earlier than the retirement that it ended,
+// so a run after that has ended it at the latest. And a run outlasts every retirement before it.
+func (l *Ledger) undoneBy(m *member, madeBy int64) int64 {
+	ran := l.clock.unixMilli(l.ranAt(m))
+	if ranked := register.RankDate(m.version); ranked == 0 || ran < ranked {
+		return max(madeBy, ran)
+	}
+	if m.phase == dark && m.witnessed {
+		return l.clock.unixMilli(m.at)
+	}
+	return ran
+}
+
+// takeInherited follows the merging of their file.
+func (l *Ledger) takeInherited(entries []register.Entry, now instant) {
+	l.made = append(l.made, entries...)
+	for _, e := range entries {
+		if i, found := l.search(e.Key); found {
+			l.follow(l.members[i], e, now)
+		}
+	}
+}
+
+// SetAside is a retirement that has yielded to an undoing of an earlier release, which may or may not be the later.
+type SetAside struct {
+	ID        skipplus.ID
+	RetiredAt time.Time
+}
+
+// noteSetAside comes before a member takes an entry.
+func (l *Ledger) noteSetAside(m *member, e register.Entry) {
+	held := l.register.Get(m.ID)
+	undated := register.IsInherited(e) || e.Note == "" && (register.IsInherited(held) || register.RankDate(m.version) != 0)
+	if undated && m.phase == retired && !register.IsRetired(e.Version) {
+		l.setAside = append(l.setAside, SetAside{m.ID, l.clock.time(m.retiredAt)})
+	}
+}
+
+// TakeSetAside returns those since the last call.
+func (l *Ledger) TakeSetAside() (retirements []SetAside) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	retirements, l.setAside = l.setAside, nil
+	return retirements
+}
