@@ -67,7 +67,9 @@ func (g *Gateway) replay(ctx context.Context, request HistoryRequest, yield func
 		}
 		sign, ended := StoredEvent{Kind: EventHeartbeat}, after == page.Last || len(page.Events) == 0
 		if ended {
-			sign, atEnd = atEnd, sign
+			if sign, atEnd = atEnd, sign; sign.Kind == EventSynced && !sign.Complete {
+				sign.After = page.WholeUntil
+			}
 		} else if time.Since(toldAt) < HeartbeatEvery {
 			continue
 		}
@@ -100,7 +102,7 @@ func spansOf(ranges ...Range) (spans []Span) {
 func storedEvent(e *store.Event) StoredEvent {
 	event := StoredEvent{
 		Cursor: e.Cursor.String(), Kind: EventKind(e.Kind), Noted: e.Noted,
-		Reason: e.Reason, Date: e.Date, Partitioned: e.Partitioned, Restated: e.Restated,
+		Reason: e.Reason, Date: e.Date, Partitioned: e.Partitioned, Restated: e.Restated, RetiredAt: e.RetiredAt,
 	}
 	if e.Kind == ledger.KindGap {
 		event.Ranges = spansOf(e.IDs)

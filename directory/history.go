@@ -51,7 +51,10 @@ type StoredEvent struct {
 	Partitioned bool `json:"partitioned,omitempty"`
 	// Restated says that this is no news, but the gateway's state again, since the events that led to it are missing or trimmed away.
 	Restated bool `json:"restated,omitempty"`
+	// RetiredAt, with retired, is when that was decided, by the clock of the agent that was asked. It is zero if that is not known.
+	RetiredAt time.Time `json:"retired_at,omitzero"`
 	// Complete, with synced, says that the events so far add up to a complete outage list of the present.
+	// Without it, events since After may be missing, with no gap to say so yet.
 	Complete bool `json:"complete,omitempty"`
 }
 

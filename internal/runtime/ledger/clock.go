@@ -26,6 +26,9 @@ func (i instant) ofThisBoot() bool { return i > thisBoot/2 }
 
 func (i instant) add(d time.Duration) instant { return i + instant(d.Milliseconds()) }
 
+// lessNotice returns the earliest time of a death that a watch had yet to notice at an instant.
+func (i instant) lessNotice() instant { return max(i.add(-NoticeWithin), 0) }
+
 // since is for two instants of this boot.
 func (i instant) since(earlier instant) time.Duration {
 	return time.Duration(i-earlier) * time.Millisecond

@@ -57,14 +57,19 @@ type Entry struct {
 	Partitioned bool
 	// Restated: this is the gateway's state at Noted, since the entries that led to it are missing, or have been trimmed away.
 	Restated bool
+	// RetiredAt comes with KindRetired, if it is known. It is by the clock of the agent that was asked.
+	RetiredAt time.Time
 }
 
 // Gateway returns the one that an entry is about, unless it is a gap.
 func (e *Entry) Gateway() wire.Pointer { return wire.Pointer{ID: e.IDs.From, Address: e.Address} }
 
+// EntryFields is how many fields [Entry.Append] adds.
+const EntryFields = 14
+
 // Append adds an entry as fields of a line, each after a space. Times are Unix milliseconds, or 0 if unknown.
 //
-//	KIND NOTED FROM TO ADDRESS RUN PROFILE_IN_HEX REASON_NUMBER TIME AFTER WITNESSED PARTITIONED RESTATED
+//	KIND NOTED FROM TO ADDRESS RUN PROFILE_IN_HEX REASON_NUMBER TIME AFTER WITNESSED PARTITIONED RESTATED RETIRED_AT
 func (e *Entry) Append(text []byte) []byte {
 	w := encoder{text: text}
 	w.word(string(e.Kind))
@@ -80,6 +85,7 @@ func (e *Entry) Append(text []byte) []byte {
 	for _, flag := range [...]bool{e.Witnessed, e.Partitioned, e.Restated} {
 		w.word(strconv.FormatBool(flag)[:1])
 	}
+	w.time(e.RetiredAt)
 	return w.text
 }
 
@@ -92,6 +98,9 @@ func ParseEntry(fields []string) (e Entry, sound bool) {
 	reason, kind := d.number(), slices.Index(kinds[:], e.Kind)
 	e.Time, e.After = d.time(), d.time()
 	e.Witnessed, e.Partitioned, e.Restated = parsed(&d, strconv.ParseBool), parsed(&d, strconv.ParseBool), parsed(&d, strconv.ParseBool)
+	if len(d.fields) > 0 { // Release 0.6.0 wrote no more.
+		e.RetiredAt = d.time()
+	}
 	if d.bad || kind < 0 || reason < 0 || reason >= int64(len(entryReasons)) {
 		return Entry{}, false
 	}

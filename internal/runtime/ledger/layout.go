@@ -9,6 +9,9 @@ import (
 // MaxFeeders fit in one picture.
 const MaxFeeders = 8192
 
+// usualFeederBits is the length of a feeder's prefix, unless the ids show another.
+const usualFeederBits = 16
+
 // shape is what some ids show of how they were given out.
 type shape struct {
 	ids int
@@ -40,9 +43,9 @@ func (s *shape) uses(length int) bool { return length > 0 && uint8(s.used>>(64-l
 // complete guesses the lengths that are zero. Fields of an id are whole bytes, and numbered from
 // low values, so a feeder's ends at a byte that is used. After it come zeros, or single gateways.
 func (s *shape) complete(l Layout) Layout {
-	const usual, longest = 16, 40
+	const longest = 40
 	if l.Feeder == 0 {
-		l.Feeder = usual
+		l.Feeder = usualFeederBits
 		for length := 8; length <= longest && s.groups[length] <= MaxFeeders; length += 8 {
 			if s.uses(length) && (!s.uses(length+8) || s.ids >= 2*s.groups[length]) {
 				l.Feeder = length

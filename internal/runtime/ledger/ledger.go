@@ -40,8 +40,12 @@ type Ledger struct {
 	lostAt instant
 	// cutAt is since when the gateway has been cut off from most of the fleet, if it is.
 	cutAt instant
-	heals []heal
-	clock clock
+	// alarmEndedAt is when a mark ended that may have been no cut.
+	alarmEndedAt instant
+	heals        []heal
+	// survivors have lately come back from a silence in the same run.
+	survivors map[skipplus.ID]gap
+	clock     clock
 	// shownOffsetMs is the clock's offset, for those who must not wait for the mutex.
 	shownOffsetMs atomic.Int64
 	sleep         sleep
@@ -150,6 +154,9 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 		l.noteSurvivor(m, now)
 	}
 	isNews := !m.living() || m.run != event.Run || m.Pointer != event.Gateway
+	if m.phase == dark {
+		l.passOver(m)
+	}
 	if returned {
 		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, w.witnesses(m.ID)
 		m.cause, m.recheckedAt, m.unsettledUntil = noCause, 0, 0
@@ -162,7 +169,9 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 		m.twin = new(event.Twin)
 	}
 	if l.touch(m); isNews {
-		l.enter(KindUp, m, now)
+		moved := *m // A move is dated by itself, while the picture says since when the gateway is up.
+		moved.at, moved.witnessed = now, w.witnesses(m.ID)
+		l.enter(KindUp, &moved, now)
 	}
 }
 

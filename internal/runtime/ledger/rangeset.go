@@ -42,6 +42,11 @@ func Outside(r skipplus.Range, others []skipplus.Range) (parts []skipplus.Range)
 	return append(parts, r)
 }
 
+// Inside returns the other parts.
+func Inside(r skipplus.Range, others []skipplus.Range) []skipplus.Range {
+	return Outside(r, Outside(r, others))
+}
+
 func (set rangeSet) has(id skipplus.ID) bool {
 	i := sort.Search(len(set), func(i int) bool { return set[i].To >= id })
 	return i < len(set) && set[i].From <= id

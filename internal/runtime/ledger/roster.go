@@ -125,7 +125,12 @@ func (l *Ledger) expect(ids []skipplus.ID, now instant) {
 		m := &member{Pointer: wire.Pointer{ID: id}, phase: dark, cause: silent, at: now}
 		l.touch(m)
 		l.members = append(l.members, m)
-		l.enter(KindDown, m, now)
+		if register.IsRetired(l.register.Get(id).Version) {
+			// Its outage is over. The history restates it.
+			m.phase, l.chronicle.astray = retired, true
+		} else {
+			l.enter(KindDown, m, now)
+		}
 		l.follow(m, l.register.Get(id), now)
 	}
 	if len(ids) > 0 {

@@ -134,8 +134,10 @@ func (l *Ledger) beginSave(now instant, last, again bool) *save {
 	return s
 }
 
+// outgrown counts the records that are due too, since a heal may bring one for each member.
 func (l *Ledger) outgrown() bool {
-	return l.file.records > 2*len(l.members)+len(l.spans)+spareRecords
+	due := int(min(l.serial-l.file.serial, uint64(len(l.members))))
+	return l.file.records+due > 2*len(l.members)+len(l.spans)+spareRecords
 }
 
 func (l *Ledger) newSave(whole bool) *save {

@@ -18,6 +18,8 @@ type Watch struct {
 	synced bool
 	// cause is why it is stale. It is empty while the first list fills.
 	cause string
+	// alarmAt is when it went stale, if that was only since the mark came or went.
+	alarmAt instant
 }
 
 // Open notes a new watch. The caller must Close it.
@@ -61,7 +63,11 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 			return l.clock.history(l.members[i]).After
 		}
 	case watch.Stale:
-		w.cause = event.Reason
+		if w.cause = event.Reason; w.cause != watch.ReasonReach {
+			w.alarmAt = 0
+		} else if w.synced {
+			w.alarmAt = now
+		}
 		w.setSynced(false, now)
 	case watch.Synced:
 		if w.cause = ""; event.Partitioned {
@@ -80,13 +86,13 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 // and those that were dark before may have come and gone again, unless another watch has vouched for them.
 func (w *Watch) catchUp(now instant) {
 	l := w.ledger
-	vouched := l.vouched()
+	vouched, listened := l.vouched(), now < w.alarmAt.add(briefMark) && l.sleep.wokeAt < w.alarmAt
 	for _, r := range w.ids {
 		for _, m := range l.within(r) {
 			switch {
 			case m.living() && m.listed < w.opened:
 				l.darken(m, silent, false, now)
-			case !m.living() && !vouched.has(m.ID):
+			case !m.living() && !vouched.has(m.ID) && !listened:
 				l.recheck(m, now)
 			}
 		}

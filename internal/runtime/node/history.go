@@ -13,7 +13,9 @@ type HistoryPage struct {
 	Events []store.Event
 	// Last is the cursor of the newest event that is stored.
 	Last store.Cursor
-	// Grown is closed once that has changed.
+	// WholeUntil is [store.History.WholeUntil].
+	WholeUntil time.Time
+	// Grown is closed once Last has changed.
 	Grown <-chan struct{}
 }
 
@@ -43,7 +45,7 @@ func (n *Node) History(after store.Cursor, limit int) (HistoryPage, error) {
 			d.historyGrown = make(chan struct{})
 		}
 		page.Events, err = d.record.History.Read(after, limit, n.setClock())
-		page.Last, page.Grown = d.record.History.Last(), d.historyGrown
+		page.Last, page.WholeUntil, page.Grown = d.record.History.Last(), d.record.History.WholeUntil(), d.historyGrown
 		if len(page.Events) == limit {
 			// One that goes on from the last full page is alone.
 			if after != d.replayedTo {

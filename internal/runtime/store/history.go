@@ -7,31 +7,35 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
 // The history is the outage record's third format: numbered entries that are only ever added. The outage file is its checkpoint.
 //
-//	fernmoor history 3 TRIMMED_NUMBER TRIMMED_TAG CRC
-//	NUMBER TAG ENTRY... CRC
+//	fernmoor history 3 TRIMMED_NUMBER TRIMMED_TAG HEAD_END CRC
+//	NUMBER TAG ENTRY... [PROFILE_KEY] CRC
+//	lapsed [FROM TO SINCE]... CRC
 //	until TIME CRC
 //
-// The first line names the last entry that has been trimmed away. [ledger.Entry.Append] gives an entry's fields.
-// The last kind of line says that nothing else had happened by a Unix time in milliseconds.
+// The first line has the cursor that comes before the entries, and the number of the last that stands in for trimmed ones. [ledger.Entry.Append] gives an entry's fields.
+// The last two kinds of line say that nothing else had happened by a Unix time in milliseconds, but in the ranges that have lapsed.
 const (
 	// historyName is followed by the network's tag, so a folder that has been on a bench has two.
 	historyName   = "history-"
-	historyHeader = "fernmoor history 3 %d %08x"
+	historyHeader = "fernmoor history 3 %d %08x %d"
 	untilWord     = "until"
 
 	// KeptEntries is how many of the newest are always kept. The file is trimmed to that when it has half as many again.
 	KeptEntries = 1 << 18
+	// mostBytes have it trimmed sooner, as long as that drops one entry in leastTrim.
+	mostBytes, leastTrim = 95_000_000, 16
 	// untilEvery spares the flash. After a crash, the gap begins up to that much early.
 	untilEvery = 10 * time.Minute
 	// trimPause follows each trimming, which may fail for want of room.
@@ -63,6 +67,9 @@ type History struct {
 	// unsaved have been taken from the ledger, and added to told. Check says that told is yet to be compared with the ledger.
 	unsaved []ledger.Entry
 	check   bool
+	// unrecorded are the ranges outside the standing picture. The gaps that were entered at openedAt cover all others up to then.
+	unrecorded []ledger.Lapse
+	openedAt   time.Time
 	// untilAt and trimAt are by the steady clock.
 	untilAt, trimAt time.Time
 }
@@ -86,24 +93,22 @@ func (h *History) open(now time.Time) error {
 	if err = h.scan(found); err != nil {
 		return err
 	}
-	date := h.ledger.TimeOfDay(now)
-	gap := ledger.Entry{Kind: ledger.KindGap, Noted: date, IDs: skipplus.WholeLine, Reason: ledger.Unrecorded, Date: ledger.Date{Time: date}}
-	if !h.until.After(date) {
-		gap.After = h.until
-	}
-	h.opened, h.tag, h.unsaved, h.check = true, rand.Uint32(), []ledger.Entry{gap}, true
+	h.opened, h.tag, h.unsaved, h.check = true, rand.Uint32(), h.openingGaps(h.ledger.TimeOfDay(now)), true
 	return nil
 }
 
-// scan syncs the file too, since what a crash left unsynced is about to be served.
+// scan syncs the file too, since what a crash left unsynced is about to be served. A disk that cannot be written has nothing to sync.
 func (h *History) scan(found fs.FileInfo) error {
 	fresh := newIndex()
 	if found != nil {
 		file, err := os.OpenFile(h.path, os.O_RDWR, 0)
-		if err != nil {
+		var syncErr error
+		if err == nil {
+			syncErr = file.Sync()
+		} else if file, err = os.Open(h.path); err != nil {
 			return err
 		}
-		if err = errors.Join(fresh.read(io.LimitReader(file, found.Size())), file.Sync(), file.Close()); err != nil {
+		if err = errors.Join(fresh.read(io.LimitReader(file, found.Size())), syncErr, file.Close()); err != nil {
 			return err
 		}
 	}
@@ -116,8 +121,9 @@ func (h *History) Save(now time.Time, last bool) error {
 	if err := h.open(now); err != nil {
 		return err
 	}
+	lapses := h.presentLapses() // before the entries, which then have the gap of each that has ended
 	for taken := false; !taken || h.check; taken = true {
-		if err := h.flush(time.Time{}); err != nil {
+		if err := h.flush(h.lapses, time.Time{}); err != nil {
 			return err
 		}
 		h.unsaved, h.check = h.ledger.TakeEntries(h.told, h.check, now)
@@ -126,33 +132,32 @@ func (h *History) Save(now time.Time, last bool) error {
 	if last || now.Sub(h.untilAt) >= untilEvery {
 		until, h.untilAt = h.ledger.TimeOfDay(now), now
 	}
-	if err := h.flush(until); err != nil || h.last.Number-h.trimmed.Number < h.kept+h.kept/2 || now.Before(h.trimAt) {
+	if err := h.flush(lapses, until); err != nil || !h.outgrown() || now.Before(h.trimAt) {
 		return err
 	}
 	h.trimAt = now.Add(trimPause)
-	if err := h.trim(); err != nil {
-		return err
-	}
-	return h.Save(now, last)
+	return h.trim()
 }
 
-// flush adds the entries that wait, and a line for the time unless that is zero. After a failure they wait on.
-func (h *History) flush(until time.Time) error {
-	if len(h.unsaved) == 0 && until.IsZero() {
+// flush adds the entries that wait, and lines for the lapses if they have changed, and for the time unless that is zero. After a failure they wait on.
+func (h *History) flush(lapses []ledger.Lapse, until time.Time) error {
+	changed := !slices.Equal(lapses, h.lapses)
+	if len(h.unsaved) == 0 && !changed && until.IsZero() {
 		return nil
 	}
 	if err := h.create(); err != nil {
 		return err
 	}
-	starts := make([]int64, len(h.unsaved))
+	starts, events := make([]int64, len(h.unsaved)), newEventWriter(h.profiles)
 	err := h.add(func(write func([]byte) (start int64)) {
-		var text []byte
 		if h.torn {
 			write([]byte{'\n'})
 		}
-		for i := range h.unsaved {
-			text = endLine(h.unsaved[i].Append(fmt.Appendf(text[:0], "%d %08x", h.last.Number+1+uint64(i), h.tag)))
-			starts[i] = write(text)
+		for i, e := range h.unsaved {
+			starts[i] = events.write(Event{Cursor{h.last.Number + 1 + uint64(i), h.tag}, e}, write)
+		}
+		if changed {
+			write(formatLapses(lapses))
 		}
 		if !until.IsZero() {
 			write(endLine(fmt.Appendf(nil, "%s %d", untilWord, until.UnixMilli())))
@@ -161,10 +166,13 @@ func (h *History) flush(until time.Time) error {
 	if err != nil {
 		return err
 	}
-	for _, start := range starts {
+	for i, start := range starts {
 		h.note(Cursor{h.last.Number + 1, h.tag}, start)
+		h.until = h.unsaved[i].Noted
 	}
-	h.unsaved, h.torn = nil, false
+	h.until = cmp.Or(until, h.until)
+	maps.Copy(h.profiles, events.added)
+	h.unsaved, h.torn, h.lapses = nil, false, lapses
 	return nil
 }
 
@@ -172,7 +180,7 @@ func (h *History) create() error {
 	if err := h.folder.claim(); err != nil || h.known != nil {
 		return err
 	}
-	return h.replace(Cursor{}, io.MultiReader())
+	return h.replace(Cursor{}, 0, func(*bufio.Writer) error { return nil })
 }
 
 // add leaves the file as it was if it fails. If it cannot even do that, the file is read again.
@@ -204,12 +212,11 @@ func (h *History) add(lines func(write func([]byte) (start int64))) error {
 }
 
 // replace writes a file that has a first line, and then some others.
-func (h *History) replace(trimmed Cursor, lines io.Reader) error {
+func (h *History) replace(trimmed Cursor, headEnd uint64, lines func(*bufio.Writer) error) error {
 	err := replaceFile(h.path, func(file *os.File) error {
-		_, err := file.Write(endLine(fmt.Appendf(nil, historyHeader, trimmed.Number, trimmed.Tag)))
-		if err == nil {
-			_, err = io.Copy(file, lines)
-		}
+		out := bufio.NewWriterSize(file, bufferBytes)
+		_, _ = out.Write(endLine(fmt.Appendf(nil, historyHeader, trimmed.Number, trimmed.Tag, headEnd))) // Flush has the error.
+		err := cmp.Or(lines(out), out.Flush())
 		if found, statErr := h.stat(); err == nil && (statErr != nil || !unchanged(h.known, found)) {
 			return cmp.Or(statErr, errHistoryChanged)
 		}
@@ -221,23 +228,5 @@ func (h *History) replace(trimmed Cursor, lines io.Reader) error {
 	if err == nil && h.known == nil {
 		return errHistoryChanged
 	}
-	return err
-}
-
-// trim drops the oldest entries. Those who are dark and have none left are then restated, so the rest still add up to the picture.
-func (h *History) trim() error {
-	file, err := os.Open(h.path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	first := h.marks[h.markOf(h.last.Number-h.kept+1)]
-	if err = h.replace(first.previous, io.NewSectionReader(file, first.offset, h.known.Size()-first.offset)); err != nil {
-		return err
-	}
-	if err = h.scan(h.known); err != nil {
-		h.opened = false
-	}
-	h.check = true
 	return err
 }

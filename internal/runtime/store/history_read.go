@@ -17,13 +17,21 @@ import (
 // markEvery bounds how many entries a read passes over.
 const markEvery = 128
 
+// headEndField is that of the first line. Release 0.6.0 wrote none.
+const headEndField = 5
+
 // index is what is known of a history's file.
 type index struct {
 	// The entries come after trimmed, and end with last.
 	trimmed, last Cursor
-	marks         []mark
-	told          ledger.Told
-	// until is the time of the last sound line, as it was when the file was read.
+	// headEnd is the number of the last entry that has been trimmed, or stands in for such.
+	headEnd  uint64
+	profiles profiles
+	// lapses are the ranges that were not being recorded at its end.
+	lapses []ledger.Lapse
+	marks  []mark
+	told   ledger.Told
+	// until is the time of the last sound line.
 	until time.Time
 	// torn: it ends with a line that is not sound, and may lack its newline.
 	torn bool
@@ -37,7 +45,9 @@ type mark struct {
 	offset   int64
 }
 
-func newIndex() index { return index{told: ledger.Told{}} }
+func newIndex() index {
+	return index{told: ledger.Told{}, profiles: profiles{}, lapses: neverRecorded()}
+}
 
 func (x *index) note(c Cursor, offset int64) {
 	if len(x.marks) == 0 || c.Tag != x.last.Tag || c.Number != x.last.Number+1 || c.Number-x.marks[len(x.marks)-1].Number >= markEvery {
@@ -58,17 +68,23 @@ func (x *index) read(content io.Reader) (failure error) {
 	err := readLines(content, 0, func(l line) bool {
 		x.torn = l.fields == nil
 		if e, sound := parseEvent(l.fields); sound && e.Cursor.Number > x.last.Number {
+			x.inferLapses(&e)
 			x.note(e.Cursor, l.start)
+			x.profiles.note(e.Profile, l.start)
 			x.told.Add(&e.Entry)
 			x.until = e.Noted
 		} else if len(l.fields) == 2 && l.fields[0] == untilWord {
-			unixMilli, _ := strconv.ParseInt(l.fields[1], 10, 64) // Zero only widens a gap.
-			x.until = time.UnixMilli(unixMilli).UTC()
+			x.until = parseTime(l.fields[1])
+		} else if len(l.fields) > 0 && l.fields[0] == lapsedWord {
+			x.lapses = parseLapses(l.fields[1:])
 		} else if l.start == 0 && len(l.fields) > 2 && l.fields[0] == "fernmoor" {
 			if x.trimmed, sound = parseCursor(l.fields[3:]); !sound || l.fields[2] != "3" {
 				failure = errLaterHistory
 			}
-			x.last = x.trimmed
+			x.last, x.headEnd = x.trimmed, x.trimmed.Number
+			if len(l.fields) > headEndField {
+				x.headEnd, _ = strconv.ParseUint(l.fields[headEndField], 10, 64) // Zero only brings the next trimming forward.
+			}
 		}
 		return failure == nil
 	})
@@ -112,6 +128,9 @@ func (x *index) admit(c Cursor) error {
 	if has || next.Cursor == (Cursor{c.Number + 1, c.Tag}) && next.previous.Number < c.Number {
 		return nil
 	}
+	if c.Number <= x.headEnd {
+		return ErrCursorTooOld
+	}
 	return ErrCursorRestored
 }
 
@@ -134,7 +153,7 @@ func (h *History) Read(after Cursor, limit int, now time.Time) (events []Event, 
 	defer file.Close()
 	offset, before := h.marks[h.markOf(after.Number)].offset, time.Time{}
 	err = readLines(io.NewSectionReader(file, offset, h.known.Size()-offset), offset, func(l line) bool {
-		e, sound := parseEvent(l.fields)
+		e, sound := h.wholeEvent(file, l.fields)
 		if !sound {
 			return true
 		}
@@ -168,9 +187,5 @@ func (h *History) confirm(events []Event, err error) ([]Event, error) {
 
 // lostBefore returns a gap for the entries that are missing before an event.
 func lostBefore(next Event, since time.Time) Event {
-	gap := ledger.Entry{Kind: ledger.KindGap, Noted: next.Noted, IDs: skipplus.WholeLine, Reason: ledger.Unrecorded, Date: ledger.Date{Time: next.Noted}}
-	if !since.After(next.Noted) {
-		gap.After = since
-	}
-	return Event{Cursor{next.Cursor.Number - 1, next.Cursor.Tag}, gap}
+	return Event{Cursor{next.Cursor.Number - 1, next.Cursor.Tag}, unrecorded(skipplus.WholeLine, since.Add(-ledger.NoticeWithin), next.Noted)}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -14,12 +13,13 @@ import (
 
 const (
 	// sumBytes is the length of a space, a CRC in hex and a newline.
-	sumBytes = 2*crc32.Size + 2
+	sumBytes  = 2*crc32.Size + 2
+	sumFormat = " %08x\n"
 	// bufferBytes is far more than a line has.
 	bufferBytes = 64 << 10
 )
 
-func endLine(text []byte) []byte { return fmt.Appendf(text, " %08x\n", crc32.ChecksumIEEE(text)) }
+func endLine(text []byte) []byte { return fmt.Appendf(text, sumFormat, crc32.ChecksumIEEE(text)) }
 
 // line is one as it was read. It has no fields if it is not sound.
 type line struct {
@@ -28,10 +28,18 @@ type line struct {
 	start, end int64
 }
 
+// soundFields returns none unless a line has its CRC and its end.
+func soundFields(text []byte) []string {
+	body := text[:max(len(text)-sumBytes, 0)]
+	if string(text[len(body):]) != fmt.Sprintf(sumFormat, crc32.ChecksumIEEE(body)) {
+		return nil
+	}
+	return strings.Split(string(body), " ")
+}
+
 // readLines calls visit with each line until that returns false. The first is at the given offset.
 func readLines(content io.Reader, offset int64, visit func(line) bool) error {
 	reader := bufio.NewReaderSize(content, bufferBytes)
-	var sum []byte
 	for {
 		text, err := reader.ReadSlice('\n')
 		if err != nil && !errors.Is(err, bufio.ErrBufferFull) && !errors.Is(err, io.EOF) {
@@ -40,11 +48,7 @@ func readLines(content io.Reader, offset int64, visit func(line) bool) error {
 		if len(text) == 0 {
 			return nil
 		}
-		l := line{start: offset, end: offset + int64(len(text))}
-		body := text[:max(len(text)-sumBytes, 0)]
-		if sum = endLine(append(sum[:0], body...)); bytes.Equal(sum, text) {
-			l.fields = strings.Split(string(body), " ")
-		}
+		l := line{soundFields(text), offset, offset + int64(len(text))}
 		if offset = l.end; !visit(l) {
 			return nil
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,7 +30,11 @@ func (f *outageFlags) listHistory(cmd *cobra.Command, agent *client.Client, ids 
 		return err
 	}
 	report.Finish(synced, since(synced.Noted))
-	doubt := doubtOfHistory(synced, ids)
+	unrecorded := unrecordedOf(synced, ids)
+	if len(unrecorded) > 0 {
+		report.Gaps = append(report.Gaps, outages.Gap{To: synced.Noted, Ranges: unrecorded, Reason: ledger.Unrecorded})
+	}
+	doubt := doubtOfHistory(synced, unrecorded)
 	switch report.Complete = doubt == nil; {
 	case f.json:
 		err = printJSON(cmd.OutOrStdout(), report)
@@ -59,35 +64,32 @@ func parseSince(text string) (func(now time.Time) time.Time, error) {
 }
 
 func readHistory(ctx context.Context, agent *client.Client, ids []fernmoor.Range) (report *outages.Report, last fernmoor.StoredEvent, err error) {
-	// The oldest event of any range shows how far back the history goes.
-	for last, err = range agent.History(ctx, fernmoor.HistoryRequest{Heartbeats: true}) {
-		break
-	}
-	if err != nil {
-		return nil, last, err
-	}
-	report = outages.NewReport(last.Noted)
 	for last, err = range agent.History(ctx, fernmoor.HistoryRequest{Ranges: ids, Heartbeats: true}) {
+		if report == nil {
+			report = outages.NewReport(last)
+		}
 		report.Add(last)
 	}
 	return report, last, err
 }
 
-func doubtOfHistory(synced fernmoor.StoredEvent, asked []fernmoor.Range) error {
+// unrecordedOf returns the parts of some ranges that the standing picture lacks.
+func unrecordedOf(synced fernmoor.StoredEvent, asked []fernmoor.Range) (parts []fernmoor.Span) {
 	var recorded []fernmoor.Range
 	for _, span := range synced.Ranges {
 		recorded = append(recorded, fernmoor.Range(span))
 	}
 	for _, ids := range asked {
-		covered := false
-		for _, r := range ledger.Union(recorded) {
-			if !covered && r.Contains(ids.From) {
-				covered, ids.From = r.To >= ids.To, r.To+1
-			}
+		for _, part := range ledger.Outside(ids, recorded) {
+			parts = append(parts, fernmoor.Span(part))
 		}
-		if !covered {
-			return &fernmoor.RetryError{Reason: fmt.Sprintf("outages may be missing: the agent's standing picture lacks a part of the range, from %s", ids.From)}
-		}
+	}
+	return parts
+}
+
+func doubtOfHistory(synced fernmoor.StoredEvent, unrecorded []fernmoor.Span) error {
+	if len(unrecorded) > 0 {
+		return &fernmoor.RetryError{Reason: fmt.Sprintf("outages may be missing: the agent's standing picture lacks a part of the range, from %s", unrecorded[0].From)}
 	}
 	if !synced.Complete {
 		return &fernmoor.RetryError{Reason: "the latest outages may be missing: the agent's list is not complete, or it cannot save. See 'fernmoor outage' and 'fernmoor status'"}
@@ -138,12 +140,13 @@ func outageRemarks(o *outages.Outage) string {
 }
 
 func printGaps(w io.Writer, gaps []outages.Gap) {
+	gaps = slices.SortedFunc(slices.Values(gaps), func(a, b outages.Gap) int { return a.From.Compare(b.From) })
 	for i := 0; i < len(gaps); i++ {
 		// A restart leaves one for the recording, and one for each range.
 		from, to := gaps[i].From, gaps[i].To
-		for ; i+1 < len(gaps) && !gaps[i+1].From.After(to) && !gaps[i+1].To.Before(to); i++ {
-			if to = gaps[i+1].To; gaps[i+1].From.Before(from) {
-				from = gaps[i+1].From
+		for ; i+1 < len(gaps) && !gaps[i+1].From.After(to); i++ {
+			if gaps[i+1].To.After(to) {
+				to = gaps[i+1].To
 			}
 		}
 		if from.IsZero() {

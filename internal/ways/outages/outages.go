@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // Unseen ends an outage of a gateway that was found dark in another run, and so had returned during a gap.
@@ -30,6 +31,8 @@ type Outage struct {
 
 	// The gaps from firstGap up to endGap were entered while it lasted.
 	firstGap, endGap int
+	// undated: it is known only from a retirement that release 0.6.0 has restated.
+	undated bool
 }
 
 // Gap is a time for which outages may be missing. From is zero if it is not known.
@@ -48,18 +51,33 @@ type Report struct {
 	// Complete says that the history reaches the present, so the outages with no end are all who are dark.
 	Complete bool `json:"complete"`
 
-	// latest has each gateway's outage that lasts, or that a retirement has ended.
+	// latest has each gateway's outage that no return has ended.
 	latest map[fernmoor.ID]*Outage
+	// named is nil unless release 0.6.0 has trimmed the history, which left no sign of who was dark. It has the gateways of the events since.
+	named map[fernmoor.ID]bool
 }
 
-// NewReport is for a history that is read from its oldest event. It lacks all that came before that was noted.
-func NewReport(oldest time.Time) *Report {
-	before := Gap{To: oldest, Ranges: []fernmoor.Span{fernmoor.Span(fernmoor.Prefix(0, 0))}, Reason: "unrecorded"}
-	return &Report{Outages: []*Outage{}, Gaps: []Gap{before}, latest: map[fernmoor.ID]*Outage{}}
+// clockStep is the most by which a date that was witnessed follows a correction of the clock.
+const clockStep = 5 * time.Second
+
+// NewReport is for a history that is read from its oldest event, which is then added like the rest. It lacks all that came before that was noted.
+func NewReport(oldest fernmoor.StoredEvent) *Report {
+	before := Gap{To: oldest.Noted, Ranges: []fernmoor.Span{fernmoor.Span(fernmoor.Prefix(0, 0))}, Reason: "unrecorded"}
+	r := &Report{Outages: []*Outage{}, Gaps: []Gap{before}, latest: map[fernmoor.ID]*Outage{}}
+	if oldest.Kind != fernmoor.EventGap || !oldest.After.IsZero() {
+		r.named = map[fernmoor.ID]bool{}
+	}
+	return r
 }
 
 // Add takes in the next stored event.
 func (r *Report) Add(e fernmoor.StoredEvent) {
+	if r.named != nil && !r.named[e.Gateway.ID] && e.Kind != fernmoor.EventGap && e.Stored() {
+		// It may end an outage whose start has been trimmed.
+		if r.named[e.Gateway.ID] = true; e.Kind == fernmoor.EventUp || e.Kind == fernmoor.EventUnlisted {
+			r.Gaps[0].To = e.Noted
+		}
+	}
 	switch o := r.latest[e.Gateway.ID]; {
 	case e.Kind == fernmoor.EventGap:
 		// A history's very first event says no more than the report's own first gap.
@@ -68,32 +86,70 @@ func (r *Report) Add(e fernmoor.StoredEvent) {
 		}
 	case e.Kind == fernmoor.EventDown || e.Kind == fernmoor.EventUnretired:
 		o = r.darken(o, e)
-		o.End, o.EndedBy = fernmoor.Date{}, ""
+		o.End, o.EndedBy, o.undated = fernmoor.Date{}, "", false
 	case e.Kind == fernmoor.EventRetired:
-		r.end(r.darken(o, e), e.Kind, fernmoor.Date{Time: e.Noted, Witnessed: !e.Restated})
+		r.retire(r.darken(o, e), e)
 	case o != nil && e.Kind == fernmoor.EventUp:
 		o.KeptRunning = o.Gateway.Boot == e.Gateway.Boot
 		r.end(o, e.Kind, e.Date)
 		delete(r.latest, e.Gateway.ID)
 	case o != nil && e.Kind == fernmoor.EventUnlisted:
 		r.end(o, e.Kind, fernmoor.Date{Time: e.Noted})
-		delete(r.latest, e.Gateway.ID)
 	}
 }
 
 // darken returns the outage that an event tells of, which may be the gateway's latest.
 func (r *Report) darken(latest *Outage, e fernmoor.StoredEvent) *Outage {
 	if latest != nil {
-		// An agent that has lost its record knows no run.
-		if latest.Gateway.Boot == e.Gateway.Boot || e.Gateway.Boot == 0 {
+		if !latest.isFollowedBy(e) {
 			return latest
 		}
-		r.end(latest, Unseen, fernmoor.Date{Time: e.Noted})
+		r.end(latest, Unseen, fernmoor.Date{Time: e.Time})
 	}
 	e.Gateway.Ports = nil // They would take more memory than all the rest.
 	o := &Outage{Gateway: e.Gateway, Reason: e.Reason, Start: e.Date, Partitioned: e.Partitioned, firstGap: len(r.Gaps)}
+	if e.Restated {
+		o.firstGap = 0 // It began before some of them.
+		o.undated = e.Kind == fernmoor.EventRetired && e.RetiredAt.IsZero()
+	}
 	r.Outages, r.latest[e.Gateway.ID] = append(r.Outages, o), o
 	return o
+}
+
+// isFollowedBy reports whether an event shows that the gateway ran after the outage began. An agent whose record was lost or restored
+// tells of the same outage again with no run, or with an earlier one.
+func (o *Outage) isFollowedBy(e fernmoor.StoredEvent) bool {
+	if e.Gateway.Boot == o.Gateway.Boot || e.Gateway.Boot == 0 || o.Gateway.Boot == 0 {
+		return earliest(e.Date).After(o.Start.Time.Add(clockStep))
+	}
+	return e.Witnessed || e.After.IsZero() || e.After.After(earliest(o.Start))
+}
+
+func earliest(d fernmoor.Date) time.Time {
+	if d.Witnessed {
+		return d.Time
+	}
+	return d.After
+}
+
+// retire ends an outage when that was decided, which may be long before the agent told of it.
+func (r *Report) retire(o *Outage, e fernmoor.StoredEvent) {
+	end := fernmoor.Date{Time: e.Noted, Witnessed: !e.Restated}
+	if e.Noted.Sub(e.RetiredAt) > 0 && !e.RetiredAt.IsZero() {
+		end.Witnessed = end.Witnessed && e.Noted.Sub(e.RetiredAt) < directory.NoticeWithin
+		// Another agent's clock may be behind.
+		if !e.RetiredAt.Before(earliest(o.Start)) {
+			end.Time = e.RetiredAt
+		}
+	}
+	if r.end(o, e.Kind, end); o.Start.Time.After(o.End.Time) && !o.Start.Witnessed {
+		o.Start.Time = o.End.Time
+	}
+}
+
+// overBeforeItWasSeen is true where the agent first learned of a gateway as retired, or knows no date of that.
+func (o *Outage) overBeforeItWasSeen() bool {
+	return o.EndedBy == fernmoor.EventRetired && (o.undated || earliest(o.Start).IsZero() && !o.End.Time.After(o.Start.Time))
 }
 
 func (r *Report) end(o *Outage, by fernmoor.EventKind, date fernmoor.Date) {
@@ -104,7 +160,10 @@ func (r *Report) end(o *Outage, by fernmoor.EventKind, date fernmoor.Date) {
 
 // Finish takes in the event that says synced, and leaves out what had ended before a time.
 func (r *Report) Finish(synced fernmoor.StoredEvent, since time.Time) {
-	r.Complete = synced.Complete
+	if r.Complete = synced.Complete; !r.Complete {
+		// The gap that has begun is not stored until it ends.
+		r.Gaps = append(r.Gaps, Gap{From: synced.After, To: synced.Noted, Ranges: synced.Ranges, Reason: "unwatched"})
+	}
 	for _, o := range r.Outages {
 		end := o.End
 		if o.EndedBy == "" {
@@ -114,7 +173,9 @@ func (r *Report) Finish(synced fernmoor.StoredEvent, since time.Time) {
 		o.Seconds = float64(max(length, 0).Milliseconds()) / float64(time.Second.Milliseconds())
 		o.Exact = o.Start.Witnessed && end.Witnessed && length >= 0 && !slices.ContainsFunc(r.Gaps[o.firstGap:o.endGap], o.liesIn)
 	}
-	r.Outages = slices.DeleteFunc(r.Outages, func(o *Outage) bool { return o.EndedBy != "" && o.End.Time.Before(since) })
+	r.Outages = slices.DeleteFunc(r.Outages, func(o *Outage) bool {
+		return o.EndedBy != "" && o.End.Time.Before(since) || o.overBeforeItWasSeen()
+	})
 	r.Gaps = slices.DeleteFunc(r.Gaps, func(g Gap) bool { return g.To.Before(since) })
 }
 

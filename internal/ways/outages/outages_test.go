@@ -13,7 +13,7 @@ import (
 // reportOf takes one gateway's events, a second apart. A digit after a kind is the run.
 func reportOf(story, name string) *Report {
 	now := time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)
-	r := NewReport(now)
+	r := NewReport(fernmoor.StoredEvent{Kind: fernmoor.EventGap, Noted: now})
 	for word := range strings.FieldsSeq(story) {
 		now = now.Add(time.Second)
 		e := fernmoor.StoredEvent{Kind: fernmoor.EventKind(word[:len(word)-1]), Noted: now, Date: fernmoor.Date{Time: now, Witnessed: true}, Ranges: []fernmoor.Span{{}}}
