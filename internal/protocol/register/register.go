@@ -45,7 +45,8 @@ type Register struct {
 	// began is when this run did, and changedAt when the table last changed.
 	began, changedAt base.Time
 	// caughtUp: in this run it has had all that its neighbors showed.
-	caughtUp bool
+	caughtUp   bool
+	amidChange bool
 
 	gossip gossip
 	// offer is the heaviest copy that has been shown, until its pull begins.
@@ -84,10 +85,21 @@ func (r *Register) hear(entries []wire.AgedEntry) []Entry {
 
 func (r *Register) merge(entries iter.Seq2[Entry, tick]) (news []Entry) {
 	if r.table, news = r.table.with(entries); len(news) > 0 {
-		r.changedAt = r.Self.Now
-		r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
+		if r.changedAt = r.Self.Now; !r.amidChange {
+			r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
+		}
 	}
 	return news
+}
+
+// asOneChange tells the driver of several merges only when all are done, so that it never sees a decision that one brings and the next overrules.
+func (r *Register) asOneChange(merges func()) {
+	before := r.table.summary
+	r.amidChange = true
+	merges()
+	if r.amidChange = false; r.table.summary != before {
+		r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
+	}
 }
 
 // Hear takes in a message of any register, and ignores it unless it is for this one.
@@ -123,7 +135,7 @@ func (r *Register) Audit() {
 		r.changedAt = now
 		r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
 	}
-	r.changedAt = min(r.changedAt, now)
+	r.changedAt, r.amidChange = min(r.changedAt, now), false
 	r.offer.dueAt, r.pull.dueAt = min(r.offer.dueAt, now+newsTakes), min(r.pull.dueAt, now+r.patience())
 	r.auditGossip()
 }

@@ -111,8 +111,10 @@ func (r *Retirements) Write(entries ...Entry) {
 		}
 	}
 	rivals := r.rivals(r.ageless(entries))
-	r.Register.Write(entries...)
-	r.reinstate(rivals)
+	r.asOneChange(func() {
+		r.Register.Write(entries...)
+		r.reinstate(rivals)
+	})
 }
 
 func (r *Retirements) present() Moment {
@@ -199,14 +201,16 @@ func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 		r.onTimeline(from.ID, m)
 	}
 	rivals, source := r.rivals(r.aged(entries)), r.pull.source
-	r.Register.Hear(from, message)
-	r.noteComparison(from.Address, source, message)
-	r.reinstate(rivals)
-	for _, e := range entries {
-		if s := r.sightingOf(e.Key); s != nil && s.check == s.hash() {
-			r.holdAgainst(*s, e)
+	r.asOneChange(func() {
+		r.Register.Hear(from, message)
+		r.noteComparison(from.Address, source, message)
+		r.reinstate(rivals)
+		for _, e := range entries {
+			if s := r.sightingOf(e.Key); s != nil && s.check == s.hash() {
+				r.holdAgainst(*s, e)
+			}
 		}
-	}
+	})
 }
 
 // holdAgainst ends a retirement that a sighting follows. The message that has brought it may know it to be older than this copy does.
@@ -254,7 +258,7 @@ func (r *Retirements) runs(id skipplus.ID) {
 
 // undo gives the undoing the time of the run, and not that at which it came to light. So a retirement that is later than the run still stands.
 func (r *Retirements) undo(retirement Entry, ran Moment, date int64) {
-	r.Write(r.placed(Following(retirement, Retirement(retirement.Key, Reversed(retirement.Version), date)), ran))
+	r.Register.Write(r.placed(Following(retirement, Retirement(retirement.Key, Reversed(retirement.Version), date)), ran))
 }
 
 // Advance also undoes this gateway's own retirement, since it runs.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -38,11 +37,7 @@ func (l *Ledger) Chronicle(ranges []skipplus.Range) {
 }
 
 // Chronicled reports whether there are such ranges.
-func (l *Ledger) Chronicled() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.chronicle.ids) > 0
-}
+func (l *Ledger) Chronicled() bool { return len(l.ChronicledRanges()) > 0 }
 
 func (l *Ledger) chronicles(id skipplus.ID) bool { return l.chronicle.ids.has(id) && l.inventoried(id) }
 
@@ -66,85 +61,6 @@ func (l *Ledger) entryOf(kind Kind, m *member, now instant) Entry {
 		Kind: kind, Noted: l.clock.time(now), IDs: skipplus.Only(m.ID), Address: m.Address, Run: m.run, Profile: m.profile.Bytes(),
 		Reason: h.Reason, Date: h.Date, RetiredAt: h.RetiredAt, Partitioned: l.cutAt != 0,
 	}
-}
-
-// enterGap follows the end of a break in the watching of a range.
-func (l *Ledger) enterGap(r skipplus.Range, from, now instant) {
-	for _, chronicled := range l.chronicle.ranges {
-		if chronicled == r {
-			l.chronicle.add(l.gapOf(Unwatched, r, from.lessNotice(), now), now)
-			l.chronicle.astray = true
-			return
-		}
-	}
-}
-
-// enterUnseen says that outages in a range may have gone unseen, though a watch has vouched for it.
-func (l *Ledger) enterUnseen(reason string, r skipplus.Range, from, now instant) {
-	for _, part := range Inside(r, l.chronicle.ids) {
-		l.chronicle.add(l.gapOf(reason, part, from, now), now)
-	}
-}
-
-// passOver comes before the return of a gateway that is dark.
-func (l *Ledger) passOver(m *member) {
-	c := &l.chronicle
-	if _, known := c.passedOver[m.ID]; !known && c.ids.has(m.ID) && !l.inventoried(m.ID) {
-		if c.passedOver == nil {
-			c.passedOver = map[skipplus.ID]instant{}
-		}
-		c.passedOver[m.ID] = m.aliveAt
-	}
-}
-
-// enterPassedOver follows a new inventory.
-func (l *Ledger) enterPassedOver(now instant) {
-	var missed hull
-	for id, from := range l.chronicle.passedOver {
-		if l.inventoried(id) {
-			missed.add(id, from)
-			delete(l.chronicle.passedOver, id)
-		}
-	}
-	if missed.any {
-		l.enterUnseen(Unrecorded, missed.ids, missed.from, now)
-	}
-}
-
-// hull is the least range that holds some ids, and the earliest of their times.
-type hull struct {
-	any  bool
-	ids  skipplus.Range
-	from instant
-}
-
-func (h *hull) add(id skipplus.ID, from instant) {
-	if !h.any {
-		*h = hull{true, skipplus.Only(id), from}
-	}
-	h.ids.From, h.ids.To, h.from = min(h.ids.From, id), max(h.ids.To, id), min(h.from, from)
-}
-
-// Lapse is a range that no watch has vouched for since a time of day, which is zero if none ever has.
-type Lapse struct {
-	IDs   skipplus.Range
-	Since time.Time
-}
-
-// Lapses returns the ranges that are chronicled, and those of them whose gap has begun and is yet to be entered.
-func (l *Ledger) Lapses() (chronicled []skipplus.Range, lapses []Lapse) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, r := range l.chronicle.ranges {
-		if s := cmp.Or(l.spans[r], &span{}); s.vouching == 0 || l.cutAt != 0 {
-			lapses = append(lapses, Lapse{r, l.clock.time(s.until)})
-		}
-	}
-	return l.chronicle.ids, lapses
-}
-
-func (l *Ledger) gapOf(reason string, r skipplus.Range, from, now instant) Entry {
-	return Entry{Kind: KindGap, Noted: l.clock.time(now), IDs: r, Reason: reason, Date: l.clock.between(from, now), Partitioned: l.cutAt != 0}
 }
 
 // Told is what the entries so far add up to: the state of each gateway that they leave dark or retired.

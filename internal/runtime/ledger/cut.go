@@ -13,7 +13,8 @@ const (
 	maxHeals = 64
 	// unsettledFor is how long after a heal a gateway that still runs may be dark. It has some to spare, so that a slow heal does not move it each second.
 	unsettledFor = NoticeWithin + 10*time.Second
-	// A gateway that loses nearly all its neighbors takes itself for cut off until it has new ones. So a mark that ends within briefMark was a cut only if a survivor shows that.
+	// A gateway that loses nearly all its neighbors takes itself for cut off until it has new ones. So a mark that ends within briefMark,
+	// and before the watch has had a list under it, was a cut only if a survivor shows that.
 	briefMark = NoticeWithin / 2
 )
 
@@ -40,10 +41,11 @@ func (l *Ledger) noteCut(now instant) {
 }
 
 // noteReach ends a cut in which this gateway was on the small side.
-func (l *Ledger) noteReach(now instant) {
+func (l *Ledger) noteReach(brief bool, now instant) {
 	if l.cutAt != 0 {
-		if now.since(l.cutAt) < briefMark && len(l.survivors) == 0 {
+		if brief && len(l.survivors) == 0 {
 			l.alarmEndedAt = now
+			l.noteHeal(l.cutAt.lessNotice(), now, now)
 		} else {
 			l.noteHeal(0, now, now)
 		}
@@ -67,55 +69,6 @@ func (l *Ledger) noteSurvivor(m *member, now instant) {
 	}
 }
 
-// cutOff is a range that has been beyond a cut for a time.
-type cutOff struct {
-	ids skipplus.Range
-	gap
-}
-
-// cutsShown returns, in order, where survivors show that a cut has been. Each has two or more that fell silent together, with no other living gateway among them,
-// and the dark on either side that are no nearer to another. One alone shows no more than a fade.
-func (l *Ledger) cutsShown() (cuts []cutOff) {
-	if len(l.survivors) < 2 {
-		return nil
-	}
-	living := slices.DeleteFunc(slices.Clone(l.members), func(m *member) bool { return !m.living() })
-	for first := 0; first < len(living); first++ {
-		silence, survived := l.survivors[living[first].ID]
-		last := first
-		for survived && last+1 < len(living) {
-			next, also := l.survivors[living[last+1].ID]
-			if survived = also && next.from < silence.to && silence.from < next.to; survived {
-				silence, last = gap{min(silence.from, next.from), max(silence.to, next.to)}, last+1
-			}
-		}
-		if last == first {
-			continue
-		}
-		ids := skipplus.WholeLine
-		if first > 0 {
-			ids.From = border(living[first].ID, living[first-1].ID).From
-		}
-		if last+1 < len(living) {
-			ids.To = border(living[last].ID, living[last+1].ID).To
-		}
-		cuts, first = append(cuts, cutOff{ids, silence}), last
-	}
-	return cuts
-}
-
-// border returns the ids that may have been with one gateway, rather than with the next that lives: all between them but those of that one's feeder, if it is another.
-func border(own, other skipplus.ID) skipplus.Range {
-	theirs := skipplus.Prefix(other, usualFeederBits)
-	if theirs.Contains(own) {
-		theirs = skipplus.Only(other)
-	}
-	if other < own {
-		return skipplus.Range{From: theirs.To + 1, To: own}
-	}
-	return skipplus.Range{From: own, To: theirs.From - 1}
-}
-
 func (l *Ledger) noteHeal(from, to, now instant) {
 	i := slices.IndexFunc(l.heals, func(h heal) bool {
 		return h.until >= now.add(NoticeWithin) && (h.from == 0) == (from == 0) && h.from <= to && from <= h.to
@@ -136,17 +89,29 @@ func (l *Ledger) widenAcrossHeals(now instant) {
 	if len(l.heals) == 0 {
 		return
 	}
-	vouched, cuts := l.vouched(), l.cutsShown()
+	vouched, cuts := l.vouched(), l.cutsShown(now)
 	var unseen hull
+	wasUnseen := func(m *member, from instant) {
+		if !l.passOver(m.ID, from) && l.chronicles(m.ID) {
+			unseen.add(m.ID, from)
+		}
+	}
 	unsettle := func(m *member, from, until instant) {
 		// The watch has a gap of its own where this gateway was on the small side.
-		if m.unsettledUntil < now && from != 0 && m.phase == dark && l.chronicles(m.ID) {
-			unseen.add(m.ID, from)
+		if m.unsettledUntil < now && from != 0 {
+			wasUnseen(m, from)
 		}
 		m.unsettledUntil = until
 		l.touch(m)
 	}
 	for _, m := range l.members {
+		for len(cuts) > 0 && cuts[0].ids.To < m.ID {
+			cuts = cuts[1:]
+		}
+		beyond := len(cuts) > 0 && cuts[0].ids.Contains(m.ID)
+		if beyond && m.living() && cuts[0].to >= l.cutsToldAt && l.survivors[m.ID] == (gap{}) {
+			wasUnseen(m, cuts[0].from.lessNotice())
+		}
 		if m.living() || m.at >= now || !vouched.has(m.ID) {
 			continue
 		}
@@ -155,11 +120,8 @@ func (l *Ledger) widenAcrossHeals(now instant) {
 				unsettle(m, h.from, h.until)
 			}
 		}
-		for len(cuts) > 0 && cuts[0].ids.To < m.ID {
-			cuts = cuts[1:]
-		}
 		// One that was dark before may have returned there, and died again.
-		if len(cuts) > 0 && cuts[0].ids.Contains(m.ID) && m.at < cuts[0].from && cuts[0].to.add(NoticeWithin) > m.unsettledUntil {
+		if beyond && m.at < cuts[0].from && cuts[0].to.add(NoticeWithin) > m.unsettledUntil {
 			unsettle(m, cuts[0].from.lessNotice(), cuts[0].to.add(unsettledFor))
 		}
 		if by := min(now, m.unsettledUntil); by > m.darkBy() {
@@ -167,7 +129,7 @@ func (l *Ledger) widenAcrossHeals(now instant) {
 			m.recheckedAt, m.changed = by, l.serial // The file has the end already.
 		}
 	}
-	if unseen.any {
+	if l.cutsToldAt = now; unseen.any {
 		l.enterUnseen(Unwatched, unseen.ids, unseen.from, now)
 	}
 	maps.DeleteFunc(l.survivors, func(_ skipplus.ID, silence gap) bool { return now >= silence.to.add(NoticeWithin) })

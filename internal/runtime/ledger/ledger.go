@@ -43,9 +43,10 @@ type Ledger struct {
 	// alarmEndedAt is when a mark ended that may have been no cut.
 	alarmEndedAt instant
 	heals        []heal
-	// survivors have lately come back from a silence in the same run.
-	survivors map[skipplus.ID]gap
-	clock     clock
+	// survivors have lately come back from a silence in the same run. The history has the gaps of the cuts that they showed before cutsToldAt.
+	cutsToldAt instant
+	survivors  map[skipplus.ID]gap
+	clock      clock
 	// shownOffsetMs is the clock's offset, for those who must not wait for the mutex.
 	shownOffsetMs atomic.Int64
 	sleep         sleep
@@ -154,8 +155,8 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 		l.noteSurvivor(m, now)
 	}
 	isNews := !m.living() || m.run != event.Run || m.Pointer != event.Gateway
-	if m.phase == dark {
-		l.passOver(m)
+	if m.phase == dark || m.phase == retired {
+		l.passOver(m.ID, m.aliveAt)
 	}
 	if returned {
 		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, w.witnesses(m.ID)
@@ -198,6 +199,7 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 	m.twin, m.listed = nil, 0
 	l.touch(m)
 	l.enter(KindDown, m, now)
+	l.passOver(m.ID, m.aliveAt)
 	if l.applyVersion(m, now); !l.shows(m) {
 		l.epoch++
 	}

@@ -15,10 +15,11 @@ type Watch struct {
 	spanned []skipplus.Range
 	// opened is the ledger's serial at the time.
 	opened uint64
-	synced bool
+	// marked: its last list was of the small side of a cut.
+	synced, marked bool
 	// cause is why it is stale. It is empty while the first list fills.
 	cause string
-	// alarmAt is when it went stale, if that was only since the mark came or went.
+	// alarmAt is when it went stale, if that was only since a mark came.
 	alarmAt instant
 }
 
@@ -65,15 +66,16 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 	case watch.Stale:
 		if w.cause = event.Reason; w.cause != watch.ReasonReach {
 			w.alarmAt = 0
-		} else if w.synced {
+		} else if w.synced && !w.marked {
 			w.alarmAt = now
 		}
 		w.setSynced(false, now)
 	case watch.Synced:
-		if w.cause = ""; event.Partitioned {
+		if w.cause, w.marked = "", event.Partitioned; event.Partitioned {
+			w.alarmAt = 0
 			l.noteCut(now)
 		} else {
-			l.noteReach(now)
+			l.noteReach(w.brieflyAlarmed(now), now)
 		}
 		w.catchUp(now)
 		w.setSynced(true, now)
@@ -82,11 +84,15 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 	return time.Time{}
 }
 
+func (w *Watch) brieflyAlarmed(now instant) bool {
+	return now < w.alarmAt.add(briefMark) && w.ledger.sleep.wokeAt < w.alarmAt
+}
+
 // catchUp takes in a complete list. Those that it lacks went while nobody watched,
 // and those that were dark before may have come and gone again, unless another watch has vouched for them.
 func (w *Watch) catchUp(now instant) {
 	l := w.ledger
-	vouched, listened := l.vouched(), now < w.alarmAt.add(briefMark) && l.sleep.wokeAt < w.alarmAt
+	vouched, listened := l.vouched(), w.brieflyAlarmed(now)
 	for _, r := range w.ids {
 		for _, m := range l.within(r) {
 			switch {

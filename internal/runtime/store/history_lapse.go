@@ -33,11 +33,11 @@ func unrecorded(ids skipplus.Range, from, to time.Time) ledger.Entry {
 
 // openingGaps cover all that the file lacks of the standing picture. Each begins early enough for a death that had yet to be noticed.
 func (h *History) openingGaps(now time.Time) []ledger.Entry {
-	recorded, _ := h.ledger.Lapses()
+	recorded := h.ledger.ChronicledRanges()
 	stopped := h.until.Add(-stopTakes)
 	gaps := []ledger.Entry{unrecorded(skipplus.WholeLine, stopped.Add(-ledger.NoticeWithin), now)}
 	for _, lapse := range partsOf(h.lapses, recorded, ledger.Inside) {
-		if lapse.Since.Before(stopped) {
+		if !h.ledger.KeepLapse(lapse) && lapse.Since.Before(stopped) {
 			gaps = append(gaps, unrecorded(lapse.IDs, lapse.Since.Add(-ledger.NoticeWithin), now))
 		}
 	}
@@ -46,13 +46,8 @@ func (h *History) openingGaps(now time.Time) []ledger.Entry {
 }
 
 func (h *History) presentLapses() []ledger.Lapse {
-	_, lapses := h.ledger.Lapses()
-	for i, lapse := range lapses {
-		if lapse.Since.Before(h.openedAt) {
-			lapses[i].Since = h.openedAt
-		}
-	}
-	if lapses = append(lapses, h.unrecorded...); len(lapses) > maxLapses {
+	lapses := append(h.ledger.Lapses(h.openedAt), h.unrecorded...)
+	if len(lapses) > maxLapses {
 		return neverRecorded()
 	}
 	return lapses
@@ -118,7 +113,7 @@ func parseTime(field string) time.Time {
 
 // WholeUntil returns a time up to which each event of the standing picture is stored, or lies in a gap that is. It is zero if there is none.
 func (h *History) WholeUntil() time.Time {
-	recorded, _ := h.ledger.Lapses()
+	recorded := h.ledger.ChronicledRanges()
 	until := h.until
 	for _, lapse := range partsOf(h.lapses, recorded, ledger.Inside) {
 		if lapse.Since.Before(until) {

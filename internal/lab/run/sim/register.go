@@ -31,3 +31,10 @@ func (n *Node) recallWitnessed() register.Witnessed {
 	w.Began += n.clockOffset
 	return w
 }
+
+// SetDate tells a running gateway the time of day, in Unix milliseconds.
+func (n *Node) SetDate(date int64) {
+	if g := n.current(); g != nil {
+		n.control(func() { g.SetDate(n.clock(), date) })
+	}
+}

@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// This file tells the history for which times it may lack events.
+
+// maxSingleLapses are kept apart. Any more become one range.
+const maxSingleLapses = 256
+
+// enterGap follows the end of a break in the watching of a range.
+func (l *Ledger) enterGap(r skipplus.Range, from, now instant) {
+	for _, chronicled := range l.chronicle.ranges {
+		if chronicled == r {
+			l.chronicle.add(l.gapOf(Unwatched, r, from.lessNotice(), now), now)
+			l.chronicle.astray = true
+			return
+		}
+	}
+}
+
+// enterUnseen says that outages in a range may have gone unseen, though a watch has vouched for it.
+func (l *Ledger) enterUnseen(reason string, r skipplus.Range, from, now instant) {
+	for _, part := range Inside(r, l.chronicle.ids) {
+		l.chronicle.add(l.gapOf(reason, part, from, now), now)
+	}
+}
+
+// passOver notes an outage, and reports true, if only the inventory keeps it from the history.
+func (l *Ledger) passOver(id skipplus.ID, from instant) bool {
+	c := &l.chronicle
+	if !c.ids.has(id) || l.inventoried(id) {
+		return false
+	}
+	if c.passedOver == nil {
+		c.passedOver = map[skipplus.ID]instant{}
+	}
+	if earlier, known := c.passedOver[id]; !known || from < earlier {
+		c.passedOver[id] = from
+	}
+	return true
+}
+
+// enterPassedOver follows a new inventory.
+func (l *Ledger) enterPassedOver(now instant) {
+	var missed hull
+	for id, from := range l.chronicle.passedOver {
+		if !l.inventoried(id) {
+			continue
+		}
+		delete(l.chronicle.passedOver, id)
+		// If its only outage lasts, that is restated.
+		if i, found := l.search(id); !found || !l.isRestatedFrom(l.members[i], from) {
+			missed.add(id, from)
+		}
+	}
+	if missed.any {
+		l.enterUnseen(Unrecorded, missed.ids, missed.from, now)
+	}
+}
+
+func (l *Ledger) isRestatedFrom(m *member, from instant) bool {
+	return m.phase == dark && l.clock.unixMilli(m.aliveAt) == l.clock.unixMilli(from) && l.vouchedSince(skipplus.Only(m.ID)) != nil
+}
+
+// hull is the least range that holds some ids, and the earliest of their times.
+type hull struct {
+	any  bool
+	ids  skipplus.Range
+	from instant
+}
+
+func (h *hull) add(id skipplus.ID, from instant) {
+	if !h.any {
+		*h = hull{true, skipplus.Only(id), from}
+	}
+	h.ids.From, h.ids.To, h.from = min(h.ids.From, id), max(h.ids.To, id), min(h.from, from)
+}
+
+// Lapse is a range whose events may be missing since a time of day, or always if that is zero.
+type Lapse struct {
+	IDs   skipplus.Range
+	Since time.Time
+}
+
+// ChronicledRanges returns those that [Ledger.Chronicle] was given, in order.
+func (l *Ledger) ChronicledRanges() []skipplus.Range {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.chronicle.ids
+}
+
+// Lapses returns the gaps that have begun, and are yet to be entered. Those of the watching need begin no sooner than a given time.
+func (l *Ledger) Lapses(covered time.Time) (lapses []Lapse) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var all hull
+	for _, id := range slices.Sorted(maps.Keys(l.chronicle.passedOver)) {
+		all.add(id, l.chronicle.passedOver[id])
+		lapses = append(lapses, Lapse{skipplus.Only(id), l.clock.time(l.chronicle.passedOver[id])})
+	}
+	if len(lapses) > maxSingleLapses {
+		lapses = []Lapse{{all.ids, l.clock.time(all.from)}}
+	}
+	for _, r := range l.chronicle.ranges {
+		if s := cmp.Or(l.spans[r], &span{}); s.vouching == 0 || l.cutAt != 0 {
+			lapses = append(lapses, Lapse{r, slices.MaxFunc([]time.Time{l.clock.time(s.until), covered}, time.Time.Compare)})
+		}
+	}
+	return lapses
+}
+
+// KeepLapse takes back one of an earlier run, and reports true, if it is of a gateway that the inventory still lacks.
+func (l *Ledger) KeepLapse(lapse Lapse) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return lapse.IDs.From == lapse.IDs.To && l.passOver(lapse.IDs.From, instant(max(lapse.Since.UnixMilli(), 0)))
+}
+
+func (l *Ledger) gapOf(reason string, r skipplus.Range, from, now instant) Entry {
+	return Entry{Kind: KindGap, Noted: l.clock.time(now), IDs: r, Reason: reason, Date: l.clock.between(from, now), Partitioned: l.cutAt != 0}
+}

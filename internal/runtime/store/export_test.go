@@ -1,0 +1,4 @@
+package store
+
+// Keep stands in for [KeptEntries].
+func (h *History) Keep(entries uint64) { h.kept = entries }
