@@ -91,42 +91,18 @@ func (l *Ledger) widenAcrossHeals(now instant) {
 	}
 	vouched, cuts := l.vouched(), l.cutsShown(now)
 	var unseen hull
-	wasUnseen := func(m *member, from instant) {
-		if !l.passOver(m.ID, from) && l.chronicles(m.ID) {
-			unseen.add(m.ID, from)
-		}
-	}
-	unsettle := func(m *member, from, until instant) {
-		// The watch has a gap of its own where this gateway was on the small side.
-		if m.unsettledUntil < now && from != 0 {
-			wasUnseen(m, from)
-		}
-		m.unsettledUntil = until
-		l.touch(m)
-	}
 	for _, m := range l.members {
 		for len(cuts) > 0 && cuts[0].ids.To < m.ID {
 			cuts = cuts[1:]
 		}
-		beyond := len(cuts) > 0 && cuts[0].ids.Contains(m.ID)
-		if beyond && m.living() && cuts[0].to >= l.cutsToldAt && l.survivors[m.ID] == (gap{}) {
-			wasUnseen(m, cuts[0].from.lessNotice())
+		var cut gap
+		if len(cuts) > 0 && cuts[0].ids.Contains(m.ID) {
+			cut = cuts[0].gap
 		}
-		if m.living() || m.at >= now || !vouched.has(m.ID) {
-			continue
-		}
-		for _, h := range l.heals {
-			if h.until > m.unsettledUntil && h.concerns(m) {
-				unsettle(m, h.from, h.until)
-			}
-		}
-		// One that was dark before may have returned there, and died again.
-		if beyond && m.at < cuts[0].from && cuts[0].to.add(NoticeWithin) > m.unsettledUntil {
-			unsettle(m, cuts[0].from.lessNotice(), cuts[0].to.add(unsettledFor))
-		}
-		if by := min(now, m.unsettledUntil); by > m.darkBy() {
-			l.serial++
-			m.recheckedAt, m.changed = by, l.serial // The file has the end already.
+		if !m.living() && m.at < now && vouched.has(m.ID) {
+			l.widen(m, cut, &unseen, now)
+		} else if m.living() && cut != (gap{}) && cut.to >= l.cutsToldAt && l.survivors[m.ID] == (gap{}) {
+			l.noteUnseen(m, cut.from.lessNotice(), &unseen)
 		}
 	}
 	if l.cutsToldAt = now; unseen.any {
@@ -134,4 +110,36 @@ func (l *Ledger) widenAcrossHeals(now instant) {
 	}
 	maps.DeleteFunc(l.survivors, func(_ skipplus.ID, silence gap) bool { return now >= silence.to.add(NoticeWithin) })
 	l.heals = slices.DeleteFunc(l.heals, func(h heal) bool { return now >= h.until })
+}
+
+// widen is that for one member. The cut is one that it lay beyond, or zero.
+func (l *Ledger) widen(m *member, cut gap, unseen *hull, now instant) {
+	unsettle := func(from, until instant) {
+		// The watch has a gap of its own where this gateway was on the small side.
+		if m.unsettledUntil < now && from != 0 {
+			l.noteUnseen(m, from, unseen)
+		}
+		m.unsettledUntil = until
+		l.touch(m)
+	}
+	for _, h := range l.heals {
+		if h.until > m.unsettledUntil && h.concerns(m) {
+			unsettle(h.from, h.until)
+		}
+	}
+	// One that was dark before may have returned there, and died again.
+	if cut != (gap{}) && m.at < cut.from && cut.to.add(NoticeWithin) > m.unsettledUntil {
+		unsettle(cut.from.lessNotice(), cut.to.add(unsettledFor))
+	}
+	if by := min(now, m.unsettledUntil); by > m.darkBy() {
+		l.serial++
+		m.recheckedAt, m.changed = by, l.serial // The file has the end already.
+	}
+}
+
+// noteUnseen passes over a dark one that has never been seen. Its outage has no start that could be wrong.
+func (l *Ledger) noteUnseen(m *member, from instant, unseen *hull) {
+	if m.run != 0 && !l.passOver(m.ID, from) && l.chronicles(m.ID) {
+		unseen.add(m.ID, from)
+	}
 }

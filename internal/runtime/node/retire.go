@@ -148,9 +148,10 @@ func (n *Node) lookAgain(r skipplus.Range) (done func(), err error) {
 		return func() {}, err
 	}
 	for deadline := Clock() + lookTakes; outdated(); time.Sleep(lookEvery) {
-		late, alone := Clock() > deadline, false
+		late := Clock() > deadline
 		n.mu.Lock()
-		alone, err = !n.seen.joined && late || n.seen.joined && n.seen.stable == 0, feed.err
+		alone := !n.seen.joined && late || n.seen.joined && n.seen.stable == 0
+		err = feed.err
 		n.mu.Unlock()
 		if alone || err != nil {
 			break

@@ -67,17 +67,18 @@ var errLaterHistory = errors.New("the history's file is of a later release")
 func (x *index) read(content io.Reader) (failure error) {
 	err := readLines(content, 0, func(l line) bool {
 		x.torn = l.fields == nil
-		if e, sound := parseEvent(l.fields); sound && e.Cursor.Number > x.last.Number {
+		switch e, sound := parseEvent(l.fields); {
+		case sound && e.Cursor.Number > x.last.Number:
 			x.inferLapses(&e)
 			x.note(e.Cursor, l.start)
 			x.profiles.note(e.Profile, l.start)
 			x.told.Add(&e.Entry)
 			x.until = e.Noted
-		} else if len(l.fields) == 2 && l.fields[0] == untilWord {
+		case len(l.fields) == 2 && l.fields[0] == untilWord:
 			x.until = parseTime(l.fields[1])
-		} else if len(l.fields) > 0 && l.fields[0] == lapsedWord {
+		case len(l.fields) > 0 && l.fields[0] == lapsedWord:
 			x.lapses = parseLapses(l.fields[1:])
-		} else if l.start == 0 && len(l.fields) > 2 && l.fields[0] == "fernmoor" {
+		case l.start == 0 && len(l.fields) > 2 && l.fields[0] == "fernmoor":
 			if x.trimmed, sound = parseCursor(l.fields[3:]); !sound || l.fields[2] != "3" {
 				failure = errLaterHistory
 			}

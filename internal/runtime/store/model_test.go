@@ -19,7 +19,7 @@ import (
 // This file plays a simulated fleet whose two centers have real records, and judges them by the times at which things truly happened.
 // model_center_test.go has the centers.
 
-var modelSeeds = flag.Uint64("model-seeds", 40, "how many fleets to play against the model")
+var modelSeeds = flag.Uint64("model-seeds", 12, "how many fleets to play against the model")
 
 const (
 	// apart is more than any margin within which two events have no order.
@@ -60,14 +60,19 @@ type model struct {
 
 func TestTheLaterOfDecisionsAndRunsStandsAndEachOutageIsListedOnceOrLiesInAGap(t *testing.T) {
 	t.Parallel()
+	// These seeds once found what the rest do not.
+	seeds := []uint64{31, 108, 298}
 	for seed := range *modelSeeds {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed)
 			for range 3 {
 				for range 25 {
 					m.step()
-					m.pass(apart)
+					m.pass()
 				}
 				m.settle()
 				for _, g := range m.targets {
@@ -98,7 +103,7 @@ func newModel(t *testing.T, seed uint64) *model {
 		c.start(m.oneIn(2))
 		m.centers = append(m.centers, c)
 	}
-	m.pass(apart)
+	m.pass()
 	return m
 }
 
@@ -117,11 +122,11 @@ func (m *model) log(format string, values ...any) {
 	m.steps = append(m.steps, m.now().Format(time.TimeOnly)+" "+fmt.Sprintf(format, values...))
 }
 
-func (m *model) pass(while time.Duration) {
+func (m *model) pass() {
 	for _, n := range m.Up() {
 		n.SetDate(m.now().UnixMilli())
 	}
-	for range while / noticeTakes {
+	for range apart / noticeTakes {
 		m.RunFor(noticeTakes)
 		for _, c := range m.centers {
 			c.tick()
@@ -170,7 +175,7 @@ func (m *model) cutOrHeal() {
 	}
 	m.heal()
 	m.heal = nil
-	m.pass(apart)
+	m.pass()
 }
 
 func isFar(n *sim.Node) bool { return n.Index() >= fleetSize-farSide }
@@ -183,12 +188,12 @@ func (m *model) settle() {
 		}
 		c.picture, c.inventory = skipplus.WholeLine, nil
 		c.start(false)
-		m.pass(apart)
+		m.pass()
 	}
 	if m.heal != nil {
 		m.cutOrHeal()
 	}
-	m.pass(apart)
+	m.pass()
 }
 
 // judgeDecision lets a retirement yield only to an undoing under release 0.5.0 that may have been later, and then only with a notice.

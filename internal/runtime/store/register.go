@@ -108,13 +108,14 @@ func readRegister(path string, maxVersion uint64) (table register.Table, err err
 	var entries []register.Entry
 	promised, faults, planted := "", 0, 0
 	err = readLines(file, 0, func(l line) bool {
-		if e, sound := parseRegisterEntry(l.fields); sound && e.Version > maxVersion {
+		switch e, sound := parseRegisterEntry(l.fields); {
+		case sound && e.Version > maxVersion:
 			planted++
-		} else if sound {
+		case sound:
 			entries = append(entries, e)
-		} else if l.start == 0 && len(l.fields) == 4 && l.fields[2] == "1" {
+		case l.start == 0 && len(l.fields) == 4 && l.fields[2] == "1":
 			promised = l.fields[3]
-		} else {
+		default:
 			faults++
 		}
 		if len(entries) == entriesAtOnce {
