@@ -14,6 +14,12 @@ func (g *Gateway) Retirements() register.Table { return g.retirements.Table() }
 // Witnessed returns when its neighbors, and the last that it has had, were heard. That is for the disk.
 func (g *Gateway) Witnessed() register.Witnessed { return g.retirements.Witnessed() }
 
+// RecallWitnessed takes that in from a disk that has answered only after the start.
+func (g *Gateway) RecallWitnessed(now base.Time, earlier register.Witnessed) {
+	g.setClock(now)
+	g.retirements.Recall(earlier)
+}
+
 // CutOff reports whether it marks its answers by its own count or its neighbors'.
 func (g *Gateway) CutOff() bool { return g.mark.CutOff() }
 

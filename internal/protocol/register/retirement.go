@@ -110,7 +110,20 @@ func DateOf(e Entry) (date int64) {
 	for _, next := range []byte(e.Note[:min(len(e.Note), dateBytes)]) {
 		date = date<<8 | int64(next)
 	}
-	return date
+	return date &^ byRunBit
+}
+
+// byRunBit is the top one of an undoing's date, which release 0.6.0 does not read.
+const byRunBit = 1 << (8*dateBytes - 1)
+
+// Return is [Retirement] for an undoing that no operator has made: the gateway has run.
+func Return(id skipplus.ID, version uint64, date int64) Entry {
+	return Retirement(id, version, max(date, 0)|byRunBit)
+}
+
+// IsReturn reports whether an entry has come from [Return].
+func IsReturn(e Entry) bool {
+	return len(e.Note) >= dateBytes && e.Note[:dateBytes] == Return(0, 0, DateOf(e)).Note
 }
 
 // RunOf returns the run that [Inherited] has added, if any.

@@ -64,14 +64,29 @@ func NewRetirements(parts Parts, saved Table, earlier Witnessed, center bool, ce
 		return len(e.Note) <= momentNote && e.Version <= ceiling()
 	}
 	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), center: center, timeline: timeline{toldAt: base.LongAgo}}
-	for _, seen := range earlier.Sightings {
-		s := r.addSighting(sighting{Sighting: seen, at: -maxTicks})
-		s.check = s.hash()
-	}
-	if earlier.Timeline != 0 && earlier.Began <= r.Self.Now {
-		r.takeUp(earlier.Timeline, earlier.Began)
-	}
+	r.Recall(earlier)
 	return r
+}
+
+// Recall takes in what an earlier run has left, which a slow disk may yield late.
+func (r *Retirements) Recall(earlier Witnessed) {
+	for _, seen := range earlier.Sightings {
+		if r.sightingOf(seen.ID) == nil {
+			s := r.addSighting(sighting{Sighting: seen, at: -maxTicks})
+			s.check = s.hash()
+		}
+	}
+	t := &r.timeline
+	if earlier.Timeline != 0 && earlier.Began <= r.Self.Now && (!t.exists() || t.name != earlier.Timeline && earlier.Began < t.began) {
+		r.takeUp(earlier.Timeline, earlier.Began)
+	} else if t.exists() {
+		r.restoreAges()
+	}
+	for _, s := range r.sightings {
+		if r.Self.Joined && s.check == s.hash() {
+			r.holdAgainst(s, wire.AgedEntry{})
+		}
+	}
 }
 
 // inUse is false for one that need send nothing.
@@ -258,7 +273,7 @@ func (r *Retirements) runs(id skipplus.ID) {
 
 // undo gives the undoing the time of the run, and not that at which it came to light. So a retirement that is later than the run still stands.
 func (r *Retirements) undo(retirement Entry, ran Moment, date int64) {
-	r.Register.Write(r.placed(Following(retirement, Retirement(retirement.Key, Reversed(retirement.Version), date)), ran))
+	r.Register.Write(r.placed(Following(retirement, Return(retirement.Key, Reversed(retirement.Version), date)), ran))
 }
 
 // Advance also undoes this gateway's own retirement, since it runs.

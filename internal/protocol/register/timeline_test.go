@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -47,7 +46,6 @@ func TestAFleetComesToOneTimeline(t *testing.T) {
 func TestNoAgeOverrulesTheTimeline(t *testing.T) {
 	eachFleet(t, func(f fleet) {
 		f.addCenter()
-		f.RunFor(2 * base.LongestSweep) // until every sighting is on it
 		gone := f.Nodes()[0]
 		gone.PowerCut()
 		parts := f.cutOff(*gateways - 1)

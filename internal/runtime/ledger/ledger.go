@@ -31,8 +31,10 @@ type Ledger struct {
 	// openSpans counts those that a watch holds.
 	openSpans int
 	// newcomers are in id order.
-	newcomers  []newcomer
-	lastRoster notedRoster
+	newcomers []newcomer
+	// rosters are those of the ticks up to rosterTickAt, the oldest first.
+	rosters      []notedRoster
+	rosterTickAt instant
 	// serial orders the changes and the openings of watches. Epoch differs once members have been dropped or dates have moved.
 	serial uint64
 	epoch  uint32

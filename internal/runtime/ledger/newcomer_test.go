@@ -1,19 +1,18 @@
 package ledger
 
 import (
+	"errors"
 	"iter"
 	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
 func TestOneThatJoinsJustAsAListIsCompleteIsNotDark(t *testing.T) {
-	listing := func(ids ...skipplus.ID) Roster {
-		return func(skipplus.Range) iter.Seq[skipplus.ID] { return slices.Values(ids) }
-	}
 	all, now := []skipplus.Range{skipplus.WholeLine}, time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
 	for since, want := range map[time.Duration]int{TickEvery: 1, time.Hour: 2} {
 		l := New()
@@ -25,4 +24,38 @@ func TestOneThatJoinsJustAsAListIsCompleteIsNotDark(t *testing.T) {
 			t.Errorf("%v after the last roster, %d are dark, with %+v", since, dark, l.Trust(all, now))
 		}
 	}
+}
+
+func TestOneThatTakesSecondsToJoinIsNotDark(t *testing.T) {
+	b := newBench(t, 1)
+	note := func(seconds int, roster Roster) {
+		for range seconds {
+			b.run(1)
+			b.NoteRoster(roster, b.now)
+		}
+	}
+	note(60, listing(1, 2))
+	b.note(watch.Stale, 0)
+	note(10, nil)
+	note(3, listing(1, 2, 3))
+	b.note(watch.Synced, 0)
+	if b.search(1, 2, 3); b.dark() != "2 before 73" || b.trust().Searched {
+		t.Errorf("got %q, with %+v", b.dark(), b.trust())
+	}
+}
+
+func TestOneThatJoinsAsTheAgentStartsIsNotDark(t *testing.T) {
+	b := newBench(t, 1)
+	b.search(1, 2)
+	var shown error
+	if dark := b.dark(); dark == "2 before 0" {
+		shown = errors.New("an id of the first roster is dark at once, though it may be joining")
+	} else if dark != "" {
+		t.Errorf("got %q", dark)
+	}
+	knownbug.Always(t, "r004-joiner-at-an-agents-start", shown)
+}
+
+func listing(ids ...skipplus.ID) Roster {
+	return func(skipplus.Range) iter.Seq[skipplus.ID] { return slices.Values(ids) }
 }

@@ -75,14 +75,16 @@ func (l *Ledger) decide(m *member, now instant) {
 	if l.behind {
 		next = register.Overruling
 	}
-	l.reverse(m, next(m.version), now)
+	l.reverse(m, register.Retirement(m.ID, next(m.version), l.clock.unixMilli(now)), now)
 }
 
 // undo follows a sighting.
-func (l *Ledger) undo(m *member, now instant) { l.reverse(m, register.Reversed(m.version), now) }
+func (l *Ledger) undo(m *member, now instant) {
+	l.reverse(m, register.Return(m.ID, register.Reversed(m.version), l.clock.unixMilli(now)), now)
+}
 
-func (l *Ledger) reverse(m *member, version uint64, now instant) {
-	e := register.Following(l.register.Get(m.ID), register.Retirement(m.ID, version, l.clock.unixMilli(now)))
+func (l *Ledger) reverse(m *member, e register.Entry, now instant) {
+	e = register.Following(l.register.Get(m.ID), e)
 	l.made = append(l.made, e)
 	l.setVersion(m, e.Version, now, now)
 }
@@ -116,8 +118,18 @@ func (l *Ledger) follow(m *member, e register.Entry, now instant) {
 		l.made = append(l.made, register.Inherited(m.ID, e.Version+1, l.clock.unixMilli(m.aliveAt), 0))
 		l.setVersion(m, e.Version+1, 0, now)
 	default:
-		l.noteSetAside(m, e)
+		if l.noteSetAside(m, e); m.phase == retired && register.IsReturn(e) {
+			l.noteUnseenRun(m, now)
+		}
 		l.setVersion(m, e.Version, instant(register.DateOf(e)), now)
+	}
+}
+
+// noteUnseenRun takes in that a retired gateway has run since. If it is dark now, that is another outage.
+func (l *Ledger) noteUnseenRun(m *member, now instant) {
+	retiredAt := min(l.clock.fixed(m.retiredAt), l.clock.fixed(now))
+	if l.clock.fixed(m.aliveAt) < retiredAt {
+		m.aliveAt, m.at, m.witnessed, m.cause, m.recheckedAt = retiredAt, now, false, silent, 0
 	}
 }
 

@@ -26,15 +26,25 @@ type notedRoster struct {
 	at     instant
 }
 
-// NoteRoster takes in a trusted roster at the end of each tick.
-func (l *Ledger) NoteRoster(roster Roster, now time.Time) {
+// NoteRoster takes in the roster at the end of each tick, or nil while that is not trusted.
+// The newest that is NoticeWithin old is kept, and those after it, until the ticks have a break.
+func (l *Ledger) NoteRoster(roster Roster, t time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lastRoster = notedRoster{roster, instantOf(now)}
+	now := instantOf(t)
+	if now.since(l.rosterTickAt) >= minPause {
+		l.rosters = nil
+	}
+	if l.rosterTickAt = now; roster != nil {
+		l.rosters = append(l.rosters, notedRoster{roster, now})
+	}
+	for len(l.rosters) > 1 && now.since(l.rosters[1].at) >= NoticeWithin {
+		l.rosters = slices.Delete(l.rosters, 0, 1)
+	}
 }
 
 // Search compares a complete list with a trusted roster, once after each break in the list.
-// Those that no watch has seen were dark before, unless the roster has learned them since the last tick: they may have joined after the list.
+// Those that no watch has seen were dark before, unless the roster has only lately learned them: they may still be joining.
 func (w *Watch) Search(roster Roster, t time.Time) {
 	l, now := w.ledger, instantOf(t)
 	l.mu.Lock()
@@ -45,12 +55,11 @@ func (w *Watch) Search(roster Roster, t time.Time) {
 			s.searched, due = true, append(due, r)
 		}
 	}
-	last := l.lastRoster
-	if last.roster == nil || now.since(last.at) >= minPause {
+	if len(l.rosters) == 0 || now.since(l.rosterTickAt) >= minPause {
 		l.expect(l.unseen(roster, unionOf(due), now), now)
 		return
 	}
-	l.expect(l.unseen(last.roster, unionOf(due), now), now)
+	l.expect(l.unseen(l.rosters[0].roster, unionOf(due), now), now)
 	if len(l.unseen(roster, unionOf(due), now)) > 0 {
 		l.await(roster, true, now)
 	}

@@ -100,12 +100,14 @@ type keepsake struct {
 	witnessed register.Witnessed
 	// last: the core has said goodbye.
 	last bool
+	// early: the core has yet to take in what the folder holds, which may be more.
+	early bool
 }
 
 // keepsake is called under the node's mutex.
 func (n *Node) keepsake() keepsake {
 	k := keepsake{peers: n.core.Remembered(), roster: n.core.Roster(), rate: n.core.OwnLink().MeasuredRate, last: n.closing || n.rejoin != nil}
-	if k.last {
+	if k.early = n.Recalling(); k.last {
 		k.witnessed = n.core.Witnessed()
 	}
 	return k
@@ -236,7 +238,7 @@ func (d *disk) save(network string, k keepsake) error {
 			d.saved, d.savedFleet, d.savedRoster, d.savedRate = nil, gateway.FleetMemory{}, gateway.Roster{}, 0
 		}
 		try(runsFile, false, d.saveRuns)
-		if len(k.peers) == 0 {
+		if len(k.peers) == 0 || k.early {
 			return failures
 		}
 		saved := false

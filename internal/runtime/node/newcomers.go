@@ -10,8 +10,8 @@ import (
 
 // A blackout of the whole fleet loses every id that is on no disk. So a new gateway's neighbors save it soon, and the rest in their own time.
 const (
-	// newcomerPause spares the flash while many join.
-	newcomerPause = 30 * time.Second
+	// newcomerPause lets one save begin before the next is planned. A gateway meets few new ids in its life, so the flash needs no more.
+	newcomerPause = firstSavePause
 	// maxNewcomers is more than a gateway has neighbors.
 	maxNewcomers = 64
 )

@@ -43,7 +43,7 @@ func TestANewNeighborIsSoonOnDiskHoweverLongThePeersWouldWait(t *testing.T) {
 		n.turn(func() {
 			d := n.disk
 			if idle = !d.planned || d.timer.Stop(); idle {
-				d.planned, d.pause, d.rateNoticed, d.newcomers.resting = false, lastSavePause, true, false
+				d.planned, d.pause, d.rateNoticed = false, lastSavePause, true
 			}
 		})
 		return idle

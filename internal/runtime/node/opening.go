@@ -163,8 +163,12 @@ func (n *Node) awaitLegacy(later <-chan legacy, seedless bool) {
 				n.log.Error("going on without the data folder", "error", l.refused)
 			case l.recalled:
 				n.takeUpRecord(l)
+				n.saveSoon()
 			case !l.read:
 				n.core.Introduce(n.now, l.peers)
+				if n.credentials != nil {
+					n.core.Revoke(n.now, slices.Collect(l.keyring.All().All())...)
+				}
 			default:
 				n.takeInLate(l, seedless)
 			}
@@ -172,7 +176,7 @@ func (n *Node) awaitLegacy(later <-chan legacy, seedless bool) {
 	}
 }
 
-// takeInLate starts the core anew if its disk knows of a larger fleet than it has found. Only a start can take that in.
+// takeInLate starts the core anew if its disk knows of gateways that it has not found, such as the dark. Only a start can take that in.
 func (n *Node) takeInLate(l legacy, seedless bool) {
 	if seedless {
 		n.coreConfig.Seeds = nil
@@ -181,7 +185,8 @@ func (n *Node) takeInLate(l legacy, seedless bool) {
 	if n.disk.fleetMemory() == (gateway.FleetMemory{}) {
 		n.disk.fleet.Store(new(l.fleet))
 	}
-	if n.rejoin != nil || l.roster.Known.Len() <= 2*n.core.Roster().Known.Len() {
+	n.core.RecallWitnessed(n.now, l.witnessed)
+	if n.rejoin != nil || !hasMore(l.roster, n.core.Roster()) {
 		return
 	}
 	n.log.Info("the data folder has answered: joining again with what it knows")
@@ -194,4 +199,13 @@ func (n *Node) takeInLate(l legacy, seedless bool) {
 	l.peers = append(l.peers, n.core.Remembered()...)
 	n.inherit(&config, l)
 	n.replaceCore(config)
+}
+
+func hasMore(stored, found gateway.Roster) bool {
+	for id := range stored.Known.Within(skipplus.WholeLine) {
+		if !found.Known.Has(id) {
+			return true
+		}
+	}
+	return false
 }

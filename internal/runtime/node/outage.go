@@ -138,6 +138,8 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 		}
 		if tick && trusted {
 			m.ledger.NoteRoster(roster.Known.Within, now)
+		} else if tick {
+			m.ledger.NoteRoster(nil, now)
 		}
 	})
 	return true

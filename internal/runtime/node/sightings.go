@@ -42,7 +42,7 @@ func (n *Node) tendSightings() {
 	var witnessed register.Witnessed
 	d := n.disk
 	n.turn(func() {
-		if d.sightings.due = false; !n.paused && d.sightings.maySave(n.now, n.core.CutOff()) {
+		if d.sightings.due = false; !n.paused && !n.Recalling() && d.sightings.maySave(n.now, n.core.CutOff()) {
 			witnessed = n.core.Witnessed()
 		} else {
 			n.noticeSighting()

@@ -37,7 +37,7 @@ func (h *head) add(e *Event, start int64) {
 		delete(h.open, id)
 	case ledger.KindDown, ledger.KindRetired, ledger.KindUnretired:
 		o, known := h.open[id]
-		if !known || e.Run != 0 && e.Run != o.run {
+		if !known || e.Run != 0 && e.Run != o.run || !o.retiredAt.IsZero() && !e.After.Before(o.retiredAt) {
 			o = openOutage{start: start, run: e.Run}
 		}
 		if o.retired = e.Kind == ledger.KindRetired; !o.retired {

@@ -33,6 +33,8 @@ type Outage struct {
 	firstGap, endGap int
 	// undated: it is known only from a retirement that release 0.6.0 has restated.
 	undated bool
+	// ranAt, if it began with the end of a retirement, is when the agent heard that the gateway had run.
+	ranAt time.Time
 }
 
 // Gap is a time for which outages may be missing. From is zero if it is not known.
@@ -57,8 +59,12 @@ type Report struct {
 	named map[fernmoor.ID]bool
 }
 
-// clockStep is the most by which a date that was witnessed follows a correction of the clock.
-const clockStep = 5 * time.Second
+const (
+	// clockStep is the most by which a date that was witnessed follows a correction of the clock.
+	clockStep = 5 * time.Second
+	// An agent that hears of a retirement later than spreadTakes was not watching then.
+	spreadTakes = 10 * time.Second
+)
 
 // NewReport is for a history that is read from its oldest event, which is then added like the rest. It lacks all that came before that was noted.
 func NewReport(oldest fernmoor.StoredEvent) *Report {
@@ -108,6 +114,9 @@ func (r *Report) darken(latest *Outage, e fernmoor.StoredEvent) *Outage {
 	}
 	e.Gateway.Ports = nil // They would take more memory than all the rest.
 	o := &Outage{Gateway: e.Gateway, Reason: e.Reason, Start: e.Date, Partitioned: e.Partitioned, firstGap: len(r.Gaps)}
+	if latest != nil && e.Kind == fernmoor.EventUnretired {
+		o.ranAt = e.Noted
+	}
 	if e.Restated {
 		o.firstGap = 0 // It began before some of them.
 		o.undated = e.Kind == fernmoor.EventRetired && e.RetiredAt.IsZero()
@@ -119,6 +128,9 @@ func (r *Report) darken(latest *Outage, e fernmoor.StoredEvent) *Outage {
 // isFollowedBy reports whether an event shows that the gateway ran after the outage began. An agent whose record was lost or restored
 // tells of the same outage again with no run, or with an earlier one.
 func (o *Outage) isFollowedBy(e fernmoor.StoredEvent) bool {
+	if o.EndedBy == fernmoor.EventRetired && !e.After.Before(o.End.Time) {
+		return true
+	}
 	if e.Gateway.Boot == o.Gateway.Boot || e.Gateway.Boot == 0 || o.Gateway.Boot == 0 {
 		return earliest(e.Date).After(o.Start.Time.Add(clockStep))
 	}
@@ -135,10 +147,10 @@ func earliest(d fernmoor.Date) time.Time {
 // retire ends an outage when that was decided, which may be long before the agent told of it.
 func (r *Report) retire(o *Outage, e fernmoor.StoredEvent) {
 	end := fernmoor.Date{Time: e.Noted, Witnessed: !e.Restated}
-	if e.Noted.Sub(e.RetiredAt) > 0 && !e.RetiredAt.IsZero() {
-		end.Witnessed = end.Witnessed && e.Noted.Sub(e.RetiredAt) < directory.NoticeWithin
-		// Another agent's clock may be behind.
-		if !e.RetiredAt.Before(earliest(o.Start)) {
+	if !e.RetiredAt.IsZero() {
+		end.Witnessed = end.Witnessed && e.Noted.Sub(e.RetiredAt) < spreadTakes
+		// Another agent's clock may be wrong.
+		if !e.RetiredAt.Before(earliest(o.Start)) && !e.RetiredAt.After(e.Noted) {
 			end.Time = e.RetiredAt
 		}
 	}
@@ -150,6 +162,11 @@ func (r *Report) retire(o *Outage, e fernmoor.StoredEvent) {
 // overBeforeItWasSeen is true where the agent first learned of a gateway as retired, or knows no date of that.
 func (o *Outage) overBeforeItWasSeen() bool {
 	return o.EndedBy == fernmoor.EventRetired && (o.undated || earliest(o.Start).IsZero() && !o.End.Time.After(o.Start.Time))
+}
+
+// wasOnlyAReturn is true where the neighbors' word that a retired gateway runs has come just before the watch saw it.
+func (o *Outage) wasOnlyAReturn() bool {
+	return o.EndedBy == fernmoor.EventUp && o.End.Time.Sub(o.ranAt) < directory.NoticeWithin
 }
 
 func (r *Report) end(o *Outage, by fernmoor.EventKind, date fernmoor.Date) {
@@ -174,7 +191,7 @@ func (r *Report) Finish(synced fernmoor.StoredEvent, since time.Time) {
 		o.Exact = o.Start.Witnessed && end.Witnessed && length >= 0 && !slices.ContainsFunc(r.Gaps[o.firstGap:o.endGap], o.liesIn)
 	}
 	r.Outages = slices.DeleteFunc(r.Outages, func(o *Outage) bool {
-		return o.EndedBy != "" && o.End.Time.Before(since) || o.overBeforeItWasSeen()
+		return o.EndedBy != "" && o.End.Time.Before(since) || o.overBeforeItWasSeen() || o.wasOnlyAReturn()
 	})
 	r.Gaps = slices.DeleteFunc(r.Gaps, func(g Gap) bool { return g.To.Before(since) })
 }

@@ -36,13 +36,10 @@ func TestEventsArePaired(t *testing.T) {
 		"down1 retired1 unretired1 up2": "3up",
 		"down1 retired1 gap0 retired1":  "1retired",
 		"down1 unlisted1":               "~1unlisted",
+		"down1 unlisted1 down1 up2":     "3up",
 		"down1 up1":                     "1up,ran",
 	} {
-		var got []string
-		for _, o := range reportOf(story, "").Outages {
-			got = append(got, fmt.Sprintf("%s%g%s%s", map[bool]string{false: "~"}[o.Exact], o.Seconds, o.EndedBy, map[bool]string{true: ",ran"}[o.KeptRunning]))
-		}
-		if strings.Join(got, " ") != want {
+		if got := lengths(reportOf(story, "")); strings.Join(got, " ") != want {
 			t.Errorf("%s: got %v, want %s", story, got, want)
 		}
 	}
@@ -66,4 +63,44 @@ func TestNamesThatLookLikeNumbersOrDatesStayText(t *testing.T) {
 			t.Errorf("%q is written as %q, want %q", name, got, want)
 		}
 	}
+}
+
+func TestAnOutageKeepsItsTrueEndWhateverIsToldOfItLater(t *testing.T) {
+	second := func(n int64) time.Time { return time.Unix(1799150400+n, 0) }
+	event := func(kind fernmoor.EventKind, boot uint32, noted int64, date fernmoor.Date) fernmoor.StoredEvent {
+		e := fernmoor.StoredEvent{Kind: kind, Noted: second(noted), Date: date}
+		if e.Gateway.Boot = boot; kind == fernmoor.EventRetired {
+			e.RetiredAt = second(102)
+		}
+		return e
+	}
+	at := func(n int64) fernmoor.Date { return fernmoor.Date{Time: second(n), Witnessed: true} }
+	between := func(from, to int64) fernmoor.Date { return fernmoor.Date{After: second(from), Time: second(to)} }
+	down, retired := event(fernmoor.EventDown, 2, 100, at(100)), event(fernmoor.EventRetired, 2, 102, at(100))
+	ran := event(fernmoor.EventUnretired, 2, 500, between(102, 500))
+	for name, c := range map[string]struct {
+		events []fernmoor.StoredEvent
+		want   string
+	}{
+		"retired, and heard of late":   {[]fernmoor.StoredEvent{down, event(fernmoor.EventRetired, 2, 500, at(100))}, "[~2retired]"},
+		"retired before it was seen":   {[]fernmoor.StoredEvent{event(fernmoor.EventRetired, 0, 500, fernmoor.Date{Time: second(500)})}, "[]"},
+		"retired, and back":            {[]fernmoor.StoredEvent{down, retired, ran, event(fernmoor.EventUp, 3, 501, at(501))}, "[2retired]"},
+		"retired, and back for a time": {[]fernmoor.StoredEvent{down, retired, ran}, "[2retired ~100]"},
+		"told again from an old file":  {[]fernmoor.StoredEvent{down, event(fernmoor.EventDown, 1, 500, between(10, 500))}, "[500]"},
+	} {
+		r := NewReport(fernmoor.StoredEvent{Kind: fernmoor.EventGap})
+		for _, e := range c.events {
+			r.Add(e)
+		}
+		if r.Finish(fernmoor.StoredEvent{Noted: second(600), Complete: true}, time.Time{}); fmt.Sprint(lengths(r)) != c.want {
+			t.Errorf("%s: got %v, want %s", name, lengths(r), c.want)
+		}
+	}
+}
+
+func lengths(r *Report) (words []string) {
+	for _, o := range r.Outages {
+		words = append(words, fmt.Sprintf("%s%g%s%s", map[bool]string{false: "~"}[o.Exact], o.Seconds, o.EndedBy, map[bool]string{true: ",ran"}[o.KeptRunning]))
+	}
+	return words
 }

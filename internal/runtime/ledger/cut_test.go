@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+)
+
+// alarm has the gateway take itself for cut off for some seconds, as it loses a neighbor.
+func (b *bench) alarm(lost skipplus.ID, reason string, seconds int) {
+	down := watch.Event{Kind: watch.Down, Reason: reason, Partitioned: true}
+	down.Gateway.ID = lost
+	b.watch.Note(down, b.now)
+	b.watch.Note(watch.Event{Kind: watch.Stale, Reason: watch.ReasonReach}, b.now)
+	b.run(seconds)
+	b.note(watch.Synced, 0)
+}
+
+func TestAnEarlierOutageLosesItsDateOnlyToACutThatMayHaveHiddenAReturn(t *testing.T) {
+	for name, test := range map[string]struct {
+		play func(b *bench)
+		want string
+	}{
+		"its neighbors were cut off": {func(b *bench) { b.note(watch.Down, 2, 4); b.run(60); b.note(watch.Up, 2, 4) }, "3 70 to 300 (first 100)"},
+		"others were":                {func(b *bench) { b.note(watch.Down, 5, 6); b.run(60); b.note(watch.Up, 5, 6) }, "3 at 100"},
+		"a brief mark":               {func(b *bench) { b.alarm(6, watch.ReasonLeft, 6) }, "3 at 100, 6 at 200"},
+		"a brief mark, and a survivor": {func(b *bench) {
+			b.alarm(6, watch.ReasonSilent, 6)
+			b.note(watch.Up, 6)
+		}, "3 70 to 246 (first 100)"},
+		"a long mark": {func(b *bench) { b.alarm(6, watch.ReasonLeft, 20) }, "3 70 to 260 (first 100), 6 170 to 260 (first 200)"},
+	} {
+		b := newBench(t, 1, 2, 3, 4, 5, 6)
+		b.run(100)
+		b.note(watch.Down, 3)
+		b.run(100)
+		test.play(b)
+		if b.run(100); b.dark() != test.want {
+			t.Errorf("%s: got %q, want %q", name, b.dark(), test.want)
+		}
+	}
+}
+
+func TestAGatewayThatRanWhenItWasLastWatchedIsListedAsRetired(t *testing.T) {
+	b := newBench(t, 1)
+	b.watch.Close(b.now)
+	table, _ := register.Table{}.With(slices.Values([]register.Entry{register.Retirement(1, register.Reversed(0), b.now.UnixMilli())}))
+	if b.Follow(table, b.now); len(slices.Collect(b.Deaths(Retired, 0, nil))) != 1 {
+		t.Error("it is not listed")
+	}
+}
