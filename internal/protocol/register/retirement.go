@@ -123,7 +123,7 @@ func Return(id skipplus.ID, version uint64, date int64) Entry {
 
 // IsReturn reports whether an entry has come from [Return].
 func IsReturn(e Entry) bool {
-	return len(e.Note) >= dateBytes && e.Note[:dateBytes] == Return(0, 0, DateOf(e)).Note
+	return !IsRetired(e.Version) && len(e.Note) >= dateBytes && e.Note[:dateBytes] == Return(0, 0, DateOf(e)).Note
 }
 
 // RunOf returns the run that [Inherited] has added, if any.

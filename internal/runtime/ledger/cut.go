@@ -61,9 +61,6 @@ func (l *Ledger) noteSurvivor(m *member, now instant) {
 		l.noteHeal(0, l.alarmEndedAt, now)
 		l.alarmEndedAt = 0
 	}
-	if l.survivors == nil {
-		l.survivors = map[skipplus.ID]gap{}
-	}
 	if m.run != 0 {
 		l.survivors[m.ID] = gap{m.at, now}
 	}

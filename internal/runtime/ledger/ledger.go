@@ -61,6 +61,8 @@ type Ledger struct {
 	// made are for [Ledger.Decisions], and setAside for [Ledger.TakeSetAside].
 	made     []register.Entry
 	setAside []SetAside
+	// returning has when the register said of each that it has run, while it is still shown as retired.
+	returning map[skipplus.ID]instant
 	// cleared are for [Ledger.TakeCleared].
 	cleared []skipplus.ID
 	// behind: that copy may lack some of the fleet's decisions.
@@ -73,7 +75,7 @@ type Ledger struct {
 
 // New returns a ledger that knows nothing.
 func New() *Ledger {
-	return &Ledger{spans: map[skipplus.Range]*span{}, epoch: rand.Uint32(), file: file{rewrite: true}}
+	return &Ledger{spans: map[skipplus.Range]*span{}, returning: map[skipplus.ID]instant{}, survivors: map[skipplus.ID]gap{}, epoch: rand.Uint32(), file: file{rewrite: true}}
 }
 
 func (l *Ledger) search(id skipplus.ID) (int, bool) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // The fleet's register says who is retired. Each member has its version there, so the ledger and its file are further copies,
 // which merge in the same way: the higher version stands.
+
+// returnShowsWithin is how soon after its neighbors a watch mostly sees a gateway run.
+const returnShowsWithin = 5 * time.Second
 
 var errRegisterFull = invalid.Errorf("the register of retirements has room for %d ids, and these would pass that", register.MaxWritten)
 
@@ -117,19 +121,42 @@ func (l *Ledger) follow(m *member, e register.Entry, now instant) {
 	case l.ranAfter(m, e):
 		l.made = append(l.made, register.Inherited(m.ID, e.Version+1, l.clock.unixMilli(m.aliveAt), 0))
 		l.setVersion(m, e.Version+1, 0, now)
+	case m.phase == retired && register.IsReturn(e):
+		l.awaitReturn(m, e, now)
 	default:
-		if l.noteSetAside(m, e); m.phase == retired && register.IsReturn(e) {
-			l.noteUnseenRun(m, now)
-		}
+		l.noteSetAside(m, e)
 		l.setVersion(m, e.Version, instant(register.DateOf(e)), now)
 	}
 }
 
-// noteUnseenRun takes in that a retired gateway has run since. If it is dark now, that is another outage.
-func (l *Ledger) noteUnseenRun(m *member, now instant) {
-	retiredAt := min(l.clock.fixed(m.retiredAt), l.clock.fixed(now))
-	if l.clock.fixed(m.aliveAt) < retiredAt {
-		m.aliveAt, m.at, m.witnessed, m.cause, m.recheckedAt = retiredAt, now, false, silent, 0
+// awaitReturn takes in the word of others that a retired gateway has run. If it still does, it has had no outage since its retirement.
+// So a watch has time to see it up first. Where none vouches, the history restates it once one does.
+func (l *Ledger) awaitReturn(m *member, e register.Entry, now instant) {
+	heardAt, heard := l.returning[m.ID]
+	switch {
+	case l.vouchedSince(skipplus.Only(m.ID)) == nil:
+		m.phase, l.chronicle.astray = dark, true
+	case !heard:
+		l.returning[m.ID] = now
+		return
+	case now.since(heardAt) < returnShowsWithin:
+		return
+	case l.clock.fixed(m.aliveAt) < l.clock.fixed(m.retiredAt):
+		m.aliveAt = min(l.clock.fixed(m.retiredAt), l.clock.fixed(now))
+		m.at, m.witnessed, m.cause, m.recheckedAt = now, false, silent, 0
+	}
+	l.setVersion(m, e.Version, 0, now)
+}
+
+func (l *Ledger) followReturns(now instant) {
+	for _, id := range slices.Sorted(maps.Keys(l.returning)) {
+		if now.since(l.returning[id]) < returnShowsWithin {
+			continue
+		}
+		if i, found := l.search(id); found {
+			l.follow(l.members[i], l.register.Get(id), now)
+		}
+		delete(l.returning, id)
 	}
 }
 

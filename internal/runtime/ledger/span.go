@@ -65,6 +65,7 @@ func (l *Ledger) Tick(now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.widenAcrossHeals(l.advance(now))
+	l.followReturns(instantOf(now))
 }
 
 func (l *Ledger) advance(t time.Time) instant {

@@ -20,7 +20,7 @@ func (l *Ledger) cutsShown(now instant) (cuts []cutOff) {
 	}
 	living := slices.DeleteFunc(slices.Clone(l.members), func(m *member) bool {
 		_, survived := l.survivors[m.ID]
-		return !m.living() || !survived && m.phase == up && m.witnessed && m.at > now.lessNotice() // It may have restarted there.
+		return !m.living() || !survived && m.phase == up && m.at > now.lessNotice() // It may have restarted there.
 	})
 	for first := 0; first < len(living); first++ {
 		silence, survived := l.survivors[living[first].ID]

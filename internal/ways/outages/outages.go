@@ -164,9 +164,9 @@ func (o *Outage) overBeforeItWasSeen() bool {
 	return o.EndedBy == fernmoor.EventRetired && (o.undated || earliest(o.Start).IsZero() && !o.End.Time.After(o.Start.Time))
 }
 
-// wasOnlyAReturn is true where the neighbors' word that a retired gateway runs has come just before the watch saw it.
+// wasOnlyAReturn is true where the neighbors' word that a retired gateway runs has come before the watch saw it.
 func (o *Outage) wasOnlyAReturn() bool {
-	return o.EndedBy == fernmoor.EventUp && o.End.Time.Sub(o.ranAt) < directory.NoticeWithin
+	return o.EndedBy == fernmoor.EventUp && !o.ranAt.IsZero() && (!o.End.Witnessed || o.End.Time.Sub(o.ranAt) < directory.NoticeWithin)
 }
 
 func (r *Report) end(o *Outage, by fernmoor.EventKind, date fernmoor.Date) {

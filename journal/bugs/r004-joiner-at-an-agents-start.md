@@ -1,0 +1,31 @@
+# A gateway that joins as an agent begins to watch can be listed as dark
+
+Status: open. It is fixed for an agent that has been watching for 30 s.
+
+## Found by
+
+The author of [the first fix](n-joiner-listed-as-dark.md).
+
+## How it showed
+
+In a test of the record. 120 joins beside a real center did not show it.
+
+## Cause
+
+A roster does not say when it learned an id.
+
+## Fix
+
+A complete list is compared with the trusted roster of 30 s before, and not of one tick before. Later ids are waited for. An agent that has just begun has no such roster.
+
+## Cost
+
+After a break in the watching, a new id keeps the list incomplete for up to 30 s.
+
+## Tried in vain
+
+Not built: waiting 30 s for every id of the first roster. The first `fernmoor outage` of any range with a dark gateway would then exit 3.
+
+## Test
+
+`TestOneThatTakesSecondsToJoinIsNotDark` in runtime/ledger passes. `TestOneThatJoinsAsTheAgentStartsIsNotDark` is marked.

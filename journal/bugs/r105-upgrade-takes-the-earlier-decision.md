@@ -1,0 +1,30 @@
+# An upgrade lost a retirement, or brought an ended one back
+
+Status: fixed. Where release 0.5.0 left no date, the gateway is dark, with a notice.
+
+## Found by
+
+A model testing what is stored.
+
+## How it showed
+
+After an upgrade, a retirement under 0.5.0 yielded to any older decision of 0.6.0. And one that a return or an operator had ended came back, so that complete lists lacked a dark gateway.
+
+## Cause
+
+The ranks of 0.5.0 were taken for versions. They are Unix times for retirements, the next free number for undoings, and counts after a rollback. Every count of 0.6.0 beat every time.
+
+## Fix
+
+Each decision of 0.5.0 enters the register with a date and a mark, and is ordered against any other by the dates. A retirement has its own.
+An undoing gets the latest date that its file allows: that of a run after its rank, or of a retirement with a higher rank, or else the file's last. A retirement that yields to one is logged.
+A decision that knowingly follows one with a later date takes a version from `beyondDates` on. No date overrules that, so a wrong clock cannot bring the old one back.
+
+## Cost
+
+A retirement is set aside if another center undid its own under 0.5.0, and was upgraded only after it. No fix exists for that. Let B retire at 0 s, and A at 10 s. B's file is the same whether it undoes at 5 s or at 20 s, since the undoing gets the rank of 2 s in both.
+What 0.6.0 has already merged wrongly stays so, unless a backup from before that upgrade is restored.
+
+## Test
+
+`TestTheLaterOfDecisionsAndRunsStandsAndEachOutageIsListedOnceOrLiesInAGap` in runtime/store, and `make rollback`.

@@ -1,0 +1,28 @@
+# The history took 251 MB with long names
+
+Status: fixed.
+
+## Found by
+
+A model testing under stress.
+
+## How it showed
+
+An event took 633 bytes with a name of 250.
+
+## Cause
+
+Each event had the whole profile, in hex.
+
+## Fix
+
+A profile of over 48 bytes is stored once, and later events have its hash. A file of 95 MB is trimmed early.
+
+## Cost
+
+Reading such an event takes a second read. Damage to the one line takes the name from that gateway's later events, until it has another. After a rollback, 0.6.0 serves them with no name.
+By arithmetic, over about 100,000 different profiles of the greatest length still pass 100 MB.
+
+## Test
+
+`TestTheLongestProfilesFitTheLimitAndOutlastTrims` in runtime/store.
