@@ -16,11 +16,12 @@ The event had no date of the retirement. And the neighbors' undoing came just be
 
 ## Fix
 
-`retired` has `retired_at`, which ends the outage. A gateway that is first known as retired has no outage. An undoing says whether a run has made it, and then the watch has 5 s to see the gateway up. If it does not, that is a new outage.
+`retired` has `retired_at`, which ends the outage. A gateway that is first known as retired has no outage. An undoing says whether a run has made it, and if that has just begun the watch has 5 s to see the gateway up. If it does not, that is a new outage.
 
 ## Cost
 
-A gateway that ran and died behind a cut is listed 5 s later. If the center was not watching when it heard of that run, or a gateway of 0.6.0 told of it, the outage still spans the retirement.
+Where the neighbors' clocks are over 5 s wrong, an `unretired` may still come just before the `up`. The command passes over that.
+If the center was not watching when it heard of that run, or a gateway of 0.6.0 told of it, the outage still spans the retirement.
 
 ## Tried in vain
 

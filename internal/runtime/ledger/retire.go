@@ -133,13 +133,15 @@ func (l *Ledger) follow(m *member, e register.Entry, now instant) {
 // So a watch has time to see it up first. Where none vouches, the history restates it once one does.
 func (l *Ledger) awaitReturn(m *member, e register.Entry, now instant) {
 	heardAt, heard := l.returning[m.ID]
+	// The watch may have yet to see a run that has just begun. By a wrong clock, none has.
+	justBegun := l.clock.time(now).Sub(time.UnixMilli(register.DateOf(e))).Abs() < returnShowsWithin && now.since(m.darkBy()) > returnShowsWithin
 	switch {
 	case l.vouchedSince(skipplus.Only(m.ID)) == nil:
 		m.phase, l.chronicle.astray = dark, true
-	case !heard:
+	case !heard && justBegun:
 		l.returning[m.ID] = now
 		return
-	case now.since(heardAt) < returnShowsWithin:
+	case heard && now.since(heardAt) < returnShowsWithin:
 		return
 	case l.clock.fixed(m.aliveAt) < l.clock.fixed(m.retiredAt):
 		m.aliveAt = min(l.clock.fixed(m.retiredAt), l.clock.fixed(now))

@@ -49,7 +49,7 @@ func TestTheLongestProfilesFitTheLimitAndOutlastTrims(t *testing.T) {
 		for _, id := range firstIDs(fleet) {
 			c.watch.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: id}, Run: 1 + run, Profile: alike.Of(profileOf(id))}, c.now)
 		}
-		if size := c.store().History.known.Size(); size > 1_000_000 {
+		if size := c.store().known.Size(); size > 1_000_000 {
 			t.Fatalf("it takes %d bytes", size)
 		}
 	}
