@@ -44,7 +44,12 @@ func (g *Gateway) wireIdentity() {
 		Parts: register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, Own: own, Certificates: &id.guard.Certificates,
 		Rekeyed: func() { g.Reconnect(g.self.Now) },
 		Revised: id.expel,
-		Met:     g.contacts.Knocks.Meet,
+		Met: func(other wire.Pointer, canRead bool) {
+			if g.contacts.Knocks.Meet(other.Address, canRead); canRead {
+				g.contacts.Introduce([]wire.Pointer{other}) // This one may only have relayed the knock.
+				g.self.RepairSoon()
+			}
+		},
 	}, g.config.Keys, g.config.Keyring)
 	id.stored, g.config.Keyring = keyring.CopyOf(g.config.Keyring.Revocations), Keyring{}
 	g.port.SetNotary(func(to netip.AddrPort, messages []byte, room int) ([]byte, *wire.Sealer) {

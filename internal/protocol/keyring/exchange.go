@@ -20,6 +20,8 @@ const (
 	// visitLasts is how long revocations are exchanged with an address under the public key.
 	visitLasts   = 15 * time.Second
 	maxStrangers = 512
+	// otherPartTries are an audit apart.
+	otherPartTries = 4
 	// leadTries are made after word of a better key, at most leadGap apart. The longest path has time for few round trips before that seals.
 	leadTries, leadGap = 8, time.Second
 )
@@ -36,6 +38,9 @@ type exchange struct {
 	// members are the last that referrals have named, the latest at referredAt.
 	members    [4]netip.AddrPort
 	referredAt base.Time
+	// otherPart is the last stranger that had other revocations, and a fleet's key.
+	otherPart      netip.AddrPort
+	otherPartTries uint8
 	// chainAt is when a long chain last went to a stranger unasked, and chainGap how long after that it next may.
 	chainAt, chainGap base.Time
 	// ahead has the addresses that have the next key and may lack the current one, with that key's id.
@@ -212,7 +217,7 @@ func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 	if r := &k.ring; r.current.Rank == lone && m.Key.Rank == lone && m.Key.ID != r.current.ID {
 		r.current.Rank = shared // or a seed would take the key of every second caller
 	}
-	if m.Key.ID == k.ring.next.ID && m.Key.Rank >= established {
+	if m.Key.ID == k.ring.next.ID && m.Key.Rank >= established || k.loan.sealerOf(m.Key.ID) != nil {
 		k.exchange.ahead.Put(from, m.Key.ID, maxStrangers) // It seals with that already.
 	}
 	own, same := k.ring.best().KeyName, m.Set == k.set.digest
@@ -221,17 +226,18 @@ func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 		k.handOut(from, m, true)
 	case !same && m.Weight > k.summary.Weight: // It has nothing to fetch from here yet.
 	case !same, k.Lenient() && m.Lenient && m.Key.ID == own.ID:
-		k.handOut(from, m, false)
+		k.handOut(from, m, k.lendsTo(m))
 	case k.Lenient() && !m.Lenient, k.fits(own) && !k.behind() && (!k.fits(m.Key) || better(own, m.Key)):
 		k.handOut(from, m, true)
 	}
 	if m.Key.ID != own.ID || !same {
-		k.Met(from, false)
+		k.meet(from, m)
 	}
 	if k.fetchRevocations(from, m); k.isOtherFile(m) {
 		k.lender = from
 	}
-	if m.Step == wire.Hello && k.fits(m.Key) && k.wants(m.Key) || k.isOtherFile(m) {
+	borrows := k.mayBorrow() && m.Key.Count > own.Count && k.loan.sealerOf(m.Key.ID) == nil
+	if m.Step == wire.Hello && (borrows || k.fits(m.Key) && k.wants(m.Key)) || k.isOtherFile(m) {
 		k.greet(from, wire.HelloBack)
 	}
 }
@@ -247,16 +253,17 @@ func (k *Keyring) fetchRevocations(from netip.AddrPort, m *wire.Keying) {
 	if e := &k.exchange; m.Set != k.set.digest && m.Weight >= k.summary.Weight {
 		e.visitors.Put(from, k.Self.Now, maxStrangers)
 		e.lead.address, e.lead.set = from, m.Set
-		k.revocations.Hear(&session.Sender{Pointer: wire.Pointer{Address: from}}, &wire.Digest{Topic: topic, Sum: m.Sum, Weight: m.Weight, Bulk: true})
+		k.hearRevocations(&session.Sender{Pointer: wire.Pointer{Address: from}}, &wire.Digest{Topic: topic, Sum: m.Sum, Weight: m.Weight, Bulk: true})
 	}
 }
 
 // onHandout takes a key only with all the revocations that it was made after. Its giver has those.
 func (k *Keyring) onHandout(from netip.AddrPort, m *wire.Keying) {
 	if k.fetchRevocations(from, m); m.Set != k.set.digest {
-		k.Met(from, false)
+		k.meet(from, m)
 	}
 	if !k.holdsAllOf(m.Set) && !k.holdsAllOf(m.Key.Set) || !k.wants(m.Key) && !k.isLender(m) {
+		k.borrow(m)
 		return
 	}
 	given, ok := k.openRing(m.Content)
@@ -269,6 +276,27 @@ func (k *Keyring) onHandout(from netip.AddrPort, m *wire.Keying) {
 		if k.takeRing(given); given.next.ID == 0 {
 			k.exchange.ahead.Put(from, best.ID, maxStrangers)
 		}
-		k.Met(from, true)
+		if best.Rank >= established && k.Self.Joined && !k.isNeighbor(from) {
+			k.Met(wire.Pointer{ID: m.Sender, Address: from}, true)
+		}
 	}
+}
+
+// meet takes in a gateway with other keys or revocations.
+func (k *Keyring) meet(from netip.AddrPort, m *wire.Keying) {
+	k.Met(wire.Pointer{Address: from}, false)
+	if e := &k.exchange; m.Set != k.set.digest && m.Key.Rank >= established && from != e.otherPart && k.Self.Joined && !k.isNeighbor(from) {
+		e.otherPart, e.otherPartTries = from, otherPartTries
+	}
+}
+
+// greetOtherPart goes on for as long as two parts take to make a key, if each had revocations of its own. No knock may cross again for a minute.
+func (k *Keyring) greetOtherPart() {
+	e := &k.exchange
+	if e.otherPartTries == 0 {
+		e.otherPart = netip.AddrPort{}
+		return
+	}
+	e.otherPartTries = min(e.otherPartTries, otherPartTries) - 1
+	k.greet(e.otherPart, wire.Hello)
 }

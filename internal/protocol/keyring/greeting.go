@@ -28,13 +28,10 @@ const (
 
 func (k *Keyring) greetAgainAfter() base.Time { return max(k.Pacer.Timeout(0), 2*k.Self.Round) }
 
-// mayGreet is false during a fetch. It would be given no key yet, and on a jammed link its greetings would leave the fetch no room.
-func (k *Keyring) mayGreet() bool { return !k.revocations.Fetching() && !k.Revoked(k.Own.Number) }
-
-// greet shows another gateway this one's certificate and key, unless that was done just now.
+// greet shows another gateway this one's certificate and key, unless that was done just now. During a fetch it can only borrow a key.
 func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 	e, now := &k.exchange, k.Self.Now
-	if !k.mayGreet() {
+	if k.Revoked(k.Own.Number) || k.revocations.Fetching() && (!k.mayBorrow() || !k.loan.asks.allows(now, loanGap, 1)) {
 		return
 	}
 	at, found := e.greeted.Get(to, maxStrangers)
@@ -89,10 +86,10 @@ func (k *Keyring) onReferral(from netip.AddrPort, m *wire.Keying) {
 	e, now := &k.exchange, k.Self.Now
 	var to netip.AddrPort
 	rest, echoes := bytes.CutPrefix(m.Content, k.private.PublicKey().Bytes()[:echoBytes])
-	if !echoes || to.UnmarshalBinary(rest) != nil || !k.lately(&e.greeted, from) || !k.mayGreet() || m.Lenient && !k.needsLender(m.Key) {
+	if !echoes || to.UnmarshalBinary(rest) != nil || !k.lately(&e.greeted, from) || k.revocations.Fetching() || m.Lenient && !k.needsLender(m.Key) {
 		return
 	}
-	k.Met(from, false)
+	k.Met(wire.Pointer{Address: from}, false)
 	switch chain := k.chain(); {
 	case !to.IsValid():
 		if e.invited.allows(now, max(followGap, k.Pacer.Takes(greetingShare*len(chain))), 1) {

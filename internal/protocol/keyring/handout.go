@@ -54,9 +54,13 @@ func (k *Keyring) sealRing(to []byte) []byte {
 
 // openRing refuses a key that claims more revocations than are held here. It might fit later, when its giver turns out to be among them.
 func (k *Keyring) openRing(sealed []byte) (ring, bool) {
-	plain, err := hpke.Open(k.private, kdf, aead, k.info(), sealed)
-	given := parseRing(k.Self.Now, plain)
-	return given, err == nil && given.current.sound() && !slices.ContainsFunc(given.all(), func(t timed) bool { return t.Count > k.set.count })
+	given := k.unsealRing(sealed)
+	return given, given.current.sound() && !slices.ContainsFunc(given.all(), func(t timed) bool { return t.Count > k.set.count })
+}
+
+func (k *Keyring) unsealRing(sealed []byte) ring {
+	plain, _ := hpke.Open(k.private, kdf, aead, k.info(), sealed) // What does not open has no keys.
+	return parseRing(k.Self.Now, plain)
 }
 
 func parseRing(now base.Time, plain []byte) (given ring) {

@@ -26,8 +26,8 @@ type Parts struct {
 	Certificates *proof.Certificates
 	// Rekeyed is told when the gateway has just become able to talk to others, and Revised when its revocations have changed.
 	Rekeyed, Revised func()
-	// Met is told of a gateway that had no key in common with this one, and whether it has by now.
-	Met func(at netip.AddrPort, canRead bool)
+	// Met is told of a gateway that had no key in common with this one, and whether it has by now. Only then is its id known.
+	Met func(other wire.Pointer, canRead bool)
 }
 
 // set sums up the revoked numbers.
@@ -55,6 +55,7 @@ type Keyring struct {
 	changedAt base.Time
 
 	ring     ring
+	loan     loan
 	stream   stream
 	exchange exchange
 	desk     desk
@@ -155,6 +156,11 @@ func (k *Keyring) Keys() (keys []wire.Key) {
 	for _, held := range k.ring.all() {
 		keys = append(keys, held.Secret)
 	}
+	for _, held := range k.loan.all() {
+		if len(keys) > 0 && !slices.Contains(keys, held.Secret) {
+			keys = append(keys, held.Secret)
+		}
+	}
 	return keys
 }
 
@@ -172,7 +178,7 @@ func (k *Keyring) changed() { k.Self.Notice(base.Event{Kind: base.EventRegisterC
 
 // Advance does what is due, and returns when it is next needed.
 func (k *Keyring) Advance() base.Time {
-	return min(k.revocations.Advance(), k.aside.Advance(), k.turnRing(), k.makeKey(), k.followLead(), k.serveFetches(), k.send())
+	return min(k.advanceRevocations(), k.aside.Advance(), k.turnRing(), k.endLoan(), k.makeKey(), k.followLead(), k.serveFetches(), k.send())
 }
 
 // Audit drops junk, and pulls the timers back into their range.
@@ -181,10 +187,12 @@ func (k *Keyring) Audit() {
 	k.aside.Audit()
 	k.changedAt, k.stream.beganAt = min(k.changedAt, k.Self.Now), min(k.stream.beganAt, k.Self.Now)
 	k.desk.audit(k.Self.Now)
+	k.loan.audit(k.Self.Now)
 	k.ring.audit(k.Self.Now)
 	k.exchange.audit(k.Self.Now)
 	k.review()
 	k.askAboutFiles()
+	k.greetOtherPart()
 }
 
 // Warnings returns the trouble that lasts as long as its cause.

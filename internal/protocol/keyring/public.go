@@ -48,11 +48,11 @@ func (k *Keyring) onExcerpt(from *session.Sender, m *wire.Excerpt) {
 // Hear takes in a message of a register, or a neighbor's offer.
 func (k *Keyring) Hear(from *session.Sender, message wire.Message) {
 	if m, ok := message.(*wire.Keying); ok && m.Step == wire.Offer {
-		if k.noteOffer(m); k.wants(m.Key) || m.Key.Count > k.set.count {
+		if k.noteOffer(m); k.wants(m.Key) || m.Key.Count > k.set.count && k.loan.sealerOf(m.Key.ID) == nil {
 			k.noteLead(from.Address, m.Key.Set)
 		}
 	}
-	if k.revocations.Hear(from, message); k.Own.Trust.Changing() {
+	if k.hearRevocations(from, message); k.Own.Trust.Changing() {
 		k.aside.Hear(from, message)
 	}
 	k.followTable()
@@ -86,10 +86,16 @@ func (k *Keyring) SealerFor(to netip.AddrPort, messages []byte) *wire.Sealer {
 	if k.ring.current.Rank == lone || (k.Self.Now-k.exchange.accompaniedAt).Abs() > lonelyAfter {
 		k.call(to)
 	}
-	if id, found := k.exchange.ahead.Get(to, maxStrangers); found && id == k.ring.next.ID && k.Port.NextHop(to) == to {
+	switch id, found := k.exchange.ahead.Get(to, maxStrangers); {
+	case !found || k.Port.NextHop(to) != to:
+		return nil
+	case id == k.ring.next.ID:
 		return k.early
+	case k.fits(k.ring.current.KeyName):
+		return nil
+	default:
+		return k.loan.sealerOf(id)
 	}
-	return nil
 }
 
 func onlyRevocations(messages []byte) bool {

@@ -177,6 +177,11 @@ func (k *Keyring) Opened(from *session.Sender) {
 	if r.next.ID != 0 && secret == r.next.Secret && !from.Via.IsValid() {
 		k.exchange.ahead.Put(from.Address, r.next.ID, maxStrangers)
 	}
+	for _, each := range [...]*lent{&k.loan.current, &k.loan.next} {
+		if each.ID != 0 && secret == each.Secret && !from.Via.IsValid() {
+			k.exchange.ahead.Put(from.Address, each.ID, maxStrangers)
+		}
+	}
 	// A key was overtaken here just as it began to seal elsewhere, where the current one is now about to end.
 	if i := slices.IndexFunc(r.former, func(t timed) bool { return t.at == base.Never && t.Secret == secret }); i >= 0 {
 		r.seal(k.Self.Now, r.former[i].Key)

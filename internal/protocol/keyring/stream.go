@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -14,13 +15,17 @@ const (
 	insistAfter = 8 * time.Second
 	// maxHad is more sets than a gateway passes through while one key spreads.
 	maxHad = 64
+	// bulk is more revocations at once than spread in the time of a key. The change of key starts over after those.
+	bulk = 128
 )
 
 // stream is what a gateway knows of revocations that keep coming. Once it insists, a key that has been overtaken still spreads and seals.
 // That is an interim key. It shuts out all who were revoked before it was made, and the next is made after it.
 type stream struct {
-	// beganAt is when the current key ceased to fit.
-	beganAt base.Time
+	// beganAt is when the current key ceased to fit, and grewAt when the set last changed.
+	beganAt, grewAt base.Time
+	// farBehind: the fetch under way is for more than bulk.
+	farBehind bool
 	// had are the digests of the last sets before this one.
 	had []uint64
 	// amidOlder: some gateway takes no interim key, as in release 0.6.0, and would be shut out by one.
@@ -37,6 +42,9 @@ func (k *Keyring) followSet(before set) {
 	if before == (set{}) || before == (set{r.current.Set, r.current.Count}) {
 		s.beganAt, s.amidOlder = now, false
 	}
+	if s.grewAt = now; s.farBehind || k.set.count > before.count+bulk {
+		s.beganAt, k.loan.until = now, now+lingerFor
+	}
 	if s.had = append(s.had[max(len(s.had)+1-maxHad, 0):], before.digest); k.set.count <= before.count {
 		s.had = nil
 	}
@@ -46,6 +54,19 @@ func (k *Keyring) followSet(before set) {
 	if !k.insists() || !k.inFleet() {
 		k.changedAt = now
 	}
+}
+
+func (k *Keyring) advanceRevocations() base.Time {
+	next := k.revocations.Advance()
+	k.stream.farBehind = k.stream.farBehind && k.revocations.Fetching()
+	return next
+}
+
+func (k *Keyring) hearRevocations(from *session.Sender, message wire.Message) {
+	if m, ok := message.(*wire.Digest); ok && m.Topic == topic && m.Weight > k.summary.Weight+bulk {
+		k.stream.farBehind = true
+	}
+	k.revocations.Hear(from, message)
 }
 
 // interim reports whether a key is on its way, and was made before the last revocations.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -132,12 +133,12 @@ func (f *revokeFlags) confirmGone(ctx context.Context, agent *client.Client, tex
 		revoked, advice = "the certificates that this folder lists are revoked", "Use the folder that has issued it, or give --serial"
 	}
 	for some := range slices.Chunk(ids, fernmoor.MaxBatch) {
-		for result, err := range agent.Lookups(ctx, fernmoor.Batch{IDs: some, Timeout: fernmoor.DefaultTimeout}) {
-			if err != nil {
-				return unsureError{fmt.Errorf("%s, but the check that the gateways are gone has failed: %w", revoked, err)}
-			}
-			if result.Err == nil {
+		for result, err := range agent.Lookups(ctx, fernmoor.Batch{IDs: some, Timeout: f.timeout}) {
+			if found := result.Err == nil || errors.Is(result.Err, fernmoor.ErrConflict); err == nil && found {
 				return fmt.Errorf("%s, but %v still runs at %v with another certificate. %s", revoked, result.ID, result.Gateway.Address, advice)
+			}
+			if err = cmp.Or(err, result.Err); !errors.Is(err, fernmoor.ErrNotFound) {
+				return unsureError{fmt.Errorf("%s, but the check that the gateways are gone has failed: %w", revoked, err)}
 			}
 		}
 	}

@@ -87,7 +87,7 @@ func TestAGatewayThatRestartsBetweenTwoRevocationsStaysIn(t *testing.T) {
 
 func TestAStreamOfRevocationsKeepsNoKeyInUse(t *testing.T) {
 	t.Parallel()
-	for _, gap := range []time.Duration{300, 1400, 8000} {
+	for gap, each := range map[time.Duration]int{300: 1, 1400: 1, 7000: 20, 8000: 1} {
 		t.Run(fmt.Sprint(gap*time.Millisecond), func(t *testing.T) {
 			f, nodes := certifiedFleet(t, 1, 30)
 			calls, firstSeen := f.load(nodes[1:], 100*time.Second), map[wire.Key]time.Duration{}
@@ -98,7 +98,7 @@ func TestAStreamOfRevocationsKeepsNoKeyInUse(t *testing.T) {
 					nodes[0].SetDisk(nil)
 					nodes[0].Start(nodes[1].Address())
 				}
-				f.revokeOthers(nodes[1+i*7%(len(nodes)-1)], 1)
+				f.revokeOthers(nodes[1+i*7%(len(nodes)-1)], each)
 				f.RunFor(gap * time.Millisecond)
 			}
 			if !isJoined(nodes[0]) {
@@ -135,7 +135,7 @@ func TestAHealGoesOnAsSoonAsTheKeyHasCome(t *testing.T) {
 			if heal(); !holdsID(site[1], site[0].ID()) {
 				t.Fatal("the site has fallen apart")
 			}
-			f.mustAll(site[1:], f.Now(), repairLimit, "a knock has crossed", func(n *Node) bool { table, _ := n.Keyring(); return table.Summary().Len >= 2 })
+			f.mustAll(site[1:], f.Now(), 5*time.Minute, "a knock has crossed", func(n *Node) bool { table, _ := n.Keyring(); return table.Summary().Len >= 2 })
 			f.mustAll(site[1:], f.Now(), limit, "it has met the fleet", func(n *Node) bool { return len(n.Status().Neighbors) > 1 })
 		})
 	}
@@ -197,5 +197,30 @@ func TestStrangersCannotKeepTheNextKeyFromAGateway(t *testing.T) {
 	}
 	if slices.Equal(keysOf(victim), []wire.Key{old}) {
 		t.Error("it has only the old key")
+	}
+}
+
+// The fleet sealed with a key that they could not get before they had fetched all.
+func TestGatewaysStayInWhileTheyFetchManyRevocations(t *testing.T) {
+	t.Parallel()
+	for _, slow := range []int{2, 11} {
+		t.Run(fmt.Sprint(slow, " are slow"), func(t *testing.T) {
+			t.Parallel()
+			f := fleet{NewWorld(Settings{Seed: 1, Certificates: true}), t}
+			for i := range 12 {
+				radio := FieldLink
+				if i >= 12-slow {
+					radio.KbitS = 64
+				}
+				f.Add(skipplus.ID((i+1)*idSpacing), radio)
+			}
+			nodes := f.Nodes()
+			f.must(f.Converge(nodes))
+			f.RunFor(time.Minute)
+			calls := f.load(nodes, 4*time.Minute)
+			f.revokeOthers(nodes[0], 3000)
+			f.mustNeverGet(search.NotFound, f.finish(calls))
+			f.mustAll(nodes, f.Now(), 15*time.Minute, "it has one key", func(n *Node) bool { return slices.Equal(keysOf(n), keysOf(nodes[0])[:1]) })
+		})
 	}
 }
