@@ -23,7 +23,11 @@ A decision that knowingly follows one with a later date takes a version from `be
 ## Cost
 
 A retirement is set aside if another center undid its own under 0.5.0, and was upgraded only after it. No fix exists for that. Let B retire at 0 s, and A at 10 s. B's file is the same whether it undoes at 5 s or at 20 s, since the undoing gets the rank of 2 s in both.
-What 0.6.0 has already merged wrongly stays so, unless a backup from before that upgrade is restored.
+What 0.6.0 has already merged wrongly stays so. A retirement is also set aside if 0.5.0 made it on a restored file that is older than the undoing in the same folder.
+
+## Tried in vain
+
+Going by the dates for a backup's retirements too. With wrong clocks, 9 of 2,003 plays of `make rollback` then failed. And without a mark on the undoings that the register has, they passed for new ones after a rollback.
 
 ## Test
 

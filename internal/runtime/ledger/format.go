@@ -44,6 +44,8 @@ const (
 	sumBytes    = 2*crc32.Size + 1
 	bootBits    = 32
 	msPerSecond = 1000
+	// sharedMark is added to the rank of an undoing that the register has. Release 0.5.0 keeps it, so that does not pass for one of its own after a rollback.
+	sharedMark = 2
 )
 
 func header(records int) []byte { return appendSum(fmt.Appendf(nil, headerFormat, records), 0) }
@@ -57,9 +59,10 @@ func appendSum(text []byte, start int) []byte {
 
 // encoder avoids fmt for gateways, which would keep the ledger locked several times as long.
 type encoder struct {
-	clock   clock
-	network uint32
-	text    []byte
+	clock    clock
+	network  uint32
+	register register.Table
+	text     []byte
 	// records counts those of the whole file, and start is where the one under way begins.
 	records, start int
 }
@@ -122,7 +125,9 @@ func (e *encoder) member(m *member) {
 	case m.phase == retired:
 		tag, retiredAt = uint32(m.version-1), m.retiredAt
 	case m.version != 0 && !register.IsRetired(m.version):
-		retiredAt = -instant(m.version-2) * msPerSecond
+		if retiredAt = -instant(m.version-2) * msPerSecond; e.register.Get(m.ID).Version >= m.version {
+			retiredAt -= sharedMark
+		}
 	}
 	e.seal(tag, max(m.recheckedAt, m.unsettledUntil), retiredAt)
 }
@@ -149,6 +154,8 @@ type decoder struct {
 	rank uint32
 	// presumed: release 0.5.0 found the gateway not retired at its own upgrade.
 	presumed bool
+	// shared: its undoing has the mark.
+	shared bool
 }
 
 func (d *decoder) word() (word string) {
@@ -204,6 +211,9 @@ func (d *decoder) member(last alike.Text) (m member) {
 	if len(d.fields) > 0 {
 		if m.recheckedAt = d.instant(); m.phase != retired {
 			rank := -d.number()
+			if d.shared = rank%(2*msPerSecond) == sharedMark; d.shared {
+				rank -= sharedMark
+			}
 			m.version, d.presumed = endedVersion(rank), rank%(2*msPerSecond) == 1
 		} else if m.retiredAt = d.instant(); d.rank != 0 {
 			m.version = uint64(d.rank) + 1

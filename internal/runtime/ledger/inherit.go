@@ -24,21 +24,30 @@ func (r *loader) inherit(known register.Table, modified time.Time, standing bool
 	if standing {
 		madeBy = min(madeBy, noted+maxRangePause.Milliseconds()) // Copying may have changed the file's own time.
 	}
+	shared, _ := register.Table{}.With(slices.Values(r.shared))
 	for _, m := range r.ranked {
-		held := known.Get(m.ID)
-		date := l.clock.unixMilli(m.retiredAt)
-		switch isBackup := m.version < held.Version; {
+		held, date := known.Get(m.ID), l.clock.unixMilli(m.retiredAt)
+		// A file that lacks what its folder's register has is a backup, or has come of one.
+		fromBackup := m.version <= held.Version
+		switch {
+		case shared.Get(m.ID).Version == m.version:
+			continue
 		case m.phase == retired:
 			madeBy = min(madeBy, cmp.Or(date, madeBy))
-		case isBackup:
+		case fromBackup:
 			date = l.undoneBy(m, min(madeBy, noted))
 		default:
 			date = l.undoneBy(m, madeBy)
 		}
-		if e := register.Inherited(m.ID, m.version, date, m.run); e.Version > held.Version {
+		switch e := register.Inherited(m.ID, m.version, date, m.run); {
+		case !fromBackup:
 			entries = append(entries, register.Following(held, e)) // This folder had that one before its rollback.
-		} else if e.Version < held.Version && register.Settled(held, e) != held {
+		case e.Version == held.Version || register.Settled(held, e) == held:
+		case m.phase != retired:
 			entries = append(entries, register.Settled(held, e))
+		case !register.IsRetired(held.Version):
+			// A step of the clock makes a backup's retirement seem later than its own undoing.
+			l.setAside = append(l.setAside, SetAside{m.ID, l.clock.time(m.retiredAt)})
 		}
 	}
 	slices.SortFunc(entries, func(a, b register.Entry) int { return cmp.Compare(a.Key, b.Key) })
@@ -50,7 +59,7 @@ func (r *loader) inherit(known register.Table, modified time.Time, standing bool
 func (l *Ledger) undoneBy(m *member, madeBy int64) int64 {
 	ran := l.clock.unixMilli(l.ranAt(m))
 	if ranked := register.RankDate(m.version); ranked == 0 || ran < ranked {
-		return max(madeBy, ran)
+		return max(madeBy, ran, ranked)
 	}
 	if m.phase == dark && m.witnessed {
 		return l.clock.unixMilli(m.at)

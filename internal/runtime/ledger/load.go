@@ -40,6 +40,8 @@ type loader struct {
 	topRank uint64
 	// ranked are the members about which it had a decision.
 	ranked []*member
+	// shared are undoings that it has only carried along.
+	shared []register.Entry
 	// cleared are for [Ledger.TakeCleared].
 	cleared []skipplus.ID
 	// bytes have been read, and the last sound record ends at end.
@@ -109,7 +111,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	defer l.mu.Unlock()
 	defer l.followLoad(now)
 	defer l.takeInherited(inherited, now)
-	l.cleared = append(l.cleared, r.cleared...)
+	l.cleared, l.setAside = append(l.cleared, r.cleared...), append(l.setAside, r.ledger.setAside...)
 	if !l.empty() {
 		if r.widened {
 			r.ledger.yieldTo(l)
@@ -254,7 +256,9 @@ func (r *loader) apply(d *decoder) bool {
 	switch d.word() {
 	case "gateway":
 		if m := d.member(r.lastProfile); d.sound() {
-			r.lastProfile = m.profile
+			if r.lastProfile = m.profile; d.shared {
+				r.shared = append(r.shared, register.Entry{Key: m.ID, Version: m.version})
+			}
 			if *l.member(m.ID, r.now) = m; d.presumed && m.run != 0 {
 				r.cleared = append(r.cleared, m.ID)
 			}

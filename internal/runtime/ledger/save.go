@@ -143,7 +143,7 @@ func (l *Ledger) outgrown() bool {
 func (l *Ledger) newSave(whole bool) *save {
 	f := &l.file
 	s := &save{ledger: l, whole: whole, from: f.serial, upTo: l.serial, spans: map[skipplus.Range]span{}}
-	s.clock, s.network = l.clock, l.network
+	s.clock, s.network, s.register = l.clock, l.network, l.register
 	if whole {
 		s.text = header(0)
 	} else {

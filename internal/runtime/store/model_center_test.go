@@ -197,6 +197,7 @@ func (c *center) rank(id skipplus.ID, retire bool) {
 	}
 	decided, _ := register.Table{}.With(slices.Values([]register.Entry{register.Retirement(id, c.ranks[id], c.now().UnixMilli())}))
 	c.ledger.Follow(decided, c.now())
+	c.ledger.Follow(register.Table{}, c.now())
 }
 
 // storeTopRank adds the record by which a file of that release is known.
