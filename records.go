@@ -39,7 +39,7 @@ func (g *Gateway) Records(ctx context.Context, r Range, limit int, tags ...strin
 			next, left, err = reached, 0, nil
 		}
 		page.Next, page.Partitioned = next, l.caveats.Partitioned
-		if addRecords(&page, lines, tags); next == nil {
+		if addRecords(&page, lines, tags, min(left, DefaultLimit)); next == nil {
 			return page, err
 		}
 		r.From = *next
@@ -47,13 +47,16 @@ func (g *Gateway) Records(ctx context.Context, r Range, limit int, tags ...strin
 	return page, nil
 }
 
-// addRecords moves the lines before a page's end into it.
-func addRecords(page *PageOf[Record], lines map[ID]Line, tags []string) {
+// addRecords moves the lines before a page's end into it. One that was refused has no end, and more than its limit may have answered.
+func addRecords(page *PageOf[Record], lines map[ID]Line, tags []string, limit int) {
 	for _, id := range slices.Sorted(maps.Keys(lines)) {
-		if page.Next != nil && id >= *page.Next {
+		line := lines[id]
+		if line.State == StateUp {
+			limit--
+		}
+		if limit < 0 || page.Next != nil && id >= *page.Next {
 			return
 		}
-		line := lines[id]
 		delete(lines, id)
 		if page.Conflict = append(page.Conflict, line.Conflict...); line.State == StateDown {
 			page.Silent = append(page.Silent, line.Gateway.Peer)

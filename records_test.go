@@ -33,7 +33,7 @@ func TestAPageOfRecordsHasTheMarksOfItsLookups(t *testing.T) {
 	l, lines, err := lookedUp(3, search.Answer{Outcome: search.Found}, search.Answer{Outcome: search.NotFound, Partitioned: true},
 		search.Answer{Outcome: search.Found, Conflict: []wire.Pointer{{ID: 3}, {ID: 3}}})
 	var page PageOf[Record]
-	if addRecords(&page, lines, nil); err != nil || len(page.Gateways) != 2 || !l.caveats.Partitioned ||
+	if addRecords(&page, lines, nil, 3); err != nil || len(page.Gateways) != 2 || !l.caveats.Partitioned ||
 		!slices.Equal(page.Silent, []Peer{{ID: 2}}) || !slices.Equal(page.Conflict, []Peer{{ID: 3}, {ID: 3}}) {
 		t.Errorf("got %+v, %v", page, err)
 	}
@@ -54,5 +54,14 @@ func TestOnlyAPageLongerThanAFeederEndsWhereItsProfilesDo(t *testing.T) {
 		if next := l.firstUndescribed(); err == nil || (next != nil) != test.ends || test.ends && *next != 2 {
 			t.Errorf("%+v: got %v, %v", test, next, err)
 		}
+	}
+}
+
+func TestARefusedPageOfRecordsKeepsToItsLimit(t *testing.T) {
+	found := search.Answer{Outcome: search.Found}
+	_, lines, _ := lookedUp(3, found, found, found)
+	var page PageOf[Record]
+	if addRecords(&page, lines, nil, 1); len(page.Gateways) != 1 || page.Gateways[0].ID != 1 {
+		t.Errorf("got %+v", page)
 	}
 }

@@ -13,6 +13,7 @@ type silentSeeds bool
 
 func (s silentSeeds) MostSeedsSilent() bool    { return bool(s) }
 func (silentSeeds) Adrift() bool               { return false }
+func (silentSeeds) SilentTie() base.Tie        { return base.Tie{} }
 func (silentSeeds) FoundedApart() bool         { return false }
 func (silentSeeds) RetrySilentSeeds(base.Time) {}
 

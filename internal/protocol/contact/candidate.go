@@ -31,9 +31,9 @@ type candidate struct {
 	handoff uint32
 	// via is the hub that passed it on. For a lost peer it is the other address that it last answered from, and for a twin, who told of it.
 	via netip.AddrPort
-	// boot is that of the run which echoed as a rival, at echoedAt.
-	boot     uint64
-	echoedAt base.Time
+	// boot is that of the run which echoed as a rival, at echoedAt. holderBoot is that of the neighbor which had its id by then, if any.
+	boot, holderBoot uint64
+	echoedAt         base.Time
 	// If it has waited for a gateway that its id is known at, that ends at waitsUntil.
 	waited     bool
 	waitsUntil base.Time

@@ -92,3 +92,25 @@ func TestANewRunThatAnswersTheOldOnesProbesFromAnotherAddressIsNoRival(t *testin
 		}
 	}
 }
+
+func TestARivalOfAnEarlierRunIsNoTwinOfTheNext(t *testing.T) {
+	f, holder, second := newFixture(), coretest.Peer(20), wire.Pointer{ID: 20, Address: coretest.Peer(21).Address}
+	f.befriend(holder)
+	f.claim(second)
+	f.sent = func(_ netip.AddrPort, message wire.Message) {
+		if m, ok := message.(*wire.Twin); ok && m.Witnessed {
+			t.Fatal("a run that may have ended is called a twin")
+		}
+	}
+	// The third run calls before it is probed, so its first echo is no news.
+	third := f.sender(holder)
+	third.Boot += 1000
+	f.Table.Neighbors.At(holder).Boot = third.Boot
+	for range 2 {
+		var probe wire.Sync
+		f.Detector.Try(f.Table.Neighbors.At(holder), &probe)
+		f.Exchange.OnSync(third, &wire.Sync{Echo: probe.Nonce, Wanted: true})
+		f.Self.RepairSoon()
+		f.run(50 * time.Millisecond)
+	}
+}

@@ -43,7 +43,7 @@ func (tw *Twin) witness(n *overlay.Neighbor, boot uint64, askedAt base.Time) {
 		case other.ID != n.ID || other.state != rival:
 		case other.boot == boot:
 			tw.candidates.giveUp(other) // one gateway with two addresses
-		case n.Boot != boot:
+		case other.holderBoot != boot:
 			other.on(contested) // this run may have begun after the rival's ended, so that one must echo again
 			other.dueAt, tw.candidates.changed = tw.self.Now, true
 		case askedAt < other.echoedAt:
@@ -72,6 +72,10 @@ func (tw *Twin) putOff(from *session.Sender, owed duty, until base.Time) *candid
 	k := tw.candidates.insert(from.Pointer, owed)
 	k.on(echoedAsRival)
 	k.alive, k.boot, k.echoedAt, k.dueAt = true, from.Boot, tw.self.Now, until
+	k.holderBoot = 0
+	if holder := tw.table.Neighbors.Find(from.ID); holder != nil {
+		k.holderBoot = holder.Boot
+	}
 	return k
 }
 

@@ -45,6 +45,8 @@ type Config struct {
 	Advertise netip.AddrPort
 	// Machine, if set, says which addresses may be the gateway's. Without it, any peer is believed.
 	Machine session.Machine
+	// Housemates are all the gateways of this process, in id order, if it has several. Hearing those is no sign of a working link.
+	Housemates []skipplus.ID
 	// Steady says that the machine keeps its next hop's link-layer address through a lost carrier, and that the driver confirms it, or that it needs none.
 	// Verdicts on this gateway then allow nothing for ARP at its end.
 	Steady bool

@@ -72,4 +72,5 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	h.tenure.Accompany(n)
 	h.retirements.Accompany(n)
 	h.identity.accompany(n)
+	h.merge.Accompany(n)
 }

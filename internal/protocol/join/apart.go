@@ -19,8 +19,6 @@ type apartness struct {
 	heard bool
 	// source is the last of those. Its word outlasts its run, or the others would meanwhile take the site for the whole fleet.
 	source base.Checked[skipplus.ID]
-	// site is how many this gateway reached when the source was last a neighbor.
-	site int
 }
 
 // hear takes in a neighbor's word. One that is joining cannot yet tell that it no longer holds.
@@ -42,14 +40,10 @@ func (a *apartness) forget(id skipplus.ID) {
 }
 
 // review tells the neighbors of any change. A founder speaks before it is acknowledged, since the others count as soon as they are.
-func (a *apartness) review(j *Join, reached func() int) {
+func (a *apartness) review(j *Join) {
 	f, knocks := &j.founding, &j.Contacts.Knocks
-	switch {
-	case f.counted || !a.source.Held():
-	case j.Table.Neighbors.Find(a.source.Get()) != nil:
-		a.site = max(a.site, reached())
-	case reached() >= 2*a.site:
-		a.forget(a.source.Get()) // the site has met its fleet, and the source may never return to say so
+	if f.drift.intact() && f.drift.Turn >= wire.LastTurn {
+		a.source = base.Checked[skipplus.ID]{} // the site has met its fleet, and the source may never return to say so
 	}
 	founder := !f.metFleet && j.Self.Now >= f.beganAt+safety.StrandedAfter
 	member := j.Self.Joined && (!f.metFleet || a.heard || !knocks.Novice())

@@ -29,6 +29,8 @@ type Parts struct {
 	Fleet    Fleet
 	// Uncounted: an earlier run was acknowledged, and never counted its fleet. So it may have given up its seeds.
 	Uncounted bool
+	// Tie is what that run knew of a gateway whose seeds are silent.
+	Tie base.Tie
 }
 
 // Join is a gateway's way to acknowledgement, and what it knows of how its fleet was founded.
@@ -54,6 +56,7 @@ func New(parts Parts) Join {
 	now := parts.Self.Now
 	waiting := founding{restedAt: base.Never, stirredAt: base.LongAgo, stranded: word{told: now}, beganAt: now}
 	waiting.gaveUp.Set(parts.Uncounted)
+	waiting.recall(parts.Tie)
 	return Join{Parts: parts, founding: waiting}
 }
 

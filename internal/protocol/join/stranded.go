@@ -92,12 +92,12 @@ func (j *Join) HeldBySeed() bool {
 }
 
 // ReviewApart notes whether this gateway's fleet was founded without a seed, behind which the real one may run.
-func (j *Join) ReviewApart(counted bool, reached func() int) {
+func (j *Join) ReviewApart(counted bool) {
 	f := &j.founding
 	// A newcomer's size, stated or from another's disk, must not keep it from giving its seeds up.
 	f.counted = counted && (j.Self.Joined || !j.Contacts.Knocks.Novice())
 	f.drift.review(j, f.gaveUp.Get())
-	f.apart.review(j, reached)
+	f.apart.review(j)
 }
 
 // FoundedApart reports whether this gateway, or one within two hops, says so.

@@ -25,7 +25,8 @@ import (
 const (
 	// A fleet of up to maxNamed is named in full, and a larger one by a sample.
 	maxNamed, sampled = 32, 8
-	maxDoubts         = 8
+	// maxDoubts are kept apart. Any more become one wide doubt.
+	maxDoubts = 64
 	// fanOut is how many neighbors are told, besides the two adjacent ones, who see to it that nobody is missed.
 	fanOut = 6
 	// sinceRevision is the first wire revision that knows the word.
@@ -49,68 +50,8 @@ type Parts struct {
 type Merge struct {
 	Parts
 	doubts []doubt
-}
-
-// doubt is word of one other fleet.
-type doubt struct {
-	// word is passed on as it came, since others' rosters may lack more of it.
-	word wire.Fleet
-	// wide: any id between the first and the last may be of that fleet, and not only those named.
-	wide bool
-	// listed says which ids the roster had. foreign: at least half of those named were new to it.
-	listed  func(skipplus.ID) bool
-	foreign bool
-	// The doubt ends at until. It ended at toldUntil when the neighbors were last told.
-	began, until, toldUntil base.Time
-	// heardUntil is when that fleet is forgotten, unless it calls again.
-	heardUntil base.Checked[base.Time]
-}
-
-// known reports whether an id is answered for as ever. A member of a fleet that is mostly new may once have been of this one, which takes it for dead.
-func (d *doubt) known(id skipplus.ID) bool {
-	return d.listed(id) && (!d.foreign || !slices.Contains(d.word.IDs, id))
-}
-
-// leftOut reports whether a range may have a gateway of that fleet, other than those who are listed.
-func (d *doubt) leftOut(ids skipplus.Range, listed []wire.Pointer) bool {
-	missing := func(id skipplus.ID) bool {
-		return ids.Contains(id) && !slices.ContainsFunc(listed, func(p wire.Pointer) bool { return p.ID == id }) && !d.known(id)
-	}
-	if named := d.word.IDs; d.wide && len(named) > 0 {
-		return ids.From <= named[len(named)-1] && named[0] <= ids.To && (ids.From < ids.To || missing(ids.From))
-	}
-	return slices.ContainsFunc(d.word.IDs, missing)
-}
-
-// LeftOut reports whether an answer that lists only these gateways for a range may be leaving out one of another fleet.
-func (m *Merge) LeftOut(ids skipplus.Range, listed []wire.Pointer) bool {
-	return m.find(m.holds, ids, listed) != nil
-}
-
-// Apart is LeftOut for a fleet that has been heard, and has not merged with this one. Such an answer is given, with the mark of a partition.
-func (m *Merge) Apart(ids skipplus.Range, listed []wire.Pointer) bool {
-	// A sample stands for whole stretches, and the large side of a split owes no mark there.
-	owed := func(d *doubt) bool { return m.unmerged(d) && (!d.wide || int(d.word.Size) >= m.Self.Listed) }
-	return m.find(owed, ids, listed) != nil && !m.Roster.Merging()
-}
-
-// unmerged reports whether a fleet has lately been heard, and the roster has yet to gain its ids.
-func (m *Merge) unmerged(d *doubt) bool {
-	return d.listed != nil && m.Self.Now < d.heardUntil.Get() && slices.ContainsFunc(d.word.IDs, m.Roster.Lacks)
-}
-
-func (m *Merge) find(counts func(*doubt) bool, ids skipplus.Range, listed []wire.Pointer) *doubt {
-	for i := range m.doubts {
-		if d := &m.doubts[i]; counts(d) && d.leftOut(ids, listed) {
-			return d
-		}
-	}
-	return nil
-}
-
-func (m *Merge) holds(d *doubt) bool {
-	now := m.Self.Now
-	return d.listed != nil && d.began <= now && now < min(d.until, d.began+safety.LongestMerge)
+	// inherited is what the neighbors had heard when this gateway joined.
+	inherited doubt
 }
 
 // lasts is how long a doubt outlasts a meeting. One that names all its gateways holds up no answer once they are found, so it allows for a fade too.
@@ -149,20 +90,20 @@ func (m *Merge) ownFleet(ask bool) *wire.Fleet {
 // OnFleet takes in a member's word of its own fleet, or a neighbor's of another.
 func (m *Merge) OnFleet(from *session.Sender, word *wire.Fleet) {
 	m.hear(wire.Fleet{IDs: word.IDs[:min(len(word.IDs), maxNamed)], More: word.More, Size: word.Size}, word.Lasts.Duration(), from.Address)
-	if word.Ask && m.Self.Joined && m.LeftOut(skipplus.Only(from.ID), nil) {
+	if word.Ask && m.Self.Joined && m.about(m.holds, from.ID) != nil {
 		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(false))
 	}
 }
 
 // OnStranger follows the Sync of an acknowledged gateway that is no neighbor. One of another fleet that is to become one shows that the merge is still going on.
 func (m *Merge) OnStranger(from *session.Sender) {
-	if d := m.find(m.holds, skipplus.Only(from.ID), nil); d != nil {
+	if d := m.about(m.holds, from.ID); d != nil {
 		if m.Table.Rule().Wants(from.ID, m.Self.BitsOf(from.ID)) {
 			m.renew(d, m.lasts(d.word.More), from.Address)
 		}
 	} else if m.Self.Joined && m.Roster.Lacks(from.ID) {
 		word := wire.Fleet{IDs: []skipplus.ID{from.ID}}
-		if d := m.find(m.unmerged, skipplus.Only(from.ID), nil); d != nil && !d.wide {
+		if d := m.about(m.unmerged, from.ID); d != nil && !d.wide {
 			word = d.word // a wide one would hold all ranges again, while a long roster is on its way
 		}
 		m.hear(word, 0, from.Address)
@@ -181,27 +122,39 @@ func (m *Merge) Added(n *overlay.Neighbor) {
 
 // hear begins a doubt if the word names gateways that are news, and renews the one that it has begun before. lasts is zero for a member's own word.
 func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
-	i := slices.IndexFunc(m.doubts, func(d doubt) bool {
-		return d.listed != nil && d.word.More == word.More && slices.Equal(d.word.IDs, word.IDs)
-	})
-	if i >= 0 && m.Self.Now > m.doubts[i].until+safety.LongestRoundTrip {
+	now, firstAt := m.Self.Now, m.Self.Now
+	if i := slices.IndexFunc(m.doubts, func(d doubt) bool { return d.isOf(word) }); i >= 0 {
+		d := &m.doubts[i]
+		if isOverflow(word) {
+			d.widen(word)
+			word = d.word
+		}
+		if now <= d.until+safety.LongestRoundTrip {
+			m.renew(d, cmp.Or(lasts, m.lasts(word.More)), from)
+			return
+		}
+		if m.unmerged(d) {
+			firstAt = d.firstAt
+		}
 		m.doubts = slices.Delete(m.doubts, i, i+1) // a new call, and no echo of the last
-	} else if i >= 0 {
-		m.renew(&m.doubts[i], cmp.Or(lasts, m.lasts(word.More)), from)
-		return
 	}
 	lacked := slices.DeleteFunc(slices.Clone(word.IDs), func(id skipplus.ID) bool { return !m.lacks(id) })
-	if !slices.ContainsFunc(lacked, func(id skipplus.ID) bool { return !m.LeftOut(skipplus.Only(id), nil) }) {
+	if len(m.doubts) >= maxDoubts {
+		m.Audit()
+	}
+	full := len(m.doubts) >= maxDoubts && !isOverflow(word)
+	standsForIt := func(d *doubt) bool { return d.mayStandFor(word) && (m.holds(d) || full && m.unmerged(d)) }
+	if firstAt == now && !slices.ContainsFunc(lacked, func(id skipplus.ID) bool { return m.about(standsForIt, id) == nil }) {
 		return
 	}
-	if len(m.doubts) >= maxDoubts {
-		slices.SortStableFunc(m.doubts, func(a, b doubt) int { return cmp.Compare(b.until, a.until) })
-		m.doubts = m.doubts[:maxDoubts-1]
+	if full {
+		m.hear(wire.Fleet{IDs: ends(lacked), More: true}, lasts, from)
+		return
 	}
 	word.IDs = slices.Clone(word.IDs)
 	m.doubts = append(m.doubts, doubt{
-		word: word, wide: word.More && 2*len(lacked) > len(word.IDs), listed: m.Roster.Saved().Known.Has, foreign: 2*len(lacked) >= len(word.IDs),
-		began: m.Self.Now, until: base.LongAgo, toldUntil: base.LongAgo,
+		word: word, wide: isOverflow(word) || word.More && 2*len(lacked) > len(word.IDs), listed: m.Roster.Saved().Known.Has, foreign: 2*len(lacked) >= len(word.IDs),
+		firstAt: firstAt, began: now, until: base.LongAgo, toldUntil: base.LongAgo,
 	})
 	// The first datagram is not yet a meeting. Its answer may be lost in a fade, and a seed is knocked on slowly.
 	m.renew(&m.doubts[len(m.doubts)-1], cmp.Or(lasts, m.lasts(false)), from)
@@ -244,6 +197,6 @@ func (m *Merge) tell(n *overlay.Neighbor, d *doubt) {
 func (m *Merge) Audit() {
 	now := m.Self.Now
 	m.doubts = append([]doubt(nil), slices.DeleteFunc(m.doubts, func(d doubt) bool {
-		return d.listed == nil || d.began > now || d.until <= now && !m.unmerged(&d) || max(d.until, d.toldUntil) > now+safety.LongestMerge
+		return d.listed == nil || max(d.firstAt, d.began) > now || d.until <= now && !m.unmerged(&d) || max(d.until, d.toldUntil) > now+safety.LongestMerge
 	})...)
 }

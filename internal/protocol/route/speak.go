@@ -49,7 +49,10 @@ func (r *Router) speak(q *wire.Query) {
 		}
 	}
 	// Junk stays among the lost peers for ever. An origin that has no roster yet would take each for one of the dead, and call it.
-	lost := slices.DeleteFunc(r.Contacts.Knocks.LostWithin(m.Range), func(p wire.Pointer) bool { return r.Roster.Lacks(p.ID) })
+	lost := slices.DeleteFunc(r.Contacts.Knocks.LostWithin(m.Range), func(p wire.Pointer) bool {
+		last, _ := r.Contacts.Knocks.LastLost(p.ID)
+		return p != last || r.Roster.Lacks(p.ID)
+	})
 	m.Silent = wire.Fitting(lost, ListBytes/8)
 	if m.Collectors = r.collectors(q, len(m.Near)); m.Collectors > 0 && r.Pacer.Slowed() {
 		m.Due = wire.SpanOf(r.Pacer.Takes(maxCollectors)) // so that its link carries the calls of as many as there can be
@@ -77,10 +80,10 @@ func (r *Router) membersNear(ids skipplus.Range, room int) (members []wire.Point
 	}
 	slices.SortFunc(members, func(a, b wire.Pointer) int { return cmp.Compare(a.ID, b.ID) })
 	for len(wire.Fitting(members, room)) < len(members) {
-		if members[len(members)/2].ID < r.Self.ID {
-			members = members[2:]
+		if drop := min(2, len(members)); members[len(members)/2].ID < r.Self.ID {
+			members = members[drop:]
 		} else {
-			members = members[:len(members)-2]
+			members = members[:len(members)-drop]
 		}
 	}
 	return members

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/merge"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -64,8 +64,8 @@ func (h hearer) believes(s *search, m *wire.Report) bool {
 }
 
 // awaitsMerge reports whether an answer must wait for such gateways.
-func (sv server) awaitsMerge(s *search, part skipplus.Range, living []wire.Pointer) bool {
-	if o := &s.opinion; s.role == origin && o.againAt == base.Never && sv.View.Merge.LeftOut(part, living) {
+func (sv server) awaitsMerge(s *search, verdict merge.Verdict) bool {
+	if o := &s.opinion; s.role == origin && o.againAt == base.Never && verdict == merge.Withheld {
 		o.againAt = sv.Self.Now + min(max(mergePause, sv.Pacer.Takes(base.DefaultBudget)), longestMergePause)
 	}
 	return s.opinion.againAt != base.Never

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/merge"
 	"fernmoor.example/fernmoor/internal/protocol/route"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -118,9 +119,9 @@ func (st streamer) addUnheard(s *search, w *waiter, news *Answer) {
 		if e.aliveAt >= w.since || w.told[e.ID] >= toldDown || e.unexpected {
 			continue
 		}
-		if !open[e.ID] && mayDeny && !st.View.Merge.LeftOut(skipplus.Only(e.ID), nil) {
+		if verdict := st.View.Merge.Judge(skipplus.Only(e.ID), merge.Nobody); !open[e.ID] && mayDeny && verdict != merge.Withheld {
 			w.told[e.ID], news.Silent = toldDown, append(news.Silent, s.lastSeen(e))
-			news.Partitioned = news.Partitioned || st.View.Merge.Apart(skipplus.Only(e.ID), nil)
+			news.Partitioned = news.Partitioned || verdict == merge.Marked
 		} else if w.told[e.ID] == toldNothing {
 			w.told[e.ID], news.Waiting = toldWaiting, append(news.Waiting, s.lastSeen(e))
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/merge"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -22,7 +23,9 @@ type client struct {
 	// doubtedAt is when its list came into doubt, or never.
 	doubtedAt     base.Time
 	synced, stale bool
-	last          lastCall
+	// apart: its list may lack gateways of a fleet that is heard, and has not merged.
+	apart bool
+	last  lastCall
 }
 
 // Open starts a watch. Members that other watches know of are asked again, since they may have just died.
@@ -48,7 +51,10 @@ func (w *Watcher) Open(request Request) error {
 		w.relist(r)
 	}
 	for _, r := range c.ranges {
-		w.scheduleAll(w.members.within(r))
+		members := w.members.within(r)
+		if w.scheduleAll(members); len(members) == 0 {
+			w.list(r) // nobody's answer would name a joiner
+		}
 	}
 	w.wake()
 	return nil
@@ -118,19 +124,40 @@ func (c *client) goStale(reason string) {
 	}
 }
 
+// awaitsMerge has a watch follow what is heard of other fleets, and reports whether its list is in doubt for that.
+// One that is marked already need not wait.
+func (w *Watcher) awaitsMerge(c *client) bool {
+	verdict := merge.Vouched
+	for _, r := range c.ranges {
+		verdict = max(verdict, w.Merge.Judge(r, func(id skipplus.ID) bool { return w.members.find(id) != nil }))
+	}
+	if verdict == merge.Withheld {
+		return !c.apart
+	}
+	if apart := verdict == merge.Marked; apart != c.apart {
+		if c.apart = apart; c.synced {
+			c.goStale(ReasonApart)
+		}
+		for i := 0; i < len(c.ranges) && !apart; i++ {
+			w.list(c.ranges[i])
+		}
+	}
+	return false
+}
+
 // vouch tells a watch when its list has become whole, and when it has been in doubt too long.
 func (w *Watcher) vouch(c *client, unsettled memberList, lapsed idSet) {
 	has := func(test func(*member) bool) bool {
 		return slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool { return slices.ContainsFunc(w.members.within(r), test) })
 	}
-	if !slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool {
+	if !w.awaitsMerge(c) && !slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool {
 		return len(unsettled.within(r)) > 0 || w.searches.lists(r) || lapsed.overlaps(r)
 	}) {
 		c.doubtedAt = base.Never
 		// A list made while a cut heals is about to be made again.
 		if !c.synced && !w.Healing() && !has(func(m *member) bool { return m.provedAt < c.since }) && c.last.done(w, c.ranges) {
 			c.synced, c.stale, c.last = true, false, lastCall{}
-			c.emit(Event{Kind: Synced, Partitioned: w.partitioned})
+			c.emit(Event{Kind: Synced, Partitioned: w.partitioned || c.apart})
 		}
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
+	"fernmoor.example/fernmoor/internal/protocol/merge"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -98,7 +99,7 @@ func newRig(t *testing.T, members ...skipplus.ID) *rig {
 	table.Use(new(overlay.Workspace))
 	table.Add(coretest.Peer(ownID+1), self.BitsOf(ownID+1))
 	probes := detector.New(&self, port, &lanes, &table)
-	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Tenure: new(tenure.New(tenure.Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes})), Searcher: r}
+	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Tenure: new(tenure.New(tenure.Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes})), Merge: new(merge.Merge), Searcher: r}
 	r.Partitioned = func() bool { return false }
 	r.Healing, r.CutOff = r.Partitioned, r.Partitioned
 	r.watcher, r.publisher = NewWatcher(r.Parts), NewPublisher(r.Parts, []byte("profile"))
@@ -185,7 +186,7 @@ func (r *rig) run(period base.Time) []letter {
 	r.sent = nil
 	for end := r.Self.Now + period; r.Self.Now < end; {
 		if r.Self.Now += tick; !r.deaf {
-			r.watcher.Heard()
+			r.watcher.Heard(r.Self.ID + 1)
 		}
 		if r.Self.Now%(8*time.Second) == 0 {
 			r.watcher.Audit()

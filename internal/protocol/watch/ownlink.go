@@ -1,9 +1,13 @@
 package watch
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // ownLink tells whether this gateway is in touch with its fleet, without which silence means nothing.
@@ -11,6 +15,60 @@ type ownLink struct {
 	*Parts
 	// heardAt is when another gateway was last heard, answeredAt when one last answered a question, and wokeAt when a stall last ended.
 	heardAt, answeredAt, wokeAt base.Time
+	// testedAt is when searches last had to wait for a sign that the link works.
+	testedAt base.Time
+}
+
+// shared reports whether gateways of this process could keep each other company with no link. If they are most of the fleet, they speak for it.
+func (l *ownLink) shared() bool { return len(l.Housemates) > 0 && 2*len(l.Housemates) < l.Self.Listed }
+
+func (l *ownLink) housemate(id skipplus.ID) bool {
+	_, found := slices.BinarySearch(l.Housemates, id)
+	return found
+}
+
+// carries reports whether a gateway's datagrams count as a sign of a working link. A housemate's do where there is nobody else to ask, and nobody is missed.
+func (l *ownLink) carries(id skipplus.ID) bool {
+	return id != l.Self.ID && (!l.shared() || !l.housemate(id) || l.outsider() == nil && !l.CutOff())
+}
+
+// outsider returns the neighbor beyond this process that is likely to answer first, if there is any.
+func (l *ownLink) outsider() (best *overlay.Neighbor) {
+	takes := func(n *overlay.Neighbor) base.Time {
+		if n.Doubted() || n.Probing() {
+			return base.Never
+		}
+		return n.EchoTakes()
+	}
+	for _, n := range l.Table.Neighbors {
+		if !l.housemate(n.ID) && (best == nil || takes(n) < takes(best)) {
+			best = n
+		}
+	}
+	return best
+}
+
+// witness returns the neighbor whose echo tests the link.
+func (l *ownLink) witness() *overlay.Neighbor {
+	if l.shared() {
+		if n := l.outsider(); n != nil {
+			return n
+		}
+	}
+	return l.Table.Quickest()
+}
+
+// bearsOut reports whether the link has worked since the members came into doubt, and tests it if not.
+// Housemates would otherwise bear out each other's verdicts on the whole fleet.
+func (l *ownLink) bearsOut(members memberList) bool {
+	if !l.shared() || !slices.ContainsFunc(members, func(m *member) bool { return m.doubted() && m.doubtedAt > l.heardAt }) {
+		return true
+	}
+	if l.testedAt <= l.heardAt {
+		l.testedAt = l.Self.Now
+		l.Detector.Probe(l.witness())
+	}
+	return false
 }
 
 func (l *ownLink) whyCutOff() string {
@@ -34,7 +92,7 @@ func (l *ownLink) deafAt() base.Time {
 }
 
 func (l *ownLink) longestSilence() base.Time {
-	return safety.LongestFade + 2*max(l.Pacer.RoundTrip(), l.Self.Round, l.Table.Quickest().EchoTakes())
+	return safety.LongestFade + 2*max(l.Pacer.RoundTrip(), l.Self.Round, l.witness().EchoTakes())
 }
 
 // muteAt is when nobody will have answered for longer than a fade, since a suspect was first tried. Others may be heard all the same.
@@ -63,6 +121,6 @@ func (l *ownLink) listen() base.Time {
 	if quietAt := l.heardAt + base.AdjacentEvery*5/4; l.Self.Now < quietAt {
 		return quietAt
 	}
-	l.Detector.Probe(l.Table.Quickest())
+	l.Detector.Probe(l.witness())
 	return l.deafAt()
 }

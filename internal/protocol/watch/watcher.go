@@ -50,15 +50,19 @@ type Watcher struct {
 
 // NewWatcher returns a watcher with no watch open.
 func NewWatcher(parts *Parts) Watcher {
-	return Watcher{Parts: parts, link: ownLink{parts, parts.Self.Now, base.LongAgo, base.LongAgo}, passedAt: base.LongAgo}
+	return Watcher{Parts: parts, link: ownLink{parts, parts.Self.Now, base.LongAgo, base.LongAgo, base.LongAgo}, passedAt: base.LongAgo}
 }
 
 func (w *Watcher) wake() { w.dueAt = min(w.dueAt, w.Self.Now) }
 
-// Heard notes a datagram from another gateway.
-func (w *Watcher) Heard() {
+// Heard notes a datagram.
+func (w *Watcher) Heard(from skipplus.ID) {
+	if len(w.clients) == 0 || !w.link.carries(from) {
+		return
+	}
+	awaited := w.link.heardAt < w.link.testedAt
 	w.link.heardAt = w.Self.Now
-	if w.cutOff || w.address != w.Port.Address() {
+	if awaited || w.cutOff || w.address != w.Port.Address() {
 		w.wake()
 	} else if len(w.clients) > 0 && w.Detector.Doubting() {
 		w.dueAt = min(w.dueAt, w.link.muteAt())
@@ -109,7 +113,9 @@ func (w *Watcher) Advance() {
 	w.dueAt = min(w.sampleAt, w.link.listen(), w.link.muteAt())
 	lapsed := rollCall{w}.advance()
 	w.askAll()
-	w.startSearches()
+	if w.link.bearsOut(w.members) {
+		w.startSearches()
+	}
 	var unsettled memberList
 	for _, m := range w.members {
 		if !m.settled() || m.question.Open() && now-m.question.FirstAt > sampleEvery+2*m.roundTrip {

@@ -21,3 +21,18 @@ func (m *Fleet) fields(c *codec) {
 	integer(c, &m.Lasts, 1)
 	integer(c, &m.Size, 4)
 }
+
+// Unmerged tells a joiner of the fleets that have been heard and have not merged, since their next call may be a minute away.
+type Unmerged struct {
+	// IDs are in order. With More, any id between the first and the last may be one of theirs.
+	IDs  []skipplus.ID
+	More bool
+	// Seconds is how much longer they are remembered.
+	Seconds uint8
+}
+
+func (m *Unmerged) fields(c *codec) {
+	c.ascending(&m.IDs, 0)
+	c.flags(&m.More)
+	integer(c, &m.Seconds, 1)
+}

@@ -61,6 +61,8 @@ type Config struct {
 	Troubles func() []base.Warning
 	// SkipLock saves a file descriptor, for a caller that keeps others out of DataDir itself.
 	SkipLock bool
+	// Housemates are as in gateway.Config.
+	Housemates []skipplus.ID
 	// TakeSeat defaults to SitAlone.
 	TakeSeat func(Occupant) (Seat, error)
 	// Faults apply from the first datagram.
@@ -89,6 +91,7 @@ func (c Config) core() (core gateway.Config, err error) {
 
 		Credentials:    c.Credentials,
 		ExpectGateways: c.ExpectGateways,
+		Housemates:     c.Housemates,
 		StatedRate:     c.LinkKbit * bytesPerKbit,
 	}
 	if c.LinkKbit != 0 && (c.LinkKbit < minLinkKbit || c.LinkKbit > maxLinkKbit) {

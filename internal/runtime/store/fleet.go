@@ -26,6 +26,9 @@ func (f *Folder) LoadFleet() (gateway.FleetMemory, error) {
 			memory = before
 		}
 	}
+	if memory != (gateway.FleetMemory{}) && memory.Size == 0 {
+		memory.Tie = f.loadTie()
+	}
 	return memory, err
 }
 
@@ -49,6 +52,9 @@ func (f *Folder) readFleet(name string) (memory gateway.FleetMemory, sealed bool
 
 // SaveFleet replaces what is known of the fleet's size, atomically and durably.
 func (f *Folder) SaveFleet(memory gateway.FleetMemory) error {
+	if err := f.saveTie(memory.Tie); err != nil {
+		return err
+	}
 	err := f.replace(fleetName, seal(fmt.Sprintf(fleetFormat, memory.Size, memory.Hours)))
 	if err == nil {
 		for _, name := range f.namesWith(fleetName + secondInfix) {

@@ -36,11 +36,16 @@ type member struct {
 
 // startMembers has the others join through the first, unless they have seeds.
 func (a *agent) startMembers(gateways []config.Gateway, settings *config.Settings) error {
+	housemates := make([]fernmoor.ID, len(gateways))
+	for i, g := range gateways {
+		housemates[i] = g.Node.ID
+	}
+	slices.Sort(housemates)
 	recorder := chooseRecorder(gateways)
 	for i, g := range gateways {
 		m := &member{Gateway: g, log: a.log, apiAddresses: make([]string, len(g.Listeners))}
 		if len(gateways) > 1 {
-			m.log, m.Node.TakeSeat = a.log.With("gateway", g.Node.ID), loops.TakeSeat
+			m.log, m.Node.TakeSeat, m.Node.Housemates = a.log.With("gateway", g.Node.ID), loops.TakeSeat, housemates
 		}
 		m.Node.Logger, m.Node.Troubles = m.log, func() []base.Warning { return a.secrets.troublesOf(g.Row) }
 		if i != recorder {
