@@ -75,8 +75,9 @@ func TestDoctoredCommands(t *testing.T) {
 		{"denied as the second is frozen", "", []doctor{denied, marked, cutOff(10), suffers(bystander, paused, 45, 55), exits(3)}},
 		{"denied as the second took too long", "", []doctor{denied, marked, sentAt(45, 45), atTimeout, cutOff(10), exits(3)}},
 		{"marked, but sure by its exit code", "API", []doctor{denied, marked, cutOff(20), exits(1)}},
-		{"refused as the first is frozen", "two agents", []doctor{refused, local, suffers(origin, paused, 45, 55), exits(3)}},
-		{"refused in a storm", "", []doctor{refused, exits(3)}},
+		{"refused as the first is frozen", "two agents", []doctor{refused, suffers(origin, paused, 45, 55), exits(3)}},
+		{"refused in a storm", "two agents", []doctor{refused, exits(3)}},
+		{"refused in a merge", "", []doctor{merge, refused, exits(3)}},
 		{"late", "P1 late", []doctor{sentAt(45, 56), exits(0)}},
 	})
 }

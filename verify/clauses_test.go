@@ -38,14 +38,14 @@ func TestDoctoredStarvation(t *testing.T) {
 	hiccuped := suffers(target, paused, 17, 18.4)
 	shared := suffers(bystander, paused, 17, 18.4)
 	mustJudge(t, []doctored{
-		{"its feeder, within the stated wait", "", []doctor{local, crashed, hiccuped, feeder, insisted(20, 32.9)}},
-		{"its feeder, for longer", "P9", []doctor{local, crashed, hiccuped, feeder, insisted(20, 33.1)}},
-		{"its feeder, when another was short too", "", []doctor{local, crashed, hiccuped, shared, feeder, insisted(21, 49)}},
-		{"its feeder, for longer than that", "P9", []doctor{local, crashed, hiccuped, shared, feeder, insisted(21, 51)}},
-		{"its feeder, after the wait for that", "P9", []doctor{local, crashed, hiccuped, shared, feeder, insisted(40, 50.1)}},
-		{"its feeder, when it had long recovered", "P9", []doctor{local, crashed, suffers(target, paused, 7, 8.4), feeder, insisted(21, 31.1)}},
-		{"its feeder, while it still runs", "P9", []doctor{local, hiccuped, lists(10, 20, 30), insisted(19, 29.1)}},
-		{"another gateway", "P9", []doctor{local, lived(bystander, 0, 20), suffers(bystander, paused, 17, 18.4), insisted(21, 31.1)}},
+		{"its feeder, within the stated wait", "", []doctor{crashed, hiccuped, feeder, insisted(20, 32.9)}},
+		{"its feeder, for longer", "P9", []doctor{crashed, hiccuped, feeder, insisted(20, 33.1)}},
+		{"its feeder, when another was short too", "", []doctor{crashed, hiccuped, shared, feeder, insisted(21, 49)}},
+		{"its feeder, for longer than that", "P9", []doctor{crashed, hiccuped, shared, feeder, insisted(21, 51)}},
+		{"its feeder, after the wait for that", "P9", []doctor{crashed, hiccuped, shared, feeder, insisted(40, 50.1)}},
+		{"its feeder, when it had long recovered", "P9", []doctor{crashed, suffers(target, paused, 7, 8.4), feeder, insisted(21, 31.1)}},
+		{"its feeder, while it still runs", "P9", []doctor{hiccuped, lists(10, 20, 30), insisted(19, 29.1)}},
+		{"another gateway", "P9", []doctor{lived(bystander, 0, 20), suffers(bystander, paused, 17, 18.4), insisted(21, 31.1)}},
 	})
 }
 

@@ -45,6 +45,15 @@ func (c *court) exact(s span) bool {
 // unsettled is the time from a phase's first fault until the fleet is exact, or 30 s after its last at the latest.
 func (p *phase) unsettled() span { return span{p.Faults.From, min(p.Repaired, p.Faults.To+quietTime)} }
 
+// upheaval is that time, less any before the phase's cut.
+func (c *court) upheaval(p phase) span {
+	s := p.unsettled()
+	if i := slices.IndexFunc(c.Splits, func(cut split) bool { return cut.Stands.overlaps(p.Faults) }); i >= 0 {
+		s.From = max(s.From, c.Splits[i].Stands.From)
+	}
+	return s
+}
+
 // apart tells whether a partition lay between two gateways all through s.
 func (c *court) apart(a, b id, s span) bool {
 	return slices.ContainsFunc(c.Splits, func(cut split) bool { return s.within(cut.Stands) && cut.Sides[a] != cut.Sides[b] })
@@ -57,7 +66,7 @@ func (c *court) merging(a, b id, s span) bool {
 		together := func(cut split) bool {
 			return cut.Stands.overlaps(p.Faults) && s.To < cut.Stands.To && cut.Parts[a] == cut.Parts[b]
 		}
-		return p.Merges && s.overlaps(p.unsettled()) && !slices.ContainsFunc(c.Splits, together)
+		return p.Merges && s.overlaps(c.upheaval(p)) && !slices.ContainsFunc(c.Splits, together)
 	})
 }
 

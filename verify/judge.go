@@ -118,7 +118,7 @@ func (c *court) shielded(v *vigil) bool {
 	if wait := c.starvedWait(&v.request); wait > 0 && v.During.To-v.During.From-wait <= v.Patience {
 		return false
 	}
-	return !slices.ContainsFunc(c.Phases, func(p phase) bool { return !p.Local && v.During.overlaps(span{p.Faults.From, p.Repaired}) })
+	return !slices.ContainsFunc(c.Phases, func(p phase) bool { return (p.Merges || p.Founds) && v.During.overlaps(c.upheaval(p)) })
 }
 
 func repairLimit(gateways int) time.Duration {
@@ -164,7 +164,7 @@ func (c *court) judgeRequest(r *request) {
 
 // judgeSilent demands that those named as silent were asked about, have run, and were not reached. The list may lack some.
 func (c *court) judgeSilent(r *request) {
-	junk := slices.ContainsFunc(c.Phases, func(p phase) bool { return p.Junk && p.Faults.From <= r.During.To })
+	junk := slices.ContainsFunc(c.Phases, func(p phase) bool { return p.Junk && r.During.overlaps(span{p.Faults.From, p.Faults.To + quietTime}) })
 	for n, named := range r.Answer.Silent {
 		known := slices.ContainsFunc(c.lives[named.ID], func(l *life) bool {
 			return l.Exists.From <= r.During.To && (named.Address == "" || named.Address == l.Address)
@@ -222,6 +222,9 @@ func (c *court) judgeDeadline(r *request) {
 }
 
 func (c *court) judgeLookup(r *request) {
+	if path := slices.Sorted(slices.Values(r.Answer.Path)); len(slices.Compact(path)) < len(r.Answer.Path) {
+		c.blame("P6", r, "looped: %v", r.Answer.Path)
+	}
 	target := c.reachable(r.From, r.During)
 	switch {
 	case r.Answer.Status == found:
@@ -246,9 +249,6 @@ func (c *court) judgeFound(r *request) {
 	}
 	if limit := 3 * math.Log2(float64(c.Gateways)); float64(r.Answer.Hops) > limit && (c.quiet(r.During) || c.exact(r.During)) {
 		c.blame("P3", r, "took %d hops", r.Answer.Hops)
-	}
-	if path := slices.Sorted(slices.Values(r.Answer.Path)); len(slices.Compact(path)) < len(r.Answer.Path) {
-		c.blame("P6", r, "looped: %v", r.Answer.Path)
 	}
 }
 

@@ -67,7 +67,11 @@ func lived(who int, from, to float64) doctor {
 
 func merge(rec *record, _ *request) { rec.Phases[0].Merges = true }
 
-func local(rec *record, _ *request) { rec.Phases[0].Local = true }
+func cutAt(from, to float64) doctor {
+	return func(rec *record, _ *request) {
+		rec.Splits = []split{{Stands: seconds(from, to), Sides: map[id]int{20: farSide}, Parts: map[id]int{10: 1, 20: 2, 30: 1}}}
+	}
+}
 
 func distant(i id) doctor {
 	return func(rec *record, _ *request) {
@@ -146,13 +150,17 @@ func TestDoctoredTrouble(t *testing.T) {
 			rec.Lives = append(rec.Lives, &life{pointer: at(30), Sent: bursts(1, 17, 50)})
 		}}},
 		{"refused for 10 s in the quiet", "P4", []doctor{insisted(91, 101.1)}},
-		{"refused for 10 s in a storm", "", []doctor{insisted(40, 50.1)}},
-		{"refused for 10 s beside trouble", "P9", []doctor{local, insisted(40, 50.1), suffers(bystander, severed, 30, 55)}},
-		{"refused for less beside trouble", "", []doctor{local, insisted(40, 49.9)}},
-		{"refused for 10 s after one crash", "P9", []doctor{local, denied, insisted(40, 50.1), lived(target, 0, 39)}},
-		{"refused for 10 s in its own trouble", "", []doctor{local, insisted(40, 50.1), suffers(target, severed, 30, 45)}},
-		{"refused for 10 s in the origin's trouble", "", []doctor{local, insisted(40, 50.1), suffers(origin, severed, 30, 45)}},
-		{"feeder refused for 10 s in a member's trouble", "P9", []doctor{local, lists(10, 20, 30), insisted(40, 50.1), suffers(target, severed, 30, 45)}},
+		{"refused for 10 s in a storm", "P9", []doctor{insisted(40, 50.1)}},
+		{"refused for 10 s in a merge", "", []doctor{merge, insisted(40, 50.1)}},
+		{"refused for 10 s before its phase's cut", "P9", []doctor{merge, cutAt(55, 60), insisted(40, 50.1)}},
+		{"denied before its phase's cut", "P8", []doctor{merge, cutAt(55, 60), denied}},
+		{"looped, and was refused", "P6", []doctor{refused, func(_ *record, r *request) { r.Answer.Path = []id{30, 10, 30} }}},
+		{"refused for 10 s beside trouble", "P9", []doctor{insisted(40, 50.1), suffers(bystander, severed, 30, 55)}},
+		{"refused for less beside trouble", "", []doctor{insisted(40, 49.9)}},
+		{"refused for 10 s after one crash", "P9", []doctor{denied, insisted(40, 50.1), lived(target, 0, 39)}},
+		{"refused for 10 s in its own trouble", "", []doctor{insisted(40, 50.1), suffers(target, severed, 30, 45)}},
+		{"refused for 10 s in the origin's trouble", "", []doctor{insisted(40, 50.1), suffers(origin, severed, 30, 45)}},
+		{"feeder refused for 10 s in a member's trouble", "P9", []doctor{lists(10, 20, 30), insisted(40, 50.1), suffers(target, severed, 30, 45)}},
 	})
 }
 

@@ -236,7 +236,6 @@ type phase struct {
 	Founds   bool          // There is no fleet yet, so parts may form apart. They must say so.
 	Merges   bool          // The fleet is not one overlay, or holds garbage, until it is repaired.
 	Junk     bool          // It plants ids and addresses that no gateway has.
-	Local    bool          // Its faults are those of single gateways, which P9 keeps from spreading.
 	Repaired time.Duration // The end of the first of two exact surveys in a row, or never.
 	Setbacks []setback
 }

@@ -54,6 +54,7 @@ func TestAStreamEndsWithItsVerdict(t *testing.T) {
 func TestTheVerdictCountsExcusedRefusals(t *testing.T) {
 	rec := honest()
 	refused(rec, &rec.Requests[0])
+	merge(rec, nil)
 	insisted(40, 51)(rec, &rec.Requests[0])
 	var report strings.Builder
 	printReport(&report, rec, judge(rec))

@@ -122,8 +122,14 @@ func (s *schedule) repeat(i id, kind string, on, off time.Duration) {
 	})
 }
 
-// block drops what passes between a gateway and some others, in one direction or both.
+// block is bar for the time of the trouble, which the gateway must warn of.
 func (s *schedule) block(i id, others []id, outward, inward bool) {
+	s.bar(i, others, outward, inward, troubleTime)
+	s.expectWarning(i, troubleTime, "blocked neighbors", "relayed", "replies_only")
+}
+
+// bar drops what passes between a gateway and some others, in one direction or both.
+func (s *schedule) bar(i id, others []id, outward, inward bool, length time.Duration) {
 	a := s.agent(i)
 	own := &s.router.radios[a.slot]
 	var pairs [][2]*radio
@@ -137,7 +143,7 @@ func (s *schedule) block(i id, others []id, outward, inward bool) {
 		}
 	}
 	s.later(0, func() {
-		s.impose(a, blocked, troubleTime, func(on bool) {
+		s.impose(a, blocked, length, func(on bool) {
 			for _, pair := range pairs {
 				if on {
 					pair[0].barred.Store(pair[1], true)
@@ -147,7 +153,6 @@ func (s *schedule) block(i id, others []id, outward, inward bool) {
 			}
 		})
 	})
-	s.expectWarning(i, troubleTime, "blocked neighbors", "relayed", "replies_only")
 }
 
 // expectWarning demands that a gateway's status shows one of some warnings while its trouble lasts.

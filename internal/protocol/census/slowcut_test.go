@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -54,4 +55,14 @@ func TestTheFirstDenialsOfANearlyEvenCutAreMarkedOnPoorLinks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoFirstDenialOfANearlyEvenCutLacksTheMark(t *testing.T) {
+	var shown error
+	for _, c := range firstDenials(t, 243, 49) {
+		if !c.Answer.Partitioned {
+			shown = fmt.Errorf("%v asked from %v to %v, and had no mark", c.Origin.ID(), c.Began, c.Ended)
+		}
+	}
+	knownbug.Sometimes(t, "k08-first-denials-of-a-cut-unmarked", shown)
 }

@@ -44,6 +44,8 @@ type epoch struct {
 	// bystanderFlaw is a flaw that no standing block or bad link explains, and impaired says that one stood.
 	bystanderFlaw string
 	impaired      bool
+	// excused are those whom it names, and their neighbors.
+	excused []bool
 	// stretch is that of the slowest gateway that ran.
 	stretch scenario.Stretch
 }

@@ -162,10 +162,17 @@ func (r *replayer) noteLinks(e *epoch) {
 	}
 	for _, gateway := range r.wrong.list() {
 		if !excused[gateway] {
-			e.bystanderFlaw = r.describeTable(gateway)
+			e.bystanderFlaw = "a table was wrong: " + r.describeTable(gateway)
 			return
 		}
 	}
+	for _, gateway := range r.judged.list() {
+		if !excused[gateway] && r.holdingFrom[gateway] < e.quiet.to-lingering {
+			e.bystanderFlaw = fmt.Sprintf("%s has held temporary pointers since %v", r.ids[gateway], r.holdingFrom[gateway])
+			return
+		}
+	}
+	e.excused = excused
 }
 
 func (t *tally) list() (gateways []int32) {

@@ -53,14 +53,15 @@ func (c *checker) judgeBound(e *epoch, hubTerm time.Duration) (failed bool) {
 		return false
 	}
 	promise, flaw := c.flawAt(e, deadline)
-	switch {
-	case flaw == "":
+	if flaw == "" {
 		return false
-	case e.impaired && e.bystanderFlaw == "":
-		c.report.Excuses[report.RepairBesideTrouble]++
-		return false
-	case e.impaired:
-		flaw = "a table far from any block or bad link was wrong: " + e.bystanderFlaw
+	}
+	if e.impaired {
+		if flaw = cmp.Or(e.bystanderFlaw, c.unacknowledgedAt(e, deadline, e.excused)); flaw == "" {
+			c.report.Excuses[report.RepairBesideTrouble]++
+			return false
+		}
+		flaw = "far from any block or bad link, " + flaw
 	}
 	c.violatef(promise, report.Unrepaired, deadline, "%v after the last fault, %s", bound, flaw)
 	return true
@@ -106,7 +107,7 @@ func (c *checker) epochOf(phase scenario.Phase) (index int, lastFault time.Durat
 // flawAt says what, if anything, was not repaired by a deadline, and which promise that falls under.
 func (c *checker) flawAt(e *epoch, deadline time.Duration) (promise, flaw string) {
 	if e.drainedAt <= deadline {
-		return "P6", c.unacknowledgedAt(e, deadline)
+		return "P6", c.unacknowledgedAt(e, deadline, nil)
 	}
 	flaw = cmp.Or(e.flaw, fmt.Sprintf("it was exact from %v, and drained at %v", e.exactFrom, e.drainedAt))
 	switch {
@@ -120,12 +121,12 @@ func (c *checker) flawAt(e *epoch, deadline time.Duration) (promise, flaw string
 }
 
 // unacknowledgedAt is P6's rejoin: a repaired fleet has acknowledged all who have company.
-func (c *checker) unacknowledgedAt(e *epoch, deadline time.Duration) (flaw string) {
+func (c *checker) unacknowledgedAt(e *epoch, deadline time.Duration, excused []bool) (flaw string) {
 	var waiting []int32
 	during := span{e.quiet.from, min(deadline, e.quiet.to-1)}
 	for gateway := range int32(len(c.ids)) {
 		l := &c.lives[gateway]
-		if l.awake.cover(during) && e.sizeAround(gateway) > 1 && !l.acknowledged.cover(instant(during.to)) {
+		if (excused == nil || !excused[gateway]) && l.awake.cover(during) && e.sizeAround(gateway) > 1 && !l.acknowledged.cover(instant(during.to)) {
 			waiting = append(waiting, gateway)
 		}
 	}

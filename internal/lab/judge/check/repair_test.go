@@ -16,6 +16,9 @@ func (h *history) size(at time.Duration, gateway, temporary int) {
 	h.add(record.TableSize{At: at, Gateway: id(gateway), Stable: 10, Temporary: temporary})
 }
 
+// bystander is no neighbor of the last two gateways.
+func bystander() int { return allBut(slices.Concat(neighborsOf(30), neighborsOf(31))...)[0] }
+
 func TestP2RepairsIntoExactlySkipPlus(t *testing.T) {
 	stop := func(h *history) { h.on(10*sec, scenario.OpStop, 5) }
 	runStories(t, []story{
@@ -41,6 +44,12 @@ func TestP2RepairsIntoExactlySkipPlus(t *testing.T) {
 		{"temporary pointers come back to stay", "P2", func(h *history) { h.size(11*sec, 4, 3) }},
 		{"a standing block is a fault that has not stopped", "", func(h *history) { h.west(5*sec, scenario.OpBlock); stop(h) }},
 		{"but only beside the gateways that it names", "P2", func(h *history) { h.block(5*sec, []int{30}, []int{31}); stop(h) }},
+		{"nor does it let others keep temporary pointers", "P2", func(h *history) { h.block(5*sec, []int{30}, []int{31}); h.size(11*sec, bystander(), 3) }},
+		{"nor go unacknowledged", "P6", func(h *history) {
+			h.block(5*sec, []int{30}, []int{31})
+			h.move(20*sec, scenario.OpStart, bystander(), scenario.Slot(bystander()))
+			h.settle(25*sec, allBut())
+		}},
 		{"a slow link is no fault", "P2", func(h *history) { h.degrade(5*sec, scenario.Link{Delay: 100 * ms}, 4); stop(h) }},
 		{"a round trip of 1.5 s stretches the bound", "", func(h *history) { h.slow(20, 730*ms); stop(h); h.settle(140*sec, allBut(5)) }},
 		{"by no more than half", "P2", func(h *history) { h.slow(20, 730*ms); stop(h); h.settle(147*sec, allBut(5)) }},

@@ -197,8 +197,9 @@ func (w *watchJudge) judgeDown(e told, gateway int32, up told) {
 	}
 }
 
-func (c *checker) afterGarbage(at time.Duration) bool {
-	return slices.ContainsFunc(c.faults, func(f fault) bool { return f.Op == scenario.OpCorrupt && f.span.from <= at })
+func (w *watchJudge) afterGarbage(at time.Duration) bool {
+	recent := lately(instant(at), w.stretch)
+	return slices.ContainsFunc(w.upheavals, func(u upheaval) bool { return u.garbage && w.epochs[u.epoch].burst.touches(recent) })
 }
 
 // judgeList wants a synced list to be true of every gateway that has not changed for 30 s, or since the watch began.

@@ -64,3 +64,15 @@ func TestABrokenWatchIsCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestGarbageExcusesAFalseGoodbyeOnlyFor30Seconds(t *testing.T) {
+	for at, want := range map[time.Duration]bool{20 * sec: false, 40 * sec: true} {
+		h := newHistory(fleetSize)
+		h.Watches = map[skipplus.ID][]skipplus.Range{id(0): {skipplus.Only(id(5))}}
+		h.fault(scenario.Fault{At: 5 * sec, Op: scenario.OpCorrupt, ID: id(9)})
+		h.add(record.Watched{At: sec, Gateway: id(0), News: record.Up, Peer: h.pointer(5)}, record.Watched{At: at, Gateway: id(0), News: record.Left, Peer: h.pointer(5)})
+		if summary := h.check(t).Summary(); strings.Contains(summary, "had left") != want {
+			t.Errorf("at %v:\n%s", at, summary)
+		}
+	}
+}

@@ -23,8 +23,8 @@ import (
 const (
 	// leastGateways leaves each agent company on its own side after every death.
 	leastGateways = 25
-	// patience bounds each wait for the fleet or the client.
-	patience = 2 * time.Minute
+	// patience is P2's bound on each wait for the fleet, and trueWithin is P4's on the client's answers.
+	patience, trueWithin = 90 * time.Second, 30 * time.Second
 )
 
 var errStale = errors.New("it is stale")
@@ -188,11 +188,11 @@ func (t *trial) watch(ctx context.Context) {
 }
 
 func (t *trial) awaitTruth(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, trueWithin)
 	defer cancel()
 	for err := t.ledger.watchError(); err != nil; err = t.ledger.watchError() {
 		if fleet.Sleep(ctx, 20*time.Millisecond) != nil {
-			t.ledger.faultf("the watch is not true after %s: %v", patience, err)
+			t.ledger.faultf("the watch is not true after %s: %v", trueWithin, err)
 			return
 		}
 	}

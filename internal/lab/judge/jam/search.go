@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/judge/check"
 	"fernmoor.example/fernmoor/internal/lab/judge/record"
+	"fernmoor.example/fernmoor/internal/lab/judge/report"
 )
 
 const (
@@ -21,8 +22,10 @@ const (
 	waitWindow = 3 * time.Second
 )
 
-// safetyPromises hold under any load.
-var safetyPromises = []string{"P1", "P5", "P8"}
+// unsafe reports whether a violation is one that no load excuses. The denial of a running gateway may go by P4.
+func unsafe(v report.Violation) bool {
+	return v.Kind != report.Refusal && v.Kind != report.Unrepaired && (v.Kind != report.Late || v.Promise == "P1")
+}
 
 // Outcome is how a case went.
 type Outcome struct {
@@ -67,7 +70,7 @@ func Run(ctx context.Context, c Case, capacity float64) (Outcome, error) {
 		return o, err
 	}
 	for _, v := range verdict.Violations {
-		if slices.Contains(safetyPromises, v.Promise) {
+		if unsafe(v) {
 			o.Failures = append(o.Failures, fmt.Sprintf("%s at %.0f ms: %s", v.Promise, v.TimeMS, v.Detail))
 			break
 		}

@@ -38,8 +38,8 @@ type Plan struct {
 	Out string
 }
 
-// patience bounds each wait for the fleet.
-const patience = 3 * time.Minute
+// patience bounds each wait for the fleet. It is P2's bound.
+const patience = 90 * time.Second
 
 type rehearsal struct {
 	Plan
