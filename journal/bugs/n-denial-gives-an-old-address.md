@@ -18,7 +18,7 @@ The newest is taken, and none that the gateway has since been heard away from. R
 None.
 
 ## Tried in vain
-Nothing.
+The first form hid the old address from repair too, so it was neither saved nor sought. It also changed the luck of seed 18 of the chaos test on slow links, whose case is [K19](k19-refusals-near-a-slow-gateway.md): 78 of 1,000 replays had a refusal, against 69 on 0.6.0.
 
 ## Test
 `TestADenialGivesTheLastAddressOfOneThatHadMoved`.

@@ -31,7 +31,7 @@ func (g *Guard) Admit(from *session.Sender, message wire.Message, unread, rest [
 		g.needUpdate(&h, m)
 	case *wire.Twin:
 		if m.Witnessed {
-			g.needTwin(&h, g.Self.ID, m.Address)
+			g.need(&h, answer{Pointer: wire.Pointer{ID: g.Self.ID, Address: m.Address}})
 		}
 	case *wire.Goodbye:
 		h.gone = run{m.ID, m.Boot}
@@ -75,13 +75,18 @@ func (g *Guard) needWords(h *held, m *wire.Report) {
 		g.need(h, answer{Pointer: gateway})
 	}
 	if len(m.Living) > 0 {
-		g.needTwin(h, m.Living[len(m.Living)-1].ID, m.Twin)
+		g.needTwin(h, m.Living[len(m.Living)-1].ID, &m.Twin)
 	}
 }
 
-func (g *Guard) needTwin(h *held, id skipplus.ID, twin netip.AddrPort) {
-	if twin.IsValid() {
-		g.need(h, answer{Pointer: wire.Pointer{ID: id, Address: twin}})
+// needTwin leaves out a twin that nobody could prove, which must not hold up the word of the gateway that names it.
+func (g *Guard) needTwin(h *held, id skipplus.ID, address *netip.AddrPort) {
+	switch twin := (answer{Pointer: wire.Pointer{ID: id, Address: *address}}); {
+	case !address.IsValid() || g.proves(twin):
+	case g.askedInVain(twin):
+		*address = netip.AddrPort{}
+	default:
+		h.needs = append(h.needs, twin)
 	}
 }
 
@@ -93,7 +98,7 @@ func (g *Guard) needUpdate(h *held, m *wire.Update) {
 		}
 	}
 	if gateway := (wire.Pointer{ID: m.From, Address: m.At}); g.Raises(m) {
-		if g.needTwin(h, m.From, m.Twin); !g.isOwn(gateway) {
+		if g.needTwin(h, m.From, &m.Twin); !g.isOwn(gateway) {
 			g.need(h, answer{gateway, m.Boot, nonceOf(m.Nonce)})
 		}
 	}

@@ -182,7 +182,10 @@ func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
 		return
 	}
 	if proof.Number != m.Number {
-		g.outbox.Post(from, g.Certificates.Pieces(proof.ID, credential.Number(proof.Number))...)
+		pieces := g.Certificates.Pieces(proof.ID, credential.Number(proof.Number))
+		if g.outbox.Post(from, pieces...); len(pieces) == 0 {
+			g.fetch(m.Pointer) // for the asker's next demand
+		}
 	}
 	g.outbox.Post(from, proof)
 }

@@ -149,6 +149,7 @@ func (g *Guard) Audit() {
 		g.challenges.Age()
 		g.callers.Age()
 		g.waiting.asked.Age()
+		g.waiting.fetchedAt.Age()
 		g.Certificates.partial.Age()
 	}
 	if (now - g.agedAt).Abs() > ageEvery {

@@ -28,6 +28,8 @@ type waiting struct {
 	// early are the proofs that have come before their certificates.
 	early []wire.Proof
 	asked Cache[answer, demands]
+	// fetchedAt is when a proof was last asked for on behalf of others.
+	fetchedAt Cache[wire.Pointer, base.Time]
 	// proved: something has been since the last look, and lookAt is when the next is due in any case.
 	proved bool
 	lookAt base.Time
@@ -87,6 +89,9 @@ func (g *Guard) Release() {
 func (g *Guard) Advance() base.Time {
 	w, now, rest := &g.waiting, g.Self.Now, g.Self.Round/looksPerRound
 	longest := g.Pacer.AirTime(slowBatchBytes)
+	if twin := g.Self.TwinAt(); twin.IsValid() {
+		g.fetch(wire.Pointer{ID: g.Self.ID, Address: twin}) // it is named for a while after it has gone
+	}
 	if len(w.held) > 0 && (now >= w.lookAt || w.lookAt > now+max(rest, longest)) {
 		w.lookAt = now + rest
 		before := len(w.held)
@@ -136,4 +141,19 @@ func (g *Guard) demand(from *session.Sender, a answer) (made bool) {
 	g.outbox.Post(to, m)
 	g.waiting.asked.Put(a, demands{d.count + 1, g.Self.Now}, maxHeld*base.DefaultBudget)
 	return true
+}
+
+// askedInVain reports whether all demands for a proof have lately been made, and have had their time.
+func (g *Guard) askedInVain(a answer) bool {
+	d, _ := g.waiting.asked.Get(a, maxHeld*base.DefaultBudget)
+	since := g.Self.Now - d.lastAt
+	return d.count >= maxDemands && g.Pacer.Timeout(0) <= since && since <= holdFor
+}
+
+// fetch asks a gateway for the proof of its address and its whole chain, to pass them on to those who cannot ask it.
+func (g *Guard) fetch(gateway wire.Pointer) {
+	if at, found := g.waiting.fetchedAt.Get(gateway, aFew); !g.canPassOn(gateway) && (!found || (g.Self.Now-at).Abs() > g.Pacer.Timeout(0)) {
+		g.waiting.fetchedAt.Put(gateway, g.Self.Now, aFew)
+		g.outbox.Post(gateway.Address, &wire.Proof{Step: wire.Demand, Pointer: gateway})
+	}
 }

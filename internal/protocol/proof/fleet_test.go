@@ -1,0 +1,69 @@
+package proof_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+const feeders, feederSize = 8, 5
+
+// newFleet returns a calm fleet whose certificates are so long, or are the built-in authority's for zero.
+func newFleet(t *testing.T, chainBytes int) (*sim.World, []*sim.Node) {
+	t.Parallel()
+	world := sim.NewWorld(sim.Settings{Seed: 1, Certificates: true})
+	world.Authority.ChainBytes = chainBytes
+	for i := range skipplus.ID(feeders * feederSize) {
+		world.Add((1+i/feederSize)<<48+i, sim.FieldLink)
+	}
+	if err := world.Converge(world.Nodes()); err != nil {
+		t.Fatal(err)
+	}
+	world.RunFor(time.Minute)
+	return world, world.Nodes()
+}
+
+func ask(world *sim.World, origin *sim.Node, call *sim.Call, timeout time.Duration) search.Answer {
+	call.Timeout = timeout
+	origin.Ask(0, call)
+	world.Await(call)
+	return call.Answer
+}
+
+func TestAGatewayWithALongChainIsFoundAcrossABlockedPair(t *testing.T) {
+	world, nodes := newFleet(t, 1000)
+	for i, origin := range nodes[:10] {
+		pair := []*sim.Node{origin, nodes[len(nodes)-1-i]}
+		world.Block(pair, pair)
+	}
+	world.RunFor(35 * time.Second)
+	for i, origin := range nodes[:10] {
+		if answer := ask(world, origin, sim.LookupCall(nodes[len(nodes)-1-i].ID()), 3*time.Second); answer.Outcome != search.Found {
+			t.Errorf("pair %d: %v, %s", i, answer.Outcome, answer.Reason)
+		}
+	}
+}
+
+func TestATwinThatIsGoneHoldsUpNoAnswerAboutTheSurvivor(t *testing.T) {
+	for name, revoked := range map[string]bool{"unplugged": false, "revoked": true} {
+		t.Run(name, func(t *testing.T) {
+			world, nodes := newFleet(t, 0)
+			twin := world.Add(nodes[12].ID(), sim.FieldLink)
+			twin.Start(nodes[12].Address())
+			if world.RunFor(5 * time.Second); revoked {
+				nodes[0].Revoke(world.Authority.Revocation(twin.Config.Credentials.Number))
+				world.RunFor(2 * time.Second)
+			}
+			twin.PowerCut()
+			for _, origin := range nodes[30:33] {
+				answer := ask(world, origin, sim.RangeCall(skipplus.Prefix(twin.ID(), 16)), 10*time.Second)
+				if answer.Outcome != search.Complete || len(answer.Members) != feederSize || !revoked && len(answer.Conflict) == 0 {
+					t.Errorf("%v got %+v", origin.ID(), answer)
+				}
+			}
+		})
+	}
+}
