@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
@@ -29,6 +30,8 @@ const (
 type doors struct {
 	// closed ends the tries.
 	closed chan struct{}
+	// heldByDNS is the memory of its clients, for which those of the API make room.
+	heldByDNS atomic.Int64
 
 	mu      sync.Mutex
 	servers []io.Closer
@@ -140,7 +143,7 @@ func (a *agent) apiOpenings(m *member, process *api.Process, settings *config.Se
 		DataDir: dataDir, Log: m.log, Tally: &m.tally, Process: process,
 	})
 	for i, wanted := range m.Listeners {
-		served := door.Config{Handler: handler, Gateway: m.turnstile, Scale: a.scale, Tally: &m.tally, Log: m.log}
+		served := door.Config{Handler: handler, Gateway: m.turnstile, Scale: a.scale, Elsewhere: &a.doors.heldByDNS, Tally: &m.tally, Log: m.log}
 		if wanted.TLS {
 			served.Certificate = a.secrets.certificate
 		}
@@ -175,7 +178,7 @@ func (a *agent) serveAPI(m *member, place int, wanted config.Listener, served do
 
 func (a *agent) serveDNS(m *member, settings dns.Config) (opened, error) {
 	settings.Directory, settings.Gateway, settings.Tally, settings.Logger = m.gateway(), m.turnstile, &m.tally, m.log
-	settings.Overloaded, settings.Expected = m.node.Overloaded, m.node.Expected
+	settings.Overloaded, settings.Expected, settings.Held = m.node.Overloaded, m.node.Expected, &a.doors.heldByDNS
 	server, err := dns.Listen(settings)
 	if err != nil {
 		return opened{}, err

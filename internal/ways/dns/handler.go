@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -29,6 +30,8 @@ func (r refusal) Error() string { return r.reason }
 const (
 	// feederSlots is what the query for a feeder takes of MaxQueries, as it may hold hundreds of gateways.
 	feederSlots = 4
+	// What a slot and a connection may hold: a stack each, and a reply or buffers.
+	slotBytes, connectionBytes = 10 << 10, 14 << 10
 	// busyPause is about how long a query over TCP waits before it asks a busy gateway again.
 	busyPause = 100 * time.Millisecond
 )
@@ -46,6 +49,7 @@ type handler struct {
 	gateway   door.Gateway
 	slots     *semaphore.Weighted
 	tally     *door.Tally
+	held      *atomic.Int64
 	crew      crew
 	resolver  resolver
 	oversized oversized
@@ -94,8 +98,10 @@ func (h *handler) start(q *query) error {
 	case !h.slots.TryAcquire(slots):
 		return errTooMany
 	}
+	h.held.Add(slots * slotBytes)
 	h.crew.start(func() {
 		defer h.slots.Release(slots)
+		defer h.held.Add(-slots * slotBytes)
 		found, err := h.resolve(q)
 		h.fill(q, found, err)
 		h.count(q, err)

@@ -33,3 +33,10 @@ func TestQueriesAreCountedByTheirReplies(t *testing.T) {
 		}
 	}
 }
+
+func TestQueriesUnderWayAreCharged(t *testing.T) {
+	h := newHandler(t, stuck{testFleet()})
+	if handOver(t, h, "::1", pack(t, question("0xdead", dns.TypeA))); h.held.Load() != slotBytes {
+		t.Errorf("charged %d", h.held.Load())
+	}
+}

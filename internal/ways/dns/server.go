@@ -19,6 +19,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -74,6 +75,8 @@ type Config struct {
 	Expected func(ids fernmoor.Range, most int) int
 	// Tally, if set, counts the answers about gateways and feeders.
 	Tally *door.Tally
+	// Held, if set, is charged with the memory of its clients.
+	Held *atomic.Int64
 	// Logger defaults to slog's.
 	Logger *slog.Logger
 }
@@ -117,7 +120,7 @@ func Listen(config Config) (*Server, error) {
 		address: stream.Addr().(*net.TCPAddr).AddrPort(), log: log, packets: packets, cancel: cancel,
 		handler: &handler{
 			ctx: ctx, allow: config.Allow, overloaded: config.Overloaded, expected: config.Expected, tally: cmp.Or(config.Tally, new(door.Tally)), gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
-			slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
+			held: cmp.Or(config.Held, new(atomic.Int64)), slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
 			crew: crew{jobs: make(chan func()), dismissed: ctx.Done()},
 		},
 	}

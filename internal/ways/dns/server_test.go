@@ -204,7 +204,7 @@ func (s stuck) Lookup(ctx context.Context, id fernmoor.ID) (fernmoor.Found, erro
 }
 
 func newHandler(t *testing.T, directory Directory) *handler {
-	return &handler{ctx: t.Context(), tally: new(door.Tally), gateway: door.Unattended{}, slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{suffix[1:], directory}}
+	return &handler{ctx: t.Context(), tally: new(door.Tally), held: new(atomic.Int64), gateway: door.Unattended{}, slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{suffix[1:], directory}}
 }
 
 func pack(t *testing.T, query *dns.Msg) []byte {

@@ -30,6 +30,8 @@ type stream struct {
 }
 
 func (s *Server) serveTCP(guest *door.Guest) {
+	s.handler.held.Add(connectionBytes)
+	defer s.handler.held.Add(-connectionBytes)
 	c := &stream{guest: guest}
 	defer c.replies.Wait()
 	from := asker{

@@ -7,6 +7,8 @@ const (
 	leastAllowance = 6 << 20
 	// slack is what any gateway may hold, for which the usual limits leave room.
 	slack = 11 << 20
+	// idleBurst connections with no request are let in although memory is short.
+	idleBurst = 256
 	// Watches last, so they get only one part in watchShare of a reduced allowance. So do connections.
 	watchShare, connectionShare = 3, 3
 )
@@ -30,7 +32,7 @@ func (s *Server) Allow(bytes int64) (watches int) {
 func (l *ledger) requestsHold() int64 { return l.charged() - l.classHolds(Bulk)/2 }
 
 func (l *ledger) charged() int64 {
-	held := l.usualBytes - l.spareBytes
+	held := l.usualBytes - l.spareBytes + l.elsewhere.Load()
 	for class := range l.accounts {
 		held -= l.accounts[class].free.Load()
 	}
@@ -72,5 +74,10 @@ func (l *ledger) roomForConnections() (bytes int64, reduced bool) {
 // overcrowded is like overdrawn, for a connection. The last few idle ones are never closed, and must not keep others out.
 func (l *ledger) overcrowded() bool {
 	bytes, reduced := l.roomForConnections()
-	return reduced && l.connectionsHold() > max(bytes, 0)+keptIdle*(plainBytes+sealedBytes+plainBytes)
+	if reduced {
+		return l.connectionsHold() > max(bytes, 0)+keptIdle*(plainBytes+sealedBytes+plainBytes)
+	}
+	// A burst of connections is too new to give way. The next wait until it can, which is within evictAfter.
+	l.shedIdle()
+	return l.connectionsHold() > bytes && l.plain.places.idleCount() >= idleBurst
 }

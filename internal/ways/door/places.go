@@ -124,6 +124,17 @@ func (p *Places) shrink(guests int) {
 	}
 }
 
+func (p *Places) idleCount() (count int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for guest := range p.guests {
+		if guest.idleSince.Load() != notIdle {
+			count++
+		}
+	}
+	return count
+}
+
 // idlest returns the guests that may be evicted, from the longest idle on.
 func (p *Places) idlest() []*Guest {
 	since, before := map[*Guest]int64{}, int64(time.Since(opening)-evictAfter)

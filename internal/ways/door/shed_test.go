@@ -35,3 +35,15 @@ func TestIdleConnectionsGiveWayWhenRequestsNeedTheMemory(t *testing.T) {
 	close(h.release)
 	busy.expect("200")
 }
+
+func TestABurstOfConnectionsLeavesOtherDoorsTheirMemory(t *testing.T) {
+	h := openHouse(t)
+	h.elsewhere.Store(allBytes)
+	for range 2 * idleBurst {
+		h.visit(t, "")
+	}
+	h.visit(t, get("/status")).expect("200")
+	if guests := h.plain.places.idleCount(); guests > idleBurst {
+		t.Errorf("%d are let in", guests)
+	}
+}
