@@ -13,10 +13,12 @@ import (
 )
 
 // leavesClientsTheirMemory demands that they keep 6 MiB beside a watch of a whole fleet. It counts the ledger and the profiles. The program, Go's runtime and the core's list are as measured.
-func leavesClientsTheirMemory(profileOf func(id int) []byte) error {
+func leavesClientsTheirMemory(hasReader bool, profileOf func(id int) []byte) error {
 	const fleet, limit, idleAgent, clients = 60_000, 64 << 20, (11 + 12 + 15) << 20, 6 << 20
 	n, open := idleFeeds(1)
-	open[0].Filled = nil // as for a standing picture
+	if !hasReader {
+		open[0].Filled = nil // as for a standing picture
+	}
 	before := liveBytes(n)
 	var last alike.Text
 	for id := range fleet {
@@ -36,7 +38,7 @@ func TestAFleetOfLongProfilesLeavesClientsTheirMemory(t *testing.T) {
 	text := make([]byte, wire.MaxProfileBytes)
 	t.Run("a feeder has three quarters in common", func(t *testing.T) {
 		const feeder, own = 20, wire.MaxProfileBytes / 8
-		err := leavesClientsTheirMemory(func(id int) []byte {
+		err := leavesClientsTheirMemory(false, func(id int) []byte {
 			if id%feeder == 0 {
 				_, _ = random.Read(text)
 			}
@@ -49,11 +51,17 @@ func TestAFleetOfLongProfilesLeavesClientsTheirMemory(t *testing.T) {
 		}
 	})
 	t.Run("nothing in common", func(t *testing.T) {
-		knownbug.Always(t, "k61-clients-pass-64-mib", leavesClientsTheirMemory(func(int) []byte {
+		knownbug.Always(t, "k61-clients-pass-64-mib", leavesClientsTheirMemory(false, func(int) []byte {
 			_, _ = random.Read(text)
 			return text
 		}))
 	})
+}
+
+func TestAWholeFleetThatWaitsForItsReaderLeavesClientsTheirMemory(t *testing.T) {
+	knownbug.Always(t, "k61-clients-pass-64-mib", leavesClientsTheirMemory(true, func(id int) []byte {
+		return fmt.Appendf(nil, "Coldwater substation, feeder %d, bay %d", id/35, id%35)
+	}))
 }
 
 func TestTheOldestWatchesMakeWayForMemory(t *testing.T) {
