@@ -23,7 +23,7 @@ type Certificates struct {
 	self *base.Self
 	own  *credential.Credentials
 
-	holders Cache[credential.Number, holder]
+	holders fleetCache[credential.Number, holder]
 	// chains are kept to be passed on.
 	chains Cache[credential.Number, []byte]
 	// partial has the pieces that have come, by the holder's id and the sender's address.

@@ -56,7 +56,7 @@ type Guard struct {
 	outbox       Outbox
 
 	// places are the addresses that have been proved.
-	places Cache[spot, place]
+	places fleetCache[spot, place]
 	// located and farewells are the proofs that can be passed on.
 	located   Cache[wire.Pointer, signed]
 	farewells Cache[run, signed]
