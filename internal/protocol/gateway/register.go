@@ -29,6 +29,9 @@ func (g *Gateway) RetirementsCaughtUp() bool { return g.retirements.CaughtUp() }
 // RetirementsCompared reports whether any of those had a register.
 func (g *Gateway) RetirementsCompared() bool { return g.retirements.Compared() }
 
+// RetirementsFetching reports whether it is asking another copy for what it lacks, or is about to.
+func (g *Gateway) RetirementsFetching() bool { return g.retirements.Fetching() }
+
 // RetirementsBehind reports whether the copy may be a backup's, or is known to lack something now.
 func (g *Gateway) RetirementsBehind() bool {
 	return !g.retirements.CaughtUp() || !g.retirements.Compared() || g.retirements.Fetching()

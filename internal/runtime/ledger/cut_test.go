@@ -1,10 +1,8 @@
 package ledger
 
 import (
-	"slices"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
@@ -41,14 +39,5 @@ func TestAnEarlierOutageLosesItsDateOnlyToACutThatMayHaveHiddenAReturn(t *testin
 		if b.run(100); b.dark() != test.want {
 			t.Errorf("%s: got %q, want %q", name, b.dark(), test.want)
 		}
-	}
-}
-
-func TestAGatewayThatRanWhenItWasLastWatchedIsListedAsRetired(t *testing.T) {
-	b := newBench(t, 1)
-	b.watch.Close(b.now)
-	table, _ := register.Table{}.With(slices.Values([]register.Entry{register.Retirement(1, register.Reversed(0), b.now.UnixMilli())}))
-	if b.Follow(table, b.now); len(slices.Collect(b.Deaths(Retired, 0, nil))) != 1 {
-		t.Error("it is not listed")
 	}
 }

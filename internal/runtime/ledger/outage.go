@@ -88,7 +88,7 @@ func (l *Ledger) trust(ids skipplus.Range, now instant) Trust {
 			latest = s
 		}
 	}
-	t.Searched = t.Searched && !l.awaits(ids)
+	t.Searched = t.Searched && !l.awaits(ids) && !l.lagging
 	earlier := latest.until
 	if s := l.vouchedSince(ids); s != nil {
 		latest, earlier, t.Since = s, 0, l.clock.time(s.since)

@@ -73,6 +73,13 @@ func (l *Ledger) SetBehind(behind bool) {
 	l.behind = behind
 }
 
+// SetLagging says whether the register is known to lack some. No list is complete meanwhile.
+func (l *Ledger) SetLagging(lagging bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lagging = lagging
+}
+
 // decide retires a gateway, or undoes that, for an operator.
 func (l *Ledger) decide(m *member, now instant) {
 	next := register.Reversed

@@ -2,11 +2,15 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
+
+// briefFetch is how long a list stays complete while the register is being fetched.
+const briefFetch = 3 * time.Second
 
 // canvass looks for a gateway that has a register of retirements, where all that have been heard are of release 0.5.0.
 // A watch of all ids has each gateway answer, and the core asks any that shows itself to have one.
@@ -48,4 +52,19 @@ func (n *Node) beginCanvass(c *canvass) {
 	if n.core.Watch(n.now, watch.Request{Tag: n.feeds.lastTag, Ranges: []skipplus.Range{skipplus.WholeLine}, Emit: emit}) == nil {
 		c.tag = n.feeds.lastTag
 	}
+}
+
+// retirementsLag reports whether the register has been known to lack something for longer than news takes.
+func (n *Node) retirementsLag() bool {
+	if !n.core.RetirementsFetching() {
+		n.memory.levelAt = n.now
+	}
+	return n.now-n.memory.levelAt > briefFetch
+}
+
+// RetirementsUnknown reports whether this run has yet to hear the fleet's retirements, and either has none or is about to hear them.
+func (n *Node) RetirementsUnknown() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.core.RetirementsCaughtUp() && !n.core.RetirementsCompared() && (n.core.Retirements().Summary().Len == 0 || n.core.RetirementsFetching())
 }

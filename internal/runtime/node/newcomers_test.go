@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -49,5 +50,8 @@ func TestANewNeighborIsSoonOnDiskHoweverLongThePeersWouldWait(t *testing.T) {
 		return idle
 	})
 	start(Config{ID: 3, Seeds: seeds})
-	awaitOnDisk(3)
+	began := time.Now()
+	if awaitOnDisk(3); time.Since(began) > patient/2 {
+		t.Error("it has waited for the rest after the last save")
+	}
 }

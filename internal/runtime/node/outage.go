@@ -45,6 +45,8 @@ type memory struct {
 	// inventoried: there is an inventory, which stands in for the roster.
 	inventoried bool
 	canvass     canvass
+	// levelAt is when the register was last seen to lack nothing.
+	levelAt time.Duration
 	// runsDue: the register or the ledger has changed since the retirements were held against the runs that watches have seen.
 	runsDue bool
 }
@@ -126,10 +128,12 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 	mark := rosterMark{roster.Generation, roster.Known.Len(), retirements.Summary()}
 	changed := mark != m.compared
 	m.compared = mark
+	lagging := n.retirementsLag()
 	m.scribe.post(func() {
 		n.setClock()
 		m.ledger.Tick(now)
 		m.ledger.Follow(retirements, now)
+		m.ledger.SetLagging(lagging)
 		for _, f := range unsearched {
 			f.notes.Search(roster.Known.Within, now)
 		}

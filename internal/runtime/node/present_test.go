@@ -72,3 +72,12 @@ func TestAFleetWithNoPictureAndNoRetirementDatesItsSightings(t *testing.T) {
 	fleet := nodetest.Fleet(t, 2, node.Config{})
 	nodetest.Eventually(t, "there is a timeline", func() bool { return fleet[0].Witnessed().Timeline != 0 })
 }
+
+func TestAnAgentThatHasHeardNobodyDoesNotKnowWhoIsRetired(t *testing.T) {
+	t.Parallel()
+	if alone := nodetest.Start(t, node.Config{ID: 1, Seeds: []string{silentAddress(t)}}); !(*fernmoor.Gateway)(alone).RetiredPage(0, 1).Unfetched {
+		t.Error("it says that none is")
+	}
+	member := (*fernmoor.Gateway)(nodetest.Fleet(t, 2, node.Config{})[0])
+	nodetest.Eventually(t, "a member does", func() bool { return !member.RetiredPage(0, 1).Unfetched })
+}

@@ -73,3 +73,16 @@ func TestARetirementThatHasNotSpreadOutlastsTheEmptyingOfItsFolderAndACrash(t *t
 	}
 	knownbug.Always(t, "r009-emptied-folder-and-a-crash", shown)
 }
+
+func TestWhatDecaysInAnOpenHistoryIsRestated(t *testing.T) {
+	c := startChronicler(t, t.TempDir(), noon).tell(watch.Up, 1).tell(watch.Down, 1).tell(watch.Up, 2).store()
+	stored, err := os.ReadFile(c.path)
+	must(t, errors.Join(err, os.WriteFile(c.path, bytes.Replace(stored, []byte("down"), []byte("dawn"), 1), 0o600)))
+	must(t, os.Chtimes(c.path, c.known.ModTime(), c.known.ModTime()))
+	if _, err = c.Read(Cursor{}, 10, c.now); !errors.Is(err, errHistoryChanged) {
+		t.Errorf("the first read gives %v", err)
+	}
+	if states := replay(t, c.store().History, c.now); states[1] != ledger.Dark {
+		t.Errorf("it adds up to %v", states)
+	}
+}

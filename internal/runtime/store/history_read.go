@@ -159,6 +159,11 @@ func (h *History) Read(after Cursor, limit int, now time.Time) (events []Event, 
 			return true
 		}
 		if e.Cursor.Number > after.Number+1 {
+			// If they have decayed since they were indexed, what they told must be restated.
+			if next := h.marks[h.markOf(e.Cursor.Number)]; next.Cursor != e.Cursor || next.previous.Number > after.Number {
+				events = nil
+				return false
+			}
 			events = append(events, lostBefore(e, before))
 		}
 		if before = e.Noted; e.Cursor.Number > after.Number {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/door"
@@ -103,6 +104,10 @@ func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
 func (h *handler) retired(w http.ResponseWriter, r *http.Request) {
 	list, admitted := admitDarkList(w, r)
 	if !admitted {
+		return
+	}
+	if h.Directory.RetiredPage(list.start, 1, list.ranges...).Unfetched {
+		fail(w, &fernmoor.RetryError{Reason: "this agent has yet to fetch the fleet's retirements", After: time.Second})
 		return
 	}
 	next := list.write(w, "retired", func(start fernmoor.ID, limit int) ([]fernmoor.Dark, *fernmoor.ID) {

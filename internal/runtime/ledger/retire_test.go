@@ -1,0 +1,42 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+)
+
+func TestAGatewayThatRanWhenItWasLastWatchedIsListedAsRetired(t *testing.T) {
+	b := newBench(t, 1)
+	b.watch.Close(b.now)
+	table, _ := register.Table{}.With(slices.Values([]register.Entry{register.Retirement(1, register.Reversed(0), b.now.UnixMilli())}))
+	if b.Follow(table, b.now); len(slices.Collect(b.Deaths(Retired, 0, nil))) != 1 {
+		t.Error("it is not listed")
+	}
+}
+
+func TestNoListIsCompleteWhileTheRegisterLags(t *testing.T) {
+	b := newBench(t, 1)
+	b.search(1)
+	for _, lagging := range []bool{true, false} {
+		if b.SetLagging(lagging); b.trust().Complete() == lagging {
+			t.Errorf("it lags: %t, and has %+v", lagging, b.trust())
+		}
+	}
+}
+
+func TestAnIDThatOnlyAnotherCentersInventoryHadIsNotDarkOnceItIsUnretired(t *testing.T) {
+	b := newBench(t, 1)
+	table, _ := register.Table{}.With(slices.Values([]register.Entry{register.Retirement(2, register.Reversed(register.Reversed(0)), b.now.UnixMilli())}))
+	b.Follow(table, b.now)
+	var shown error
+	if b.search(1); b.dark() == "2 before 0" {
+		shown = errors.New("an id that was never in the fleet is dark")
+	} else if b.dark() != "" {
+		t.Errorf("got %q", b.dark())
+	}
+	knownbug.Always(t, "n-unretired-typo-is-dark-everywhere", shown)
+}
