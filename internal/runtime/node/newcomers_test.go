@@ -40,18 +40,19 @@ func TestANewNeighborIsSoonOnDiskHoweverLongThePeersWouldWait(t *testing.T) {
 	if err = first.Close(); err != nil {
 		t.Fatal(err)
 	}
-	await(t, "no save is under way", func() (idle bool) {
+	began := time.Now()
+	await(t, "no save is under way, and the rest after the last is over", func() (idle bool) {
 		n.turn(func() {
 			d := n.disk
-			if idle = !d.planned || d.timer.Stop(); idle {
+			if idle = !d.newcomers.resting && (!d.planned || d.timer.Stop()); idle {
 				d.planned, d.pause, d.rateNoticed = false, lastSavePause, true
 			}
 		})
 		return idle
 	})
-	start(Config{ID: 3, Seeds: seeds})
-	began := time.Now()
-	if awaitOnDisk(3); time.Since(began) > patient/2 {
-		t.Error("it has waited for the rest after the last save")
+	if rest := time.Since(began); rest > patient/2 {
+		t.Errorf("a second newcomer would have waited for %v", rest)
 	}
+	start(Config{ID: 3, Seeds: seeds})
+	awaitOnDisk(3)
 }
