@@ -50,6 +50,18 @@ If the lost one has been heard since it was first missed, and still answers no d
 - A neighbor that is new or has restarted is handed the vetoes that stand.
 - A trial that waits for a slow witness is a veto too, for the neighbors that gain the suspect's range. One that follows later word of the suspect is a veto for all neighbors.
 
+### Ties
+
+Vetoes rest on complaints, which end once repair has settled. A *tie* rests on what stands. It has three proofs:
+
+- A *detour*: a neighbor answers through a relay, while six rounds of direct tries fail, and one of its own neighbors never answers either.
+- A gateway that is cut off keeps getting word of one that it has lost, for over a second.
+- A bridge that sees a wall goes on hearing two lost gateways for 5 s.
+
+A single blocked gateway has the first two as well, so they count only where they meet a second gateway's. The word then spreads among bridges and those who lost a neighbor in that event, and rides on their Syncs. It holds for 5 s at first, and later for 15 s.
+
+While it stands, those losses are not denied, and no range grows. A gateway that has started since then, or has forgotten its losses, denies only those that it has held itself.
+
 Beside release 0.5.0, which knows no vetoes, a bridge also tells of a *wall*. That holds up all denials within three hops or more, until 10 s after the last word of it.
 
 The origin may be such a bridge, and know nobody behind the wall. So it makes a *last call* of its own to the last address of each id that it is about to deny, up to eight in a range.

@@ -10,6 +10,24 @@ const (
 	VetoLasts = 3*VetoEvery + 500*time.Millisecond
 	// YoungHole is how long the first word of a wall holds, and how far back it reaches. It just outlasts a renewal.
 	YoungHole = VetoEvery + 250*time.Millisecond
+	// YoungCrossing is how long one word from across shows a wall: for its direct tries, and a renewal.
+	YoungCrossing = 2 * VetoEvery
 	// LongestVeto is what that grows to while a gateway stays out of reach. By then the bridge may be too full to renew it in time.
 	LongestVeto = Patience
 )
+
+// The reach of a tie, which is a block that is proved to have life behind it.
+const (
+	// TieBefore is how long before its first relayed datagram a block may have had gateways given up.
+	TieBefore = Patience
+	// SameBlock is how far apart two gateways may date one block.
+	SameBlock = LongestRoundTrip
+	// GrownBlock is how long several later losses are held, in case a new proof dates the block by them.
+	GrownBlock = LongestVeto
+	// TieRemembered is how long its losses are kept after its word has lapsed, in case that resumes.
+	TieRemembered = 4 * LongestVeto
+)
+
+// Bridge is how long after a block's first missed try its vetoes may come, if the only bridge has this round trip.
+// An accusation and its answer take a call's trips. The rest is for the accusation to be made, and the vetoes to spread.
+func Bridge(roundTrip time.Duration) time.Duration { return VetoEvery + callTrips*roundTrip }

@@ -1,13 +1,11 @@
 package search_test
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -52,11 +50,9 @@ func askIntoABlockedDistrict(t *testing.T, seed uint64) map[search.Outcome]int {
 
 func TestNobodyBehindASlowBridgeIsDeniedAsTheBlockBegins(t *testing.T) {
 	t.Parallel()
-	var shown error
-	for seed := uint64(1); seed <= 8 && shown == nil; seed++ {
+	for seed := uint64(1); seed <= 8; seed++ {
 		if denials := askIntoABlockedDistrict(t, seed)[search.NotFound]; denials > 0 {
-			shown = fmt.Errorf("seed %d: %d denials", seed, denials)
+			t.Errorf("seed %d: %d denials", seed, denials)
 		}
 	}
-	knownbug.Always(t, "n-slow-bridge-is-heard-too-late", shown)
 }

@@ -12,6 +12,7 @@ import (
 // Accompany has a Sync name each suspect that has left this gateway's view, and whose trial here may outlast the receiver's wait.
 // That one knows nothing of a slow witness, or of later word of the suspect.
 func (t *Tenure) Accompany(to *overlay.Neighbor) {
+	t.Vetoes.Accompany()
 	if !t.Detector.Doubting() || to.Older() {
 		return
 	}

@@ -79,7 +79,9 @@ func (v *Vetoes) HeardFrom(from *session.Sender) {
 		return
 	}
 	if n := v.Table.Neighbors.Find(from.ID); n != nil && (n.Address == from.Address || n.Boot == from.Boot) {
-		n.SentAt = v.Self.Now
+		if n.SentAt = v.Self.Now; v.Self.Starved() && !n.Lagging() && v.promptAccusers(n.ID) >= splitPairs {
+			v.hurryVeto(n.ID)
+		}
 	}
 	if !v.swamped() {
 		return

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // Lag gets anybody missed, and leaves any view unfinished. If that passed for a block, the vetoes would make more lag.
@@ -25,3 +26,13 @@ func (v *Vetoes) lag(neighbors ...*overlay.Neighbor) base.Time {
 
 // late reports whether lag explains a missed try among them.
 func (v *Vetoes) late(neighbors ...*overlay.Neighbor) bool { return v.lag(neighbors...) >= lateBy }
+
+// promptAccusers counts the gateways that miss an id, and have told of no lag.
+func (v *Vetoes) promptAccusers(id skipplus.ID) (count int) {
+	for _, c := range v.complaints {
+		if by := v.Table.Neighbors.Find(c.by.ID); c.id == id && by != nil && by.Shortage().Lag == 0 {
+			count++
+		}
+	}
+	return count
+}

@@ -20,11 +20,13 @@ type lease struct {
 	until, passedUntil base.Time
 	// missedAt is the first try that it left unanswered here, if it has been presumed dead since. Otherwise it is long ago.
 	missedAt base.Time
+	// It last echoed directly at directAt, from an address.
+	directAt base.Time
 	address  netip.AddrPort
 	// sentAt is when a datagram of its last came, while this gateway was swamped.
 	sentAt base.Time
-	// unexplained: no narrow link or lag accounts for that.
-	unexplained bool
+	// unexplained: no narrow link or lag accounts for that. narrow: it had said that its own link is.
+	unexplained, narrow bool
 	// apartSince is when another first heard it, while it should have been a neighbor here and did not answer. Otherwise it is never.
 	// The last such word would have lapsed at wordUntil, if it had not grown here.
 	apartSince, wordUntil base.Time
@@ -57,9 +59,10 @@ func (v *Vetoes) Lift(id skipplus.ID) {
 
 // PresumedDead notes when a neighbor fell silent. Word from before then says nothing, even once the neighbor has gone.
 func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
+	v.alone = nil // the block may have grown
 	l := v.renew(n.ID, base.LongAgo)
 	l.missedAt, l.unexplained = v.Self.Now-safety.Verdict, !n.Slowed && !v.late(n) && !v.Pacer.Slowed()
-	if l.address = n.Address; n.Probing() {
+	if l.address, l.directAt, l.narrow = n.Address, n.DirectAt, n.Slowed; n.Probing() {
 		l.missedAt = n.Challenge().FirstAt
 	}
 	// Those who gain its range know nothing of a distant witness, so this side lodges for that one. A late trial adds no time.

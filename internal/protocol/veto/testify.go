@@ -127,10 +127,16 @@ func (v *Vetoes) excuses(since base.Time) bool {
 	return silence < safety.VetoLasts || silence < 2*safety.VetoLasts && v.nearBlock()
 }
 
+// belied reports whether the accused has been heard since a complaint, and still is. Its silence is borne for longer, the longer it was heard.
+func (v *Vetoes) belied(c *complaint) bool {
+	n := v.Table.Neighbors.Find(c.id)
+	return n != nil && c.answeredAt != base.Never && v.Self.Now-heardAt(n) < safety.VetoEvery+v.Pacer.RoundTrip()+heardAt(n)-c.answeredAt
+}
+
 // testimonyFor dates each neighbor's last word back by this gateway's round trip, which that and the testimony spend on its link.
 func (v *Vetoes) testimonyFor(to netip.AddrPort) wire.Message {
 	m := &wire.Testimony{Weak: v.swamped(), Unpaced: v.unpaced(), Proved: v.hasty || v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
-	m.Walled = v.pairs(func(c *complaint) bool { return c.answeredAt != base.Never }) >= splitPairs
+	m.Walled = v.pairs(v.belied) >= splitPairs
 	for _, n := range v.Table.Neighbors {
 		if v.SeesBlock() {
 			v.refresh(n)

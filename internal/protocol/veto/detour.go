@@ -1,0 +1,174 @@
+package veto
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	maxDetours = 2
+	// A proof takes proofRounds, roundGap apart, of which heardRounds and the last must bring word.
+	// The first soloRounds try only the neighbor, since loss often brings in a relay for a moment.
+	proofRounds, heardRounds, soloRounds = 6, 3, 1
+	roundGap                             = time.Second
+	// A round tries mostTried of the neighbor's neighbors.
+	mostTried = 12
+)
+
+// detour is a neighbor that answers through a relay, and is tried both ways at once. One that was only off the air fails both, or passes both.
+// If its own neighbors do not all answer either, it is not alone behind the block. That is this side's proof of a tie.
+type detour struct {
+	wire.Pointer
+	// way has been its only relay since waySince.
+	way      wire.Pointer
+	waySince base.Time
+	// Word of it first came through a relay at since, and its last answer at heardAt. It last echoed directly at directAt.
+	since, heardAt, directAt base.Time
+	// So many rounds have begun, the last at roundAt. So many have brought such word, and lastHeard is the number of the last of those.
+	rounds, heard, lastHeard uint8
+	roundAt                  base.Time
+	// hidden are its neighbors that have not answered, in the order in which they are tried. The first has missed so many tries.
+	hidden []hiddenOne
+}
+
+type hiddenOne struct {
+	wire.Pointer
+	tries uint8
+}
+
+func (d *detour) proves() bool {
+	return d.lastHeard >= proofRounds && d.heard >= heardRounds && len(d.hidden) > 0 && d.hidden[0].tries >= proofRounds-soloRounds
+}
+
+func (v *Vetoes) hasProof() bool {
+	return v.showsStranding() || slices.ContainsFunc(v.detours, func(d detour) bool { return d.proves() })
+}
+
+// OnRelayed notes that a relay has brought a gateway's own datagram.
+func (v *Vetoes) OnRelayed(origin, way wire.Pointer) {
+	now := v.Self.Now
+	v.OnWord(origin, way.Address)
+	if i := slices.IndexFunc(v.detours, func(d detour) bool { return d.Pointer == origin }); i >= 0 {
+		if d := &v.detours[i]; d.way != way {
+			d.way, d.waySince = way, now
+		}
+		return
+	}
+	n := v.Table.Neighbors.At(origin)
+	if n == nil || !v.Self.Joined || v.alone.Has(n.ID) {
+		return
+	}
+	// One that has echoed directly since the last detour began shows a block that has grown.
+	if len(v.detours) < maxDetours || n.DirectAt > v.detours[maxDetours-1].since {
+		v.detours = append(v.detours[:min(len(v.detours), maxDetours-1)], detour{Pointer: origin, way: way, waySince: now, since: v.Port.RelayedSince(origin.Address), heardAt: now - 1, directAt: n.DirectAt, roundAt: now})
+		v.Self.RepairBy(now + roundGap)
+	}
+}
+
+// OnAnswer notes a datagram which shows that its sender hears others. A deaf gateway sends through relays too.
+func (v *Vetoes) OnAnswer(from *session.Sender) {
+	id := from.ID
+	if !from.Via.IsValid() {
+		return
+	}
+	if i := slices.IndexFunc(v.detours, func(d detour) bool { return d.ID == id }); i >= 0 {
+		v.detours[i].heardAt = v.Self.Now
+	}
+	if i := slices.IndexFunc(v.crossings, func(c crossing) bool { return c.id == id }); i >= 0 {
+		v.crossings[i].hears = true
+	}
+}
+
+// answeredDirectly takes a gateway out of the detours.
+func (v *Vetoes) answeredDirectly(id skipplus.ID) {
+	v.detours = slices.DeleteFunc(v.detours, func(d detour) bool { return d.ID == id })
+	for i := range v.detours {
+		v.detours[i].hidden = slices.DeleteFunc(v.detours[i].hidden, func(h hiddenOne) bool { return h.ID == id })
+	}
+}
+
+// reviewDetours plays the rounds that are due. They rest on what stands, and not on complaints, which end once repair has settled.
+func (v *Vetoes) reviewDetours() {
+	now := v.Self.Now
+	v.detours = slices.DeleteFunc(v.detours, func(d detour) bool {
+		return d.heardAt < now-safety.LongestVeto || max(d.since, d.heardAt, d.roundAt) > now || v.alone.Has(d.ID) || !v.Port.Relays(d.Address)
+	})
+	for i := range v.detours {
+		d, gap := &v.detours[i], roundGap
+		if d.rounds > 2*proofRounds {
+			gap = 2 * safety.VetoEvery
+		}
+		if v.Pacer.MaySend(d.roundAt+gap, pacer.Echoes) {
+			v.playRound(d)
+			v.Self.RepairBy(now + gap)
+		}
+	}
+}
+
+func (v *Vetoes) playRound(d *detour) {
+	heard, n := d.heardAt >= d.roundAt, v.Table.Neighbors.At(d.Pointer)
+	d.roundAt = v.Self.Now
+	v.sendDirectly(d.Address, &wire.Plea{})
+	if n != nil {
+		v.Detector.Probe(n)
+	}
+	if d.rounds = min(d.rounds, 2*proofRounds) + 1; d.rounds > soloRounds {
+		v.tryHidden(d, n)
+	}
+	if !heard {
+		return
+	}
+	if d.heard, d.lastHeard = min(d.heard, heardRounds)+1, d.rounds; d.proves() {
+		v.offerTie(d)
+	}
+}
+
+// tryHidden calls the neighbors of a detour's gateway directly. That is also given as a neighbor, or nil.
+func (v *Vetoes) tryHidden(d *detour, n *overlay.Neighbor) {
+	if n != nil && !n.PresumedDead() {
+		view := v.Table.ViewOf(n)
+		if d.hidden == nil {
+			d.hidden = v.unreached(view, d.since)
+		}
+		d.hidden = slices.DeleteFunc(d.hidden, func(h hiddenOne) bool { return !slices.Contains(view, h.Pointer) })
+	}
+	if d.hidden != nil && len(d.hidden) == 0 {
+		v.alone.Add(d.ID, v.Self.Now, maxLeases)
+	}
+	for i := 0; i < min(len(d.hidden), mostTried) && (i == 0 || !d.proves() && !v.weak()) && v.Pacer.MaySend(v.Self.Now, pacer.Echoes); i++ {
+		d.hidden[i].tries = min(d.hidden[i].tries, proofRounds) + 1
+		v.sendDirectly(d.hidden[i].Address, &wire.Plea{})
+	}
+}
+
+// unreached returns those of a view that have not echoed directly since a time.
+func (v *Vetoes) unreached(view []wire.Pointer, since base.Time) []hiddenOne {
+	hidden := []hiddenOne{}
+	for _, p := range view {
+		if n := v.Table.Neighbors.Find(p.ID); p.ID != v.Self.ID && (n == nil || n.DirectAt < since || n.Doubted() || v.Port.Relays(n.Address)) {
+			hidden = append(hidden, hiddenOne{Pointer: p})
+		}
+	}
+	return hidden
+}
+
+// offerTie sends a proof to all who may have a second. A young one is brief, so a false one costs little.
+func (v *Vetoes) offerTie(d *detour) {
+	d.since = v.dateBlock(d.since, d.directAt)
+	lasts := min(safety.VetoLasts+base.Time(d.rounds-proofRounds)*safety.VetoEvery, safety.LongestVeto)
+	word := wire.Tie{Lasts: wire.SpanOf(lasts), AgeTenths: tenths(v.Self.Now - d.since)}
+	if v.Self.Now-d.waySince >= heardRounds*roundGap {
+		word.Way = d.way // a suspect is also tried through gateways that need a relay themselves
+	}
+	v.renewTie(&word)
+	v.Pacer.Post(pacer.Chores, d.Address, &word)
+	v.tellTie(word, v.Self.ID, false)
+}

@@ -1,0 +1,71 @@
+package veto
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// retellAfter is how much later a word must end to be news. Each is kept that much longer.
+const retellAfter = 2 * safety.VetoEvery
+
+// distantWait follows several losses beside a slow gateway, which may be a bridge to all who fell silent with them.
+// Until its word can have come, a block looks just like a power cut. Only that one's neighbors know of it, so they tell the rest.
+type distantWait struct {
+	// A loss is held for so long after its first missed try. So later losses add nothing to an earlier one's wait.
+	takes base.Time
+	// The word holds until a time. The last that was passed on ends at passedUntil, and asked for passedTakes.
+	until, passedUntil, passedTakes base.Time
+}
+
+// AwaitsBridge reports whether word of a lost neighbor may still be on its way through a slow gateway.
+func (v *Vetoes) AwaitsBridge(id skipplus.ID) bool {
+	if v.Self.Now >= v.distant.until {
+		return false
+	}
+	l := v.find(id)
+	return l != nil && v.Self.Now < l.missedAt+v.distant.takes
+}
+
+// reviewDistant begins the wait, if this gateway misses several and one of them has a slow neighbor.
+// Beside a tie, the block may have grown, and its bridge is slow for being full.
+func (v *Vetoes) reviewDistant() {
+	if !v.Detector.Doubting() || v.weak() || v.count((*overlay.Neighbor).Accused) < wallCrossings {
+		return
+	}
+	var least base.Time
+	if slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.unanswered() && (c.hears || c.firstHeardAt != base.Never) }) {
+		least = safety.VetoLasts // it has word from across, and the proof takes longer than a verdict
+	}
+	for _, n := range v.Table.Neighbors {
+		age, takes := v.Self.Now-n.Challenge().FirstAt, max(safety.Bridge(n.Slowest()), least)
+		if v.Tied() && !v.Explains(Loss{At: v.Self.Now, DirectAt: n.DirectAt}) {
+			takes = safety.GrownBlock
+		}
+		if (n.PresumedDead() || least > 0) && n.Accused() && n.Probing() && takes > max(age, safety.Verdict) {
+			v.awaitBridge(wire.Tie{Awaited: true, Hops: 1, Lasts: wire.SpanOf(takes - age), AgeTenths: tenths(age)}, v.Self.ID, true)
+		}
+	}
+}
+
+// awaitBridge takes in the word, and passes it on if it may and that is news.
+func (v *Vetoes) awaitBridge(m wire.Tie, from skipplus.ID, passes bool) {
+	now, w := v.Self.Now, &v.distant
+	if m.Lasts == 0 {
+		return
+	}
+	if now >= w.until {
+		w.takes, w.passedTakes = 0, 0
+	}
+	until := now + min(m.Lasts.Duration(), safety.GrownBlock)
+	w.takes, w.until = min(max(w.takes, m.Age()+m.Lasts.Duration()), safety.GrownBlock), max(w.until, until+retellAfter)
+	if passes && (until > w.passedUntil+retellAfter || w.takes > w.passedTakes+leastGrace) && m.Hops < maxHops {
+		m.Hops++
+		v.tellTie(m, from, w.passedUntil <= now)
+		w.passedUntil, w.passedTakes = max(w.passedUntil, until), w.takes
+	}
+}

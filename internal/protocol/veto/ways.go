@@ -1,0 +1,58 @@
+package veto
+
+import (
+	"cmp"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// So many ways are known at most, and a search asks so many.
+	maxWays, askedWays = 8, 3
+	// wayEvery is how often word of each way is passed on.
+	wayEvery = safety.TieRemembered / 4
+)
+
+// way is a gateway that has carried word across a tie.
+type way struct {
+	wire.Pointer
+	// It was last named at a time, and that was last passed on at passedAt.
+	at, passedAt base.Time
+}
+
+// noteWay returns nil if no way is named, or there is no room. A block that so many cross hides nobody from them all.
+func (v *Vetoes) noteWay(named wire.Pointer) *way {
+	i := slices.IndexFunc(v.across, func(w way) bool { return w.ID == named.ID })
+	if !base.Usable(named.Address) || i < 0 && len(v.across) >= maxWays {
+		return nil
+	}
+	if i < 0 {
+		i, v.across = len(v.across), append(v.across, way{passedAt: base.LongAgo})
+	}
+	v.across[i].Pointer, v.across[i].at = named, v.Self.Now
+	return &v.across[i]
+}
+
+// Ways returns a few other gateways that reach across the ties that stand. It leaves out those known to be on the far side.
+func (v *Vetoes) Ways() (ways []wire.Pointer) {
+	if !v.Tied() {
+		return nil
+	}
+	near := slices.DeleteFunc(slices.Clone(v.across), func(w way) bool { return w.ID == v.Self.ID || v.Port.Relays(w.Address) })
+	v.Self.Random.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
+	slices.SortStableFunc(near, func(a, b way) int { return cmp.Compare((v.Self.Now-a.at)/(2*wayEvery), (v.Self.Now-b.at)/(2*wayEvery)) })
+	for _, w := range near[:min(len(near), askedWays)] {
+		ways = append(ways, w.Pointer)
+	}
+	return ways
+}
+
+func (v *Vetoes) auditWays() {
+	now := v.Self.Now
+	v.across = append([]way(nil), slices.DeleteFunc(v.across, func(w way) bool {
+		return max(w.at, w.passedAt) > now || w.at < now-safety.TieRemembered
+	})...)
+}
