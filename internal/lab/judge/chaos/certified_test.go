@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"errors"
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
@@ -12,16 +11,13 @@ func TestABridgeBearsTheProofsThatCrossIt(t *testing.T) {
 	if found := readScript(t, "testdata/certified/bridge-relays-stale-handshakes.txt").WithCertificates().Run(Log{}); len(found) > 0 {
 		t.Error(found[0])
 	}
-	if err := denialIn(readScript(t, "testdata/rare/proofs-cross-a-narrow-bridge.txt").WithCertificates(), 1); err != nil {
+	if err := denialIn(t, readScript(t, "testdata/rare/proofs-cross-a-narrow-bridge.txt").WithCertificates(), 1); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestRangesCrossABusyBridge(t *testing.T) {
 	t.Parallel()
-	var shown error
-	if found := Bridges.Generate(Clean, 100003, Links, Budgets, Pairs, Watchers).WithCertificates().Run(Log{}); len(found) > 0 {
-		shown = errors.New(found[0].String())
-	}
-	knownbug.Sometimes(t, "n-busy-bridge-refuses-ranges", shown)
+	found := Bridges.Generate(Clean, 100003, Links, Budgets, Pairs, Watchers).WithCertificates().Run(Log{})
+	knownbug.Sometimes(t, "n-busy-bridge-refuses-ranges", only(t, found, Refusal))
 }

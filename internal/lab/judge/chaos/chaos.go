@@ -26,7 +26,7 @@ type Mode string
 // The modes.
 const (
 	// Garbage has every fault, bad links and scrambled state. While faults
-	// last, it demands P1, P5 and no false denial.
+	// last, it demands P1, P5, no false denial and no loop.
 	Garbage Mode = "garbage"
 	// Clean has joins, restarts, crashes and pauses, and demands every promise.
 	Clean Mode = "clean"
@@ -56,8 +56,8 @@ func (s *Script) Run(log Log) (found Findings) {
 	found = found.with(Breakage, player.Close())
 	violations, err := judge(whole, recorded.Bytes())
 	for _, v := range violations {
-		if f := findingOf(v); s.demands(v.Promise, f.Kind) {
-			found = found.add(f)
+		if s.demands(v) {
+			found = found.add(findingOf(v))
 		}
 	}
 	story.tell(player, found)
@@ -118,6 +118,6 @@ func judge(s *scenario.Scenario, recorded []byte) ([]report.Violation, error) {
 }
 
 // demands reports whether a violation that the checker has found fails this run.
-func (s *Script) demands(promise string, kind Kind) bool {
-	return promise == "P1" || promise == "P5" || kind == ForbiddenDenial || s.mode == Clean
+func (s *Script) demands(v report.Violation) bool {
+	return v.Promise == "P1" || v.Promise == "P5" || v.Kind == report.Denial || v.Kind == report.Detour || s.mode == Clean
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/lab/judge/report"
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
 )
 
@@ -153,5 +154,11 @@ func TestPairsAloneLeaveFieldLinksAndDefaults(t *testing.T) {
 	}
 	if blocking < 60 {
 		t.Errorf("only %d of 100 runs block a pair", blocking)
+	}
+}
+
+func TestARunWithGarbageMayNotLoop(t *testing.T) {
+	if !Generate(Garbage, 1).demands(report.Violation{Promise: "P6", Kind: report.Detour}) {
+		t.Error("it may")
 	}
 }

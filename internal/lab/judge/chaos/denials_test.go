@@ -1,21 +1,44 @@
 package chaos
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
 )
 
-// denialIn plays a case with so many seeds, and returns the first wrong answer or denial of the living.
-func denialIn(script *Script, seeds uint64) error {
-	for turn := range seeds {
-		if found := script.WithSeed(script.Seed() + turn).Run(Log{}); found.Has(WrongAnswer) || found.Has(ForbiddenDenial) {
-			return errors.New(found[0].String())
+// only returns the first finding of one kind, and fails the test for those of any other, unless they are borne.
+func only(t *testing.T, found Findings, kind Kind, borne ...Kind) (shown error) {
+	t.Helper()
+	for _, f := range found {
+		if f.Kind == kind {
+			shown = cmp.Or(shown, errors.New(f.String()))
+		} else if !slices.Contains(borne, f.Kind) {
+			t.Error(f)
 		}
 	}
-	return nil
+	return shown
+}
+
+// denialsIn plays a case with so many seeds, and returns a denial of the living for each that has one.
+// Such cases overload a link, so they may refuse requests and leave watches stale. Anything else fails the test.
+func denialsIn(t *testing.T, script *Script, seeds uint64) (denials []error) {
+	t.Helper()
+	for turn := range seeds {
+		if err := only(t, script.WithSeed(script.Seed()+turn).Run(Log{}), ForbiddenDenial, Refusal, StaleWatch); err != nil {
+			denials = append(denials, fmt.Errorf("with its seed plus %d: %w", turn, err))
+		}
+	}
+	return denials
+}
+
+func denialIn(t *testing.T, script *Script, seeds uint64) error {
+	t.Helper()
+	return errors.Join(denialsIn(t, script, seeds)...)
 }
 
 func eachCase(t *testing.T, folder string, test func(*testing.T, *Script)) {
@@ -34,7 +57,7 @@ func eachCase(t *testing.T, folder string, test func(*testing.T, *Script)) {
 // These ask more than some link carries, so requests are refused.
 func TestNobodyIsDeniedOnAFullLink(t *testing.T) {
 	eachCase(t, "overloaded", func(t *testing.T, script *Script) {
-		if err := denialIn(script, casesSeeds); err != nil {
+		if err := denialIn(t, script, casesSeeds); err != nil {
 			t.Error(err)
 		}
 	})
@@ -44,7 +67,7 @@ func TestNobodyIsDeniedOnAFullLink(t *testing.T) {
 func TestNobodyIsDeniedBehindAWeakBridge(t *testing.T) {
 	const seeds = 3
 	eachCase(t, "walled", func(t *testing.T, script *Script) {
-		if err := denialIn(script, seeds); err != nil {
+		if err := denialIn(t, script, seeds); err != nil {
 			t.Error(err)
 		}
 	})
@@ -53,7 +76,7 @@ func TestNobodyIsDeniedBehindAWeakBridge(t *testing.T) {
 // These ask only once word of the other fleet can have come.
 func TestNobodyIsDeniedWhileFleetsMerge(t *testing.T) {
 	eachCase(t, "merging", func(t *testing.T, script *Script) {
-		if err := denialIn(script, 4); err != nil {
+		if err := denialIn(t, script, 4); err != nil {
 			t.Error(err)
 		}
 	})
@@ -69,17 +92,16 @@ func TestFleetsWhoseOnlyTieIsMuteAreJudgedApart(t *testing.T) {
 }
 
 func TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther(t *testing.T) {
-	knownbug.Always(t, "k04-fleets-whose-only-tie-is-blocked", denialIn(readScript(t, "testdata/rare/one-of-two-seeds-is-deaf.txt"), 1))
+	knownbug.Always(t, "k04-fleets-whose-only-tie-is-blocked", denialIn(t, readScript(t, "testdata/rare/one-of-two-seeds-is-deaf.txt"), 1))
 }
 
 func TestAPairThatARestartMergesWithAFleetIsNotDenied(t *testing.T) {
-	knownbug.Sometimes(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-by-a-restart.txt"), 1))
-	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-and-looked-up.txt"), 1))
-	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-as-it-is-listed.txt"), 1))
+	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(t, readScript(t, "testdata/rare/pair-merged-and-looked-up.txt"), 1))
+	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(t, readScript(t, "testdata/rare/pair-merged-as-it-is-listed.txt"), 1))
 }
 
 func TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied(t *testing.T) {
-	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/tie-joins-slowly.txt"), 1))
+	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(t, readScript(t, "testdata/rare/tie-joins-slowly.txt"), 1))
 }
 
 // Each of these fails on some seeds, and which they are moves with every change to the gateways.
@@ -87,16 +109,21 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 	for name, c := range map[string]struct {
 		bug   string
 		seeds uint64
+		most  int
 	}{
-		"rare/all-who-lodge-die-as-the-way-fades":       {"k03-one-slow-way-left", 10},
-		"rare/fade-then-one-lossy-way":                  {"k03-one-slow-way-left", 100},
-		"rare/narrow-bridge-among-poor-links":           {"k36-bridge-denies-healthy-gateways", 4},
-		"rare/only-tie-is-deaf-and-loses-its-disk":      {"k04-fleets-whose-only-tie-is-blocked", 20},
-		"walled/bridge-has-no-neighbor-behind-the-wall": {"k36-bridge-denies-healthy-gateways", 12},
+		"rare/all-who-lodge-die-as-the-way-fades":       {"k03-one-slow-way-left", 10, 4},
+		"rare/fade-then-one-lossy-way":                  {"k03-one-slow-way-left", 100, 2},
+		"rare/narrow-bridge-among-poor-links":           {"k36-bridge-denies-healthy-gateways", 4, 3},
+		"rare/only-tie-is-deaf-and-loses-its-disk":      {"k04-fleets-whose-only-tie-is-blocked", 20, 6},
+		"rare/pair-merged-by-a-restart":                 {"n-pair-merged-by-a-restart", 8, 3},
+		"walled/bridge-has-no-neighbor-behind-the-wall": {"k36-bridge-denies-healthy-gateways", 12, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.Sometimes(t, c.bug, denialIn(readScript(t, "testdata/"+name+".txt"), c.seeds))
+			denials := denialsIn(t, readScript(t, "testdata/"+name+".txt"), c.seeds)
+			if knownbug.Sometimes(t, c.bug, errors.Join(denials...)); len(denials) > c.most {
+				t.Errorf("%d of %d seeds deny, which is more than that bug explains", len(denials), c.seeds)
+			}
 		})
 	}
 }

@@ -63,7 +63,7 @@ func (shape Shape) Generate(mode Mode, seed uint64, varieties ...Variety) *Scrip
 		p.planWalls(seed)
 		return p.Script
 	}
-	map[Shape]func(){Faults: p.planFaults, Merges: p.planMerge, Heals: p.planHeal, ColdStarts: p.planColdStart, Bridges: p.planBridge}[shape]()
+	map[Shape]func(){Faults: p.planFaults, Merges: p.planMerge, Heals: p.planHeal, ColdStarts: p.planColdStart, Bridges: p.planBridge, Ties: p.planTie}[shape]()
 	p.mendedAt, p.scenario.Length = p.quietAt, p.quietAt+time.Second
 	if mode == Clean {
 		p.scenario.Length += cleanTail

@@ -13,8 +13,8 @@ func TestNothingIsRefusedForLongNearASlowGateway(t *testing.T) {
 	t.Parallel()
 	var shown error
 	for _, seed := range []uint64{251, 264, 308, 428} {
-		if found := Generate(Clean, seed, Links).Run(Log{}); len(found) > 0 {
-			shown = errors.Join(shown, fmt.Errorf("seed %d: %v", seed, found))
+		if err := only(t, Generate(Clean, seed, Links).Run(Log{}), Refusal); err != nil {
+			shown = errors.Join(shown, fmt.Errorf("seed %d: %w", seed, err))
 		}
 	}
 	knownbug.Sometimes(t, "k19-refusals-near-a-slow-gateway", shown)

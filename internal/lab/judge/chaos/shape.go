@@ -23,27 +23,36 @@ const (
 	ColdStarts Shape = "cold-starts"
 	// Bridges are the one to three gateways of a district that a block leaves in reach of the rest.
 	Bridges Shape = "bridges"
+	// Ties leave a district one bridge or one pair of neighbors, for up to a minute and a half.
+	Ties Shape = "ties"
 )
 
 // Shapes returns all shapes.
-func Shapes() []Shape { return []Shape{Faults, Merges, Heals, ColdStarts, Bridges} }
+func Shapes() []Shape { return []Shape{Faults, Merges, Heals, ColdStarts, Bridges, Ties} }
 
 // faultsWeight makes seven runs in ten of the shape Faults, if all are allowed.
 const faultsWeight = 7
 
-// bridgesOneIn of the seeds are Bridges. That is a draw of its own, so the other seeds keep their runs.
-const bridgesOneIn = 25
+// rareShapes each take one seed in rareOneIn. Each has a draw of its own, so the other seeds keep their runs.
+var rareShapes = []Shape{Bridges, Ties}
+
+const rareOneIn = 25
 
 // ShapeOf picks one of some shapes for a seed. That takes no draw from the run, which is thus the same in any search that picks its shape.
 func ShapeOf(seed uint64, allowed []Shape) Shape {
 	var lots []Shape
 	for _, shape := range Shapes() {
-		if slices.Contains(allowed, shape) && shape != Bridges {
+		if slices.Contains(allowed, shape) && !slices.Contains(rareShapes, shape) {
 			lots = append(lots, slices.Repeat([]Shape{shape}, max(1, map[Shape]int{Faults: faultsWeight}[shape]))...)
 		}
 	}
-	if len(lots) == 0 || slices.Contains(allowed, Bridges) && rand.New(rand.NewPCG(seed, 1)).IntN(bridgesOneIn) == 0 {
-		return Bridges
+	if len(lots) == 0 {
+		lots = allowed
+	}
+	for i, shape := range rareShapes {
+		if slices.Contains(allowed, shape) && rand.New(rand.NewPCG(seed, uint64(i)+1)).IntN(rareOneIn) == 0 {
+			return shape
+		}
 	}
 	return pick(rand.New(rand.NewPCG(seed, 0)), lots)
 }

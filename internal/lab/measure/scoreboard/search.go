@@ -40,6 +40,7 @@ var (
 	usual    = []chaos.Variety{chaos.Links, chaos.Budgets, chaos.Pairs, chaos.Watchers}
 	searches = []search{
 		{"bridges", []chaos.Shape{chaos.Bridges}, usual, 0.6},
+		{"ties", []chaos.Shape{chaos.Ties}, usual, 0.3},
 		{"walls", chaos.Shapes(), []chaos.Variety{chaos.Walls}, 2},
 		{"lifelines", chaos.Shapes(), []chaos.Variety{chaos.Lifelines}, 0.8},
 		{"merges", []chaos.Shape{chaos.Merges}, usual, 1},

@@ -67,10 +67,14 @@ func TestASlowMachineDropsTheDeadThatOthersHaveCondemned(t *testing.T) {
 	slow, dead := nodes[100:130], nodes[130:190]
 	f.slowDown(slow, turn)
 	cutPower(dead)
+	all := edgesTo(dead, slow)
 	f.runRarely(slow, turn, 30*time.Second)
 	var shown error
 	if left := edgesTo(dead, slow); left > 0 {
 		shown = fmt.Errorf("after 30 s it holds the dead %d times", left)
+		if left > all/4 {
+			t.Errorf("%v of %d, which is more than that bug explains", shown, all)
+		}
 		f.runRarely(slow, turn, time.Minute)
 	}
 	knownbug.Sometimes(t, "k24-mass-rejoin-at-full-size", shown)
@@ -94,6 +98,10 @@ func TestMostVerdictsOnASlowMachineFallWithinAClientsPatience(t *testing.T) {
 		shown = fmt.Errorf("of %d verdicts, %d were late, and %d took twice as long", all, late, left)
 	}
 	knownbug.Always(t, "k24-mass-rejoin-at-full-size", shown)
+	f.RunFor(record.Patience)
+	if left := edgesTo(slow, f.Up()); late > all/3 || left > 0 {
+		t.Errorf("of %d verdicts, %d were late and %d took over 30 s, which is more than that bug explains", all, late, left)
+	}
 }
 
 func TestAnOriginThatLagsStillDeniesTheDead(t *testing.T) {
