@@ -1,15 +1,25 @@
 package proof_test
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 const feeders, feederSize = 8, 5
+
+// machine has one address. A gateway with no machine would sign for its twin's too.
+type machine struct {
+	*coretest.Machine
+	address netip.AddrPort
+}
+
+func (m machine) Owns(address netip.AddrPort) bool { return address == m.address }
 
 // newFleet returns a calm fleet whose certificates are so long, or are the built-in authority's for zero.
 func newFleet(t *testing.T, chainBytes int) (*sim.World, []*sim.Node) {
@@ -17,7 +27,8 @@ func newFleet(t *testing.T, chainBytes int) (*sim.World, []*sim.Node) {
 	world := sim.NewWorld(sim.Settings{Seed: 1, Certificates: true})
 	world.Authority.ChainBytes = chainBytes
 	for i := range skipplus.ID(feeders * feederSize) {
-		world.Add((1+i/feederSize)<<48+i, sim.FieldLink)
+		n := world.Add((1+i/feederSize)<<48+i, sim.FieldLink)
+		n.Config.Machine = machine{coretest.NewMachine(n.Address().Addr().String() + "/8"), n.Address()}
 	}
 	if err := world.Converge(world.Nodes()); err != nil {
 		t.Fatal(err)
