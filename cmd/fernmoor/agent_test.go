@@ -175,6 +175,7 @@ func TestDocsNameEveryMetricAndFlagAndNoOtherMetric(t *testing.T) {
 		return string(text)
 	}
 	p := newProcess(t, nodetest.Key(t)).start(t, 1, nil, "--picture", "0/0", "--seed", nodetest.Fleet(t, 2, node.Config{})[0].Address().String())
+	p.await(t, "GET /metrics", "", "fernmoor_fleet_versions")
 	p.awaitDark(t, "0")
 	_, served := send(plainClient, p.request(t, "GET /metrics", ""))
 	help, err := program(t, nil, "agent", "--help").Output()

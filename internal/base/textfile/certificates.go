@@ -5,6 +5,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 )
 
@@ -24,12 +25,16 @@ func ReadCertificates(path string) (*x509.CertPool, error) {
 	return pool, nil
 }
 
+// commentLine begins with a mark that neither a block nor its base64 can begin with.
+var commentLine = regexp.MustCompile(`(?m)^[ \t]*([^-\w\s+/]|// |//-).*`)
+
 // PEMBlocks returns all of a text's. The decoder skips a damaged block, which must not pass for a shorter file.
 func PEMBlocks(text string) (blocks []*pem.Block, err error) {
 	const begin, end = "-----BEGIN", "-----END"
 	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
 		blocks = append(blocks, block)
 	}
+	text = commentLine.ReplaceAllString(text, "")
 	lastLine := text[strings.LastIndex(text, "\n")+1:]
 	if len(blocks) != strings.Count(text, begin) || len(blocks) != strings.Count(text, end) || lastLine != "" && strings.HasPrefix(begin, lastLine) {
 		return nil, errors.New("it is damaged or cut short")

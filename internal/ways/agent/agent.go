@@ -24,9 +24,7 @@ import (
 type agent struct {
 	log     *slog.Logger
 	members []*member
-	// recorder is the member with the standing picture, if there is one.
-	recorder *member
-	secrets  *secrets
+	secrets *secrets
 	// inventory has no path if there is none.
 	inventory config.InventoryFile
 	// scale is how many ordinary gateways' worth of requests the doors take.
@@ -91,9 +89,6 @@ func (a *agent) logStart(settings *config.Settings) {
 	for _, m := range a.members {
 		m.log.Info("started", "id", m.Node.ID, "version", build.Version(), "network", m.Node.Network,
 			"listen", m.node.Address(), "api", a.doors.apiAddress(m), "keys", m.node.KeyFingerprints())
-	}
-	if len(a.members) > 1 && a.recorder.records() {
-		a.recorder.log.Info("keeping the agent's outage record", "folder", a.recorder.Node.DataDir)
 	}
 	for _, name := range settings.Ignored {
 		a.log.Warn("ignoring an environment variable that is no setting", "name", name)

@@ -18,17 +18,23 @@ func parseChain(chain, key string, inUse *tls.Certificate) (tls.Certificate, err
 	if err != nil {
 		return parsed, err
 	}
+	var last *x509.Certificate
 	for i, der := range parsed.Certificate {
-		if _, err := x509.ParseCertificate(der); err != nil {
+		if last, err = x509.ParseCertificate(der); err != nil {
 			return parsed, fmt.Errorf("certificate %d is damaged: %w", i+1, err)
 		}
 	}
-	// A file that breaks off just after its first certificate looks whole. Only the earlier chain shows that clients need more.
-	if inUse != nil && len(inUse.Certificate) > 1 && len(parsed.Certificate) == 1 {
-		issuer, _ := x509.ParseCertificate(inUse.Certificate[1]) // It has been checked.
-		if bytes.Equal(issuer.RawSubject, parsed.Leaf.RawIssuer) && !bytes.Equal(issuer.RawSubject, issuer.RawIssuer) {
+	if inUse == nil {
+		return parsed, nil
+	}
+	// A file that breaks off between two certificates looks whole. Only the earlier chain shows that clients need more.
+	for _, der := range inUse.Certificate[1:] {
+		issuer, _ := x509.ParseCertificate(der) // It has been checked.
+		if bytes.Equal(issuer.RawSubject, last.RawIssuer) && !isRoot(issuer) && !isRoot(last) {
 			return parsed, fmt.Errorf("the chain lacks its issuer %q, which it had before: add that, or restart the agent to do without it", issuer.Subject)
 		}
 	}
 	return parsed, nil
 }
+
+func isRoot(c *x509.Certificate) bool { return bytes.Equal(c.RawSubject, c.RawIssuer) }

@@ -9,12 +9,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/base/textfile"
 )
 
-// newChain returns a server's certificate, its issuer's, which is no root, and its key.
+// newChain returns a server's certificate, those of the two issuers below its root, and its key.
 func newChain(t *testing.T) (leaf, issuer, key string) {
 	public, private, _ := ed25519.GenerateKey(nil)
 	named := func(name string) *x509.Certificate {
@@ -29,7 +30,8 @@ func newChain(t *testing.T) (leaf, issuer, key string) {
 		}
 	}
 	return encode("CERTIFICATE")(x509.CreateCertificate(rand.Reader, named("api"), named("issuing"), public, private)),
-		encode("CERTIFICATE")(x509.CreateCertificate(rand.Reader, named("issuing"), named("root"), public, private)),
+		encode("CERTIFICATE")(x509.CreateCertificate(rand.Reader, named("issuing"), named("policy"), public, private)) +
+			encode("CERTIFICATE")(x509.CreateCertificate(rand.Reader, named("policy"), named("root"), public, private)),
 		encode("PRIVATE KEY")(x509.MarshalPKCS8PrivateKey(private))
 }
 
@@ -40,7 +42,7 @@ func TestNoChainThatIsCutShortReplacesAWholeOne(t *testing.T) {
 	whole := leaf + issuer
 	for length := len(whole); length >= 0; length-- {
 		err := s.files[0].apply([]string{whole[:length], key})
-		if (err == nil) != (length >= len(whole)-len("\n")) || len(s.certificate().Certificate) != 2 {
+		if (err == nil) != (length >= len(whole)-len("\n")) || len(s.certificate().Certificate) != 3 {
 			t.Fatalf("%d of %d bytes give %v, and a chain of %d", length, len(whole), err, len(s.certificate().Certificate))
 		}
 	}
@@ -58,14 +60,21 @@ func TestJoinedFilesWithByteOrderMarksLoseNoCertificate(t *testing.T) {
 	joined := write("\ufeff" + leaf + "\ufeff" + issuer)
 	var s secrets
 	s.followCertificate(joined, write(key))
-	if s.reload(slog.New(slog.DiscardHandler), true); len(s.certificate().Certificate) != 2 {
+	if s.reload(slog.New(slog.DiscardHandler), true); len(s.certificate().Certificate) != 3 {
 		t.Error("the API's chain is short")
 	}
 	got, _ := textfile.ReadCertificates(joined)
 	if want, err := textfile.ReadCertificates(write(leaf + issuer)); err != nil || !want.Equal(got) {
 		t.Errorf("an authority is lost (%v)", err)
 	}
-	if _, err := textfile.ReadCertificates(write(leaf + issuer[:len(issuer)/2])); err == nil {
+	if _, err := textfile.ReadCertificates(write(leaf + issuer[:len(issuer)/3])); err == nil {
 		t.Error("half of an authority passes for none")
+	}
+}
+
+func TestACertificateThatIsCommentedOutIsNoDamage(t *testing.T) {
+	leaf, issuer, key := newChain(t)
+	if _, err := parseChain("# "+strings.ReplaceAll(leaf, "\n", "\n# ")+"\n"+leaf+issuer, key, nil); err != nil {
+		t.Error(err)
 	}
 }

@@ -59,7 +59,7 @@ type opening func() (opened, error)
 // openDoors returns an error only if the operator is likely to be there to read it: a bad setting, or a port in use at a first start.
 func (a *agent) openDoors(dnsConfig dns.Config, settings *config.Settings) error {
 	var openings []opening
-	remembers, process := false, &api.Process{Recorder: a.recorder.node}
+	remembers, process := false, new(api.Process)
 	for _, m := range a.members {
 		more, err := a.apiOpenings(m, process, settings)
 		if err != nil {
@@ -139,7 +139,7 @@ func (a *agent) apiOpenings(m *member, process *api.Process, settings *config.Se
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
 	handler := api.Handler(api.Config{
-		Directory: besideRecorder{m.gateway(), a.recorder}, Node: m.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token, Callers: a.secrets.callers,
+		Directory: m.gateway(), Node: m.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token, Callers: a.secrets.callers,
 		DataDir: dataDir, Log: m.log, Tally: &m.tally, Process: process,
 	})
 	for i, wanted := range m.Listeners {

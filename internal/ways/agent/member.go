@@ -41,19 +41,14 @@ func (a *agent) startMembers(gateways []config.Gateway, settings *config.Setting
 		housemates[i] = g.Node.ID
 	}
 	slices.Sort(housemates)
-	recorder := chooseRecorder(gateways)
-	for i, g := range gateways {
+	for _, g := range gateways {
 		m := &member{Gateway: g, log: a.log, apiAddresses: make([]string, len(g.Listeners))}
 		if len(gateways) > 1 {
 			m.log, m.Node.TakeSeat, m.Node.Housemates = a.log.With("gateway", g.Node.ID), loops.TakeSeat, housemates
 		}
 		m.Node.Logger, m.Node.Troubles = m.log, func() []base.Warning { return a.secrets.troublesOf(g.Row) }
-		if i != recorder {
-			m.Node.Picture, m.Node.Inventory = nil, nil
-		}
 		a.members = append(a.members, m)
 	}
-	a.recorder = a.members[recorder]
 	first := a.members[0]
 	if err := first.start(settings); err != nil {
 		return err
@@ -66,13 +61,7 @@ func (a *agent) startMembers(gateways []config.Gateway, settings *config.Setting
 		}
 		starts.Go(func() error { return m.start(settings) })
 	}
-	if err := starts.Wait(); err != nil {
-		return err
-	}
-	if ids := a.recorder.Node.Inventory; len(ids) > 0 {
-		a.shareInventory(ids)
-	}
-	return nil
+	return starts.Wait()
 }
 
 // onThisMachine returns where a socket is reached from its own machine.

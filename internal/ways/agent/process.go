@@ -51,6 +51,12 @@ func makeRoom(settings *config.Settings, all []config.Gateway) {
 	for _, g := range all {
 		files += gatewayFiles + listenerFiles*len(g.Listeners)
 	}
+	further := int64(0)
+	for _, g := range all[1:] {
+		if further += furtherBytes; g.KeepsRecord() {
+			further += softLimitBytes
+		}
+	}
 	door.KeepFiles(files, gateways)
 	if os.Getenv("GOMAXPROCS") == "" {
 		const minThreads = 2 // their loop keeps one while it sleeps
@@ -58,6 +64,6 @@ func makeRoom(settings *config.Settings, all []config.Gateway) {
 		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minThreads))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(softLimitBytes*int64(scaleOf(settings, gateways)) + furtherBytes*int64(gateways-1))
+		debug.SetMemoryLimit(softLimitBytes*int64(scaleOf(settings, gateways)) + further)
 	}
 }

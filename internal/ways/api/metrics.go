@@ -88,12 +88,10 @@ func (h *handler) printMetrics(w io.Writer, districtBits int) {
 		page.traffic(status.Counters)
 		page.runtime(h.Node.Counters())
 		page.keys(h.Node.KeyFingerprints())
-	}
-	if recorder := h.Process.Recorder; recorder != nil {
-		if picture, exists := recorder.StandingPicture(districtBits); exists {
+		if picture, exists := h.Node.StandingPicture(districtBits); exists {
 			page.picture(picture)
-			if recorder.Status().Joined {
-				page.fleet(h.Process.surveyor.latest(recorder, picture.Ranges, h.Log))
+			if status.Joined {
+				page.fleet(h.Process.surveyor.latest(h.Node, picture.Ranges, h.Log))
 			}
 		}
 	}

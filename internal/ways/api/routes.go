@@ -63,9 +63,6 @@ type Config struct {
 
 // Process is what belongs to an agent as a whole, however many gateways it runs.
 type Process struct {
-	// Recorder is the gateway that has the standing picture. It may be nil.
-	Recorder *node.Node
-
 	// changes and refusals bound the log.
 	changes, refusals quota
 	// historyReaders counts the requests for the history that are under way.
@@ -82,7 +79,7 @@ type handler struct {
 
 // Handler returns the whole API.
 func Handler(config Config) http.Handler {
-	config.Tally, config.Process = cmp.Or(config.Tally, new(door.Tally)), cmp.Or(config.Process, &Process{Recorder: config.Node})
+	config.Tally, config.Process = cmp.Or(config.Tally, new(door.Tally)), cmp.Or(config.Process, new(Process))
 	h := &handler{Config: config, metrics: newRequestMetrics(config.Tally)}
 	guarded := http.NewServeMux()
 	route(guarded, http.MethodGet, lookupPath+"{id...}", h.lookup)

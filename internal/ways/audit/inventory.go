@@ -45,8 +45,8 @@ type Inventory struct {
 	// mentions are what may be further gateways, outside the column of ids.
 	mentions   []mention
 	columnFlag string
-	mostRows   int
-	// idsOnly leaves out feeders and mentions, and stops at the first bad row.
+	good       goodRows
+	// idsOnly leaves out entries and mentions, and stops at the first bad row.
 	idsOnly bool
 }
 
@@ -85,25 +85,7 @@ func Read(file io.Reader, options ReadOptions) (*Inventory, error) {
 	if err != nil || len(saved) > 2*MaxFileBytes {
 		return nil, cmp.Or(err, errTooLarge)
 	}
-	return (&Inventory{mostRows: MaxRows}).read(bytes.NewReader(saved), options)
-}
-
-// ReadIDs is [Read] for a caller that wants only the ids, of at most so many rows. Its memory does not grow with the other columns.
-// It takes no file that has a bad row, since the gateway that it stood for would be left out.
-func ReadIDs(file io.ReaderAt, options ReadOptions, mostRows int) ([]skipplus.ID, error) {
-	v, err := (&Inventory{mostRows: mostRows, idsOnly: true}).read(file, options)
-	if err != nil {
-		return nil, err
-	}
-	return v.ids(), nil
-}
-
-func (v *Inventory) ids() []skipplus.ID {
-	ids := make([]skipplus.ID, len(v.Entries))
-	for i, entry := range v.Entries {
-		ids[i] = entry.ID
-	}
-	return ids
+	return (&Inventory{good: goodRows{most: MaxRows}}).read(bytes.NewReader(saved), options)
 }
 
 func (v *Inventory) read(file io.ReaderAt, options ReadOptions) (*Inventory, error) {
@@ -129,8 +111,10 @@ func (v *Inventory) read(file io.ReaderAt, options ReadOptions) (*Inventory, err
 	if err != nil {
 		return nil, err
 	}
-	v.readEntries(evidence, options.TrustIDs)
-	if len(v.Entries) == 0 || v.idsOnly && len(v.BadRows) > 0 {
+	if err := cmp.Or(v.readEntries(evidence, options.TrustIDs), v.good.compact()); err != nil {
+		return nil, err
+	}
+	if len(v.good.ids) == 0 {
 		return nil, cmp.Or(v.failure, v.whyEmpty())
 	}
 	ownReport := slices.Equal(v.names[:min(len(v.names), len(reportColumns))], reportColumns)
@@ -152,21 +136,20 @@ func (v *Inventory) inspect() (evidence columnEvidence, err error) {
 			continue
 		}
 		switch count++; {
-		case count > v.mostRows:
-			return evidence, fmt.Errorf("the file has more than %d rows, which is the limit", v.mostRows)
+		case count > MaxRows:
+			return evidence, fmt.Errorf("the file has more than %d rows: split it", MaxRows)
 		case v.headerRow == 0 && filled(row.cells) > 1 && !v.isSummary(row):
 			return evidence, fmt.Errorf("row %d has several cells, but no column is named id: "+
 				"add a header row, or name the column with %s", row.number, v.columnFlag)
 		}
 		evidence.add(cellAt(row.cells, v.idColumn))
 	}
-	v.Entries = make([]Entry, 0, count)
 	return evidence, v.failure
 }
 
-func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) {
+func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) error {
 	feeders := feederNamer{prefixBits: v.feederBits, spellings: map[string]string{}}
-	var summaries []int
+	summaries, firstSummary := 0, 0
 	counted := 0 // by the last row that gave their number
 	for row := range v.rows() {
 		ambiguity := v.ambiguity(row)
@@ -182,23 +165,36 @@ func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) {
 			counted = read
 		}
 		if ambiguity == nil && (isCount || v.isSummary(row)) {
-			summaries = append(summaries, row.number)
+			summaries, firstSummary = summaries+1, cmp.Or(firstSummary, row.number)
 			feeders.endBlock()
 			continue
 		}
 		entry, err := v.entryOf(row, &feeders, evidence, trustIDs)
-		if err = cmp.Or(ambiguity, err); err == nil {
-			v.Entries = append(v.Entries, entry)
-		} else if v.BadRows = append(v.BadRows, BadRow{row.number, err.Error()}); v.idsOnly {
-			return
+		if err = v.add(entry, cmp.Or(ambiguity, err)); err != nil {
+			return err
 		}
 	}
 	if feeders.inherited > 0 {
 		v.note("Rows with an empty feeder took the one above, as merged cells do: %d in all.", feeders.inherited)
 	}
-	if len(summaries) > 0 {
-		v.note("Totals, rules and repeated headers were left out: %d in all, the first in row %d.", len(summaries), summaries[0])
+	if summaries > 0 {
+		v.note("Totals, rules and repeated headers were left out: %d in all, the first in row %d.", summaries, firstSummary)
 	}
+	return nil
+}
+
+// add takes in a row, which is bad if it has a problem.
+func (v *Inventory) add(entry Entry, problem error) error {
+	if problem == nil {
+		if !v.idsOnly {
+			v.Entries = append(v.Entries, entry)
+		}
+		return v.good.add(entry.Row, entry.ID)
+	}
+	if v.BadRows = append(v.BadRows, BadRow{entry.Row, problem.Error()}); v.idsOnly {
+		return v.whyEmpty()
+	}
+	return nil
 }
 
 func (v *Inventory) entryOf(r row, feeders *feederNamer, evidence columnEvidence, trustIDs bool) (entry Entry, err error) {

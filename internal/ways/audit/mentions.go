@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"fernmoor.example/fernmoor"
 )
 
-// mostUnlikely bounds the lookups for one column. With more, it is a column of SIM numbers or checksums.
+// mostUnlikely bounds the lookups for one column.
 const mostUnlikely = 1000
 
 // mention is what may be a gateway's id, outside the column of ids.
@@ -22,14 +23,25 @@ type mention struct {
 	hex, likely bool
 }
 
+// boundsRange reports whether it ends as the first or last id of a feeder or district does.
+func (m mention) boundsRange() bool {
+	return max(bits.TrailingZeros64(uint64(m.id)), bits.TrailingZeros64(^uint64(m.id))) >= leastFeederBits
+}
+
 // judgeMentions returns a bad row for each that names what may be a dead gateway, so that no audit passes over one.
 // A mention that looks like a gateway must be found. Any other must only not be one that the fleet knows to be silent.
 func judgeMentions(ctx context.Context, directory Directory, mentions []mention, audited []fernmoor.ID) (bad []BadRow) {
 	scattered := len(mentions) > 0 && looksRandom(audited)
-	suspect := func(m mention) bool { return m.likely || m.hex && scattered }
 	inColumn := map[int]int{}
-	for _, m := range mentions {
-		inColumn[m.column]++
+	for i, m := range mentions {
+		if i == 0 || m.row != mentions[i-1].row || m.column != mentions[i-1].column {
+			inColumn[m.column]++
+		}
+	}
+	suspect := func(m mention) bool {
+		// Where most rows have one, they are serial numbers or checksums.
+		rare := inColumn[m.column] <= min(mostUnlikely, max(len(audited)/2, 1))
+		return !m.boundsRange() && (m.likely || m.hex && scattered && rare)
 	}
 	var suspects, others []fernmoor.ID
 	for _, m := range mentions {

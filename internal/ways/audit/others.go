@@ -23,7 +23,9 @@ const (
 
 var (
 	// idWord finds what may be an id among words, in groups too. It takes a prefix's length along, so that a prefix is none.
-	idWord      = regexp.MustCompile(`(?i)\b([0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|(0x)?[0-9a-f]{8,16})\b(/\d\d?\b)?`)
+	idWord = regexp.MustCompile(`(?i)\b([0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|(0x)?[0-9a-f]{8,16})\b(/\d\d?\b)?`)
+	// gluedID follows a word with no space, as in GW0102000000000007.
+	gluedID     = regexp.MustCompile(`(?i)([g-wyz_])([0-9a-f]{16})\b`)
 	remarkName  = regexp.MustCompile(`note|remark|comment|descr|history`)
 	groupMark   = regexp.MustCompile(`[:_ -]`)
 	addressWord = regexp.MustCompile(`(?i)[0-9a-f]*(:[0-9a-f]*){2,}`)
@@ -35,12 +37,10 @@ func (v *Inventory) checkOtherColumns(chosen bool) error {
 	if chosen && v.idsOnly {
 		return nil
 	}
-	audited := v.ids()
-	slices.Sort(audited)
 	noted := map[int]bool{}
 	for row := range v.rows() {
-		_, good := slices.BinarySearchFunc(v.Entries, row.number, func(e Entry, number int) int { return e.Row - number })
-		for m := range v.mentionsIn(row, good, audited) {
+		good := v.good.has(row.number)
+		for m := range v.mentionsIn(row, good, v.good.ids) {
 			name := cellAt(v.names, m.column)
 			if good && !chosen && m.likely && m.column < len(v.names) && (strings.HasPrefix(row.cells[m.column], m.word) || !remarkName.MatchString(columnKey(name))) {
 				return fmt.Errorf("the ids could be in column %.40q or in %.40q, which has %s in row %d: say which with %s",
@@ -86,7 +86,7 @@ func (v *Inventory) gatewaysIn(cell string, column int, audited []skipplus.ID) (
 	}
 	candidates := [][]int{{0, len(cell)}}
 	if contentOf(cell) == words {
-		cell = addressWord.ReplaceAllStringFunc(cell, withoutAddress)
+		cell = gluedID.ReplaceAllString(addressWord.ReplaceAllStringFunc(cell, withoutAddress), "$1 $2")
 		candidates = idWord.FindAllStringIndex(cell, -1)
 	}
 	for _, at := range candidates {

@@ -40,10 +40,13 @@ func TestTheMemoryForAnInventorysIDsDoesNotGrowWithItsWidth(t *testing.T) {
 	if ids, err := ReadIDs(file, ReadOptions{}, rows); err != nil || len(ids) != rows || file.most > before+uint64(text.Len())/4 {
 		t.Errorf("%d ids of a file of %d bytes took %d (%v)", len(ids), text.Len(), file.most-before, err)
 	}
+	if ids, err := ReadIDs(strings.NewReader(strings.Repeat("a1\na2\n", 5)), ReadOptions{}, 2); err != nil || len(ids) != 2 {
+		t.Errorf("repeated ids give %v, %v", ids, err)
+	}
 	for want, text := range map[string]string{
-		"more than 2 rows": "a1\na2\na3\n",
-		"line 3 on":        "id,note\na1,\na2" + strings.Repeat(",", maxSeparators+1),
-		"line 2 on":        "id,note\na1,\"open\n" + strings.Repeat(strings.Repeat("z", 1023)+"\n", 1025),
+		"more than 2 gateways": "a1\na2\na3\n",
+		"line 3 on":            "id,note\na1,\na2" + strings.Repeat(",", maxSeparators+1),
+		"line 2 on":            "id,note\na1,\"open\n" + strings.Repeat(strings.Repeat("z", 1023)+"\n", 1025),
 	} {
 		if _, err := ReadIDs(strings.NewReader(text), ReadOptions{}, 2); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

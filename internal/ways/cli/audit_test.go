@@ -37,17 +37,21 @@ func TestNoAuditPassesOverADeadGatewayThatItsFileMentions(t *testing.T) {
 	defer agent.Close()
 	const random, planned = "id,remark\n5bc8fbbcbde5c099,\nb0c11fdecb91ce37,", "id,remark\n0101000000000001,"
 	for text, want := range map[string]int{
-		random + "replaced by 87b0b125ec1d7da0":              exitUsage,
-		random + "replaced by d76d4330f1446bea":              exitOK,
-		random + "see d76d4330f1446bea and 87b0b125ec1d7da0": exitUsage,
-		random + "SIM 8944100012345678":                      exitOK,
-		planned + "replaced by 0101000000000009":             exitUsage,
-		planned + "replaced by 0101000000000002":             exitOK,
-		planned + "moved to 0901000000000009":                exitUsage,
-		planned + "build 9f3c2ab17e44d0c1":                   exitOK,
-		"With the spare 0101000000000009\n" + planned:        exitUsage,
-		"Gateways of feeder 0101000000000000\n" + planned:    exitOK,
-		"# replaced 0101000000000009 in May\n" + planned:     exitOK,
+		random + "replaced by 87b0b125ec1d7da0":                                                          exitUsage,
+		random + "replaced by d76d4330f1446bea":                                                          exitOK,
+		random + "see d76d4330f1446bea and 87b0b125ec1d7da0":                                             exitUsage,
+		random + "replaced by GW87b0b125ec1d7da0":                                                        exitUsage,
+		planned + "replaced by gw_0101000000000009":                                                      exitUsage,
+		"District 0101000000000000, up to 0101ffffffffffff\n" + planned:                                  exitOK,
+		"id,radio\n5bc8fbbcbde5c099,DevEUI 70B3D5A1C2E4F607\nb0c11fdecb91ce37,DevEUI 70B3D5A1C2E4F608\n": exitOK,
+		random + "SIM 8944100012345678":                                                                  exitOK,
+		planned + "replaced by 0101000000000009":                                                         exitUsage,
+		planned + "replaced by 0101000000000002":                                                         exitOK,
+		planned + "moved to 0901000000000009":                                                            exitUsage,
+		planned + "build 9f3c2ab17e44d0c1":                                                               exitOK,
+		"With the spare 0101000000000009\n" + planned:                                                    exitUsage,
+		"Gateways of feeder 0101000000000000\n" + planned:                                                exitOK,
+		"# replaced 0101000000000009 in May\n" + planned:                                                 exitOK,
 	} {
 		path := saved(t, text)
 		if code, output := askAgent(t, agent.URL, "audit --csv "+path); code != want || strings.Contains(output, "bad_row") != (want == exitUsage) {

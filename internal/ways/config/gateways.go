@@ -26,6 +26,9 @@ type Gateway struct {
 	Row int
 }
 
+// KeepsRecord reports whether it has a standing picture.
+func (g Gateway) KeepsRecord() bool { return len(g.Node.Picture)+len(g.Node.Inventory) > 0 }
+
 // Gateways returns the one of the flags, or those of the file.
 func (s *Settings) Gateways() ([]Gateway, error) {
 	if s.GatewaysFile == "" {
@@ -84,6 +87,8 @@ func (s *Settings) gatewayOf(row gatewayRow, common node.Config, takesFlag bool)
 	}
 	if len(own.API) > 0 {
 		g.Listeners, err = own.parseListeners()
+	} else {
+		g.Node.Picture, g.Node.Inventory = nil, nil // Nobody could read its record.
 	}
 	return g, cmp.Or(err, g.Node.Check())
 }

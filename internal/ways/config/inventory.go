@@ -13,19 +13,19 @@ import (
 )
 
 // What an agent has the memory for.
-const agentRows, agentPipedBytes = 163_840, 8 << 20
+const agentIDs, agentPipedBytes = 163_840, 8 << 20
 
 // InventoryFile says how to read the ids of an inventory.
 type InventoryFile struct {
 	// Column may be empty. ColumnFlag is the flag that gives it.
 	Path, Column, ColumnFlag string
 	// MostPipedBytes bounds a file that can be read only once, and so must be held whole.
-	MostRows, MostPipedBytes int
+	MostIDs, MostPipedBytes int
 }
 
 // InventoryFile returns the agent's.
 func (s *Settings) InventoryFile() InventoryFile {
-	return InventoryFile{s.Inventory, s.InventoryColumn, "--inventory-column", agentRows, agentPipedBytes}
+	return InventoryFile{s.Inventory, s.InventoryColumn, "--inventory-column", agentIDs, agentPipedBytes}
 }
 
 // Read returns the ids, or none if the path is empty.
@@ -60,9 +60,9 @@ func (f InventoryFile) readOpen(file *os.File) ([]fernmoor.ID, error) {
 		if len(saved) > f.MostPipedBytes {
 			return nil, fmt.Errorf("a pipe may carry only %d MiB: save it as a file", f.MostPipedBytes>>20)
 		}
-		return audit.ReadIDs(bytes.NewReader(saved), options, f.MostRows)
+		return audit.ReadIDs(bytes.NewReader(saved), options, f.MostIDs)
 	}
-	ids, err := audit.ReadIDs(file, options, f.MostRows)
+	ids, err := audit.ReadIDs(file, options, f.MostIDs)
 	if after, _ := file.Stat(); after != nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
 		return nil, errors.New("it changed while it was read: try again once it is written")
 	}
