@@ -110,3 +110,9 @@ They now get the least until the record is read, and what the gateway holds beyo
 
 Seven runs since peaked at 54.3 to 63.6 MiB, and seven with no record at 61.1 to 63.0. So there is little slack in the test binary, of which 16 MiB are program.
 With no record, the last 6 MiB come with the DNS clients, which are charged to no allowance. Resting the UDP reader while all its slots are taken did not change that (62.1 to 62.8). Charging DNS to the allowance was not tried.
+
+## Later findings
+[DNS is now charged](r045-dns-clients-are-not-charged.md). With certificates, [the proofs of a whole fleet](r093-proofs-of-a-whole-fleet.md) add 9 MB to all the figures above.
+Long unlike profiles, a full batch in a blackout, and a whole list that waits for its reader were not worked on. `TestAWholeFleetThatWaitsForItsReaderLeavesClientsTheirMemory` is expected to fail for the last.
+
+Readers of the history do not hang the agent. With 340,000 events, one `outage --history` took 1.8 s, four took 22 s, and 24 took 155 s, as readers in a crowd rest three times as long as they work. Six more got `retry` for the limit of 24. The slowest lookup meanwhile took 64 ms, and the agent peaked at 30 MiB.

@@ -20,7 +20,7 @@ An IP address is no id, and four groups out of a longer run [give only a note](n
 
 ## Cost
 
-In a fleet with random ids, one that follows other words in another column gives only a note.
+In a fleet with random ids, one that follows other words in another column gave only a note. [It is now looked up](r032-audit-passes-a-mentioned-id.md).
 
 ## Tried in vain
 

@@ -2,9 +2,12 @@ package access
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 )
 
 func TestABadLineIsNamedAndNoTokenIsQuoted(t *testing.T) {
@@ -64,4 +67,15 @@ func TestOnlyGoodLinesGrant(t *testing.T) {
 			t.Errorf("%q lets in %q, want %q and an error: %v", text, got, want, err)
 		}
 	}
+}
+
+func TestAFileThatBreaksOffGrantsNoMore(t *testing.T) {
+	token, line, _ := NewLine("crew", Read, "0/8", "")
+	cut, _, _ := strings.Cut(line, " prefix=")
+	list, _ := Parse(cut)
+	var shown error
+	if caller, found := list.Find(token); found && caller.Within == nil {
+		shown = errors.New("the token has lost its prefix")
+	}
+	knownbug.Always(t, "n-callers-file-cut-after-a-hash", shown)
 }

@@ -26,9 +26,6 @@ func newAgentCommand() *cobra.Command {
 	}
 	settings := config.Declare(command.Flags())
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := refuseEmpty(cmd, "token-file", "callers"); err != nil {
-			return err
-		}
 		if err := settings.Resolve(os.Environ()); err != nil {
 			return err
 		}

@@ -171,3 +171,13 @@ func TestWhichListenersHaveTLSAndTheToken(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyGuardOpensNoAPI(t *testing.T) {
+	_, err := resolve(t, `callers = ""`, nil)
+	wantInvalid(t, err, "--callers is empty")
+	_, err = resolve(t, "", []string{"FERNMOOR_TOKEN_FILE="})
+	wantInvalid(t, err, "--token-file is empty")
+	if _, err = resolve(t, `callers = "c"`, []string{"FERNMOOR_TOKEN_FILE=", "FERNMOOR_CALLERS="}); err != nil {
+		t.Error(err)
+	}
+}

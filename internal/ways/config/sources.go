@@ -35,11 +35,21 @@ func (s *Settings) Resolve(environ []string) error {
 			return invalid.Errorf("environment variable %s: %w", name, err)
 		}
 	}
-	if s.File == "" {
-		return nil
+	if s.File != "" {
+		if err := s.readFile(); err != nil {
+			return invalid.Errorf("config file %s: %w", s.File, err)
+		}
 	}
-	if err := s.readFile(); err != nil {
-		return invalid.Errorf("config file %s: %w", s.File, err)
+	return s.checkGuards(environ)
+}
+
+// checkGuards keeps an unset variable in a script or a template from opening the API.
+func (s *Settings) checkGuards(environ []string) error {
+	for _, name := range []string{"token-file", "callers"} {
+		flag := s.flags.Lookup(name)
+		if s.TokenFile+s.CallersFile == "" && (flag.Changed || slices.Contains(environ, envPrefix+strings.ToUpper(keyOf(flag))+"=")) {
+			return invalid.Errorf("--%s is empty, so the API would need no token: name a file, or leave it out of the flags, the environment and the config file", name)
+		}
 	}
 	return nil
 }
