@@ -164,6 +164,8 @@ func (f *revokeFlags) sign(signer *authority.Authority, ids []string) (entries [
 			entries = append(entries, signer.Revocation(number, 1))
 		}
 	}
+	// Each request then covers a stretch of its own, and gateways do not fetch the earlier ones again with it.
+	slices.SortFunc(entries, func(a, b wire.Entry) int { return cmp.Compare(a.Key, b.Key) })
 	return entries, nil
 }
 
