@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
@@ -122,6 +124,14 @@ func TestAnOldCopyOfTheAuthorityDoesNotConfirmWhileTheGatewayRuns(t *testing.T) 
 	o.restart(2, "--credentials", o.dir+"/spare")
 	o.awaitFound(o.agents[0], "2", o.agents[2])
 	o.expect(4, "still runs", "revoke 2 --authority backup --api %s", o.agents[0].API)
+
+	must(t, o.agents[2].Process.Signal(syscall.SIGTERM))
+	must(t, o.agents[2].Wait())
+	var shown error
+	if program(t, nil, "revoke", "2", "--authority", o.dir+"/backup", "--api", o.agents[0].API).Run() == nil {
+		shown = errors.New("it confirms once the gateway is dark, whose certificate still counts")
+	}
+	knownbug.Sometimes(t, "r040-old-copies-miss-revocations", shown)
 }
 
 func TestRevocationsOutlastTheirRevoker(t *testing.T) {

@@ -17,6 +17,8 @@ type Self struct {
 	// Budget is the most datagrams sent in any stretch of time one Round long.
 	Round  Time
 	Budget int
+	// LongChain: its certificate takes several datagrams.
+	LongChain bool
 	// Joined: the join has been acknowledged.
 	Joined bool
 	// Listed is how many ids its roster had at the last repair.

@@ -27,15 +27,18 @@ func (w window) entering() bool {
 // mayBeFull reports whether the link is narrow, or its echoes are so late that it may be.
 func (w window) mayBeFull() bool {
 	link := w.contacts.pacer
-	return link.Narrow() || w.entering() && (link.Slowed() || link.RoundTrip() > base.SlowRoundTrip)
+	return link.Narrow() || w.fetchesChains() || w.entering() && (link.Slowed() || link.RoundTrip() > base.SlowRoundTrip)
 }
+
+// fetchesChains reports whether each new neighbor takes a good part of a second of the link, even after the join.
+func (w window) fetchesChains() bool { return w.contacts.self.LongChain && w.contacts.pacer.Slowed() }
 
 // roomToOpen returns how many more candidates may get their first try. One that has missed a few holds up no other.
 func (w window) roomToOpen() int {
 	c := w.contacts
 	room, awaited := windowSize, uint8(base.BriefTries)
 	switch {
-	case !c.self.Joined && w.mayBeFull():
+	case !c.self.Joined && w.mayBeFull(), w.fetchesChains():
 	case len(c.table.Neighbors) == 0 && w.entering():
 		awaited = 1 // nothing is known of the link yet
 	default:

@@ -22,7 +22,8 @@ type identity struct {
 	guard   proof.Guard
 	keyring keyring.Keyring
 	// stored is the revocations on the disk.
-	stored wire.Copy
+	stored     wire.Copy
+	awaitChain func(from wire.Pointer, echo uint32)
 }
 
 // Keyring is a gateway's revocations and group key.
@@ -33,7 +34,7 @@ func (g *Gateway) wireIdentity() {
 	if own == nil {
 		return
 	}
-	id := new(identity)
+	id := &identity{awaitChain: g.contacts.AwaitChain}
 	g.identity = id
 	id.guard.Init(proof.Parts{
 		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Own: own, Revoked: id.keyring.Revoked, Lenient: id.keyring.Lenient,
@@ -69,6 +70,13 @@ func (g *Gateway) Keyring() Keyring {
 func (g *Gateway) Revoke(now base.Time, entries ...register.Entry) {
 	g.setClock(now)
 	g.identity.keyring.Write(entries...)
+}
+
+// RecallKeyring takes in the revocations of a disk that was read after the start.
+func (g *Gateway) RecallKeyring(now base.Time, saved Keyring) {
+	if g.setClock(now); g.identity != nil {
+		g.identity.keyring.TakeIn(saved)
+	}
 }
 
 // KeyringStored takes the driver's word that its disk has what Keyring returned, or that it has no disk. The gateway must have credentials.
@@ -154,7 +162,11 @@ func (id *identity) admit(from *session.Sender, message wire.Message, unread []b
 	case *wire.Keying, *wire.Digest, *wire.Fetch, *wire.Excerpt:
 		id.keyring.Hear(from, message)
 	}
-	return id.guard.Admit(from, message, unread, id.guard.Port.Unread())
+	admitted := id.guard.Admit(from, message, unread, id.guard.Port.Unread())
+	if m, echoes := message.(*wire.Sync); echoes && !admitted && id.guard.Self.LongChain {
+		id.awaitChain(from.Pointer, m.Echo)
+	}
+	return admitted
 }
 
 func (id *identity) describe(c *wire.Condition) {

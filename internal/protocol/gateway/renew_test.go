@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/tenure"
 )
 
@@ -36,15 +38,33 @@ func TestARenewedGatewayKeepsItsPlace(t *testing.T) {
 	}
 }
 
+const replayedID = wiredID + 10
+
 func TestReplaysDoNotKeepADeadGatewayFromBeingDenied(t *testing.T) {
-	const deadID = wiredID + 10
 	w, seen := newWired(t), map[string]bool{}
 	w.own.config.Repeated = func(_ netip.AddrPort, datagram []byte) bool {
 		known := seen[string(datagram)]
 		seen[string(datagram)] = true
 		return known
 	}
-	dead := w.running[deadID/10-1]
+	w.replayTheDead()
+	w.mustJudge("30 s after its death", replayedID, tenure.Absent)
+}
+
+// The driver forgets a datagram after 8,192 others.
+func TestForgottenReplaysDoNotKeepADeadGatewayFromBeingDenied(t *testing.T) {
+	w := newWired(t)
+	var shown error
+	if w.replayTheDead(); w.own.tenure.Judge(replayedID, tenure.Recent) != tenure.Absent {
+		shown = errors.New("it is not denied 30 s after its death")
+	}
+	knownbug.Sometimes(t, "k26-nonces-of-a-resumed-snapshot", shown)
+	w.run(time.Minute)
+	w.mustJudge("a minute after the last replay", replayedID, tenure.Absent)
+}
+
+func (w *wired) replayTheDead() {
+	dead := w.running[replayedID/10-1]
 	dead.Renew(w.now, [32]byte{1}) // So that it sends with full headers.
 	var recorded []flight
 	for range time.Minute / wireTakes {
@@ -60,5 +80,4 @@ func TestReplaysDoNotKeepADeadGatewayFromBeingDenied(t *testing.T) {
 		w.inFlight = append(w.inFlight, recorded...)
 		w.run(time.Second)
 	}
-	w.mustJudge("30 s after its death", deadID, tenure.Absent)
 }

@@ -3,6 +3,7 @@
 // Each key is made after one set of revocations, and is taken and handed on only by gateways that hold exactly that set.
 // So whoever has a key knows all who must not get it. When the set grows, be it by a revocation or by the end of a cut,
 // no key fits any more, and the gateway with the lowest bits makes the next. Of two that fit, the better one spreads.
+// A [stream] of revocations and a long fetch, with its [loan], each loosen that rule a little.
 package keyring
 
 import (

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -15,6 +16,7 @@ const loanGap = 2 * time.Second
 // It cannot tell yet who must not have them, or whether their giver is revoked. So it hands them to nobody, and seals with them only for those who do.
 type loan struct {
 	current, next lent
+	giver         credential.Number
 	until         base.Time
 	asks          pace
 }
@@ -60,6 +62,7 @@ func (k *Keyring) borrow(m *wire.Keying) {
 	}
 	if given := k.unsealRing(m.Content); given.current.sound() {
 		k.loan.current, k.loan.next, k.loan.until = k.lend(given.current), k.lend(given.next.Key), k.Self.Now+lingerFor
+		k.loan.giver = credential.Number(m.Number)
 		k.tellPort()
 	}
 }
@@ -71,12 +74,12 @@ func (k *Keyring) lend(key Key) lent {
 	return lent{key, wire.NewSealer(k.Self.Network, []wire.Key{key.Secret})}
 }
 
-// endLoan does so once no revocation has come for a while.
+// endLoan does so once no revocation has come for a while, or that of its giver has.
 func (k *Keyring) endLoan() base.Time {
 	l := &k.loan
 	switch {
 	case l.current.ID == 0 && l.next.ID == 0:
-	case l.until > k.Self.Now:
+	case l.until > k.Self.Now && !k.Revoked(l.giver):
 		return l.until
 	default:
 		l.current, l.next = lent{}, lent{}

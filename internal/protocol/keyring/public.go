@@ -48,7 +48,7 @@ func (k *Keyring) onExcerpt(from *session.Sender, m *wire.Excerpt) {
 // Hear takes in a message of a register, or a neighbor's offer.
 func (k *Keyring) Hear(from *session.Sender, message wire.Message) {
 	if m, ok := message.(*wire.Keying); ok && m.Step == wire.Offer {
-		if k.noteOffer(m); k.wants(m.Key) || m.Key.Count > k.set.count && k.loan.sealerOf(m.Key.ID) == nil {
+		if k.noteOffer(from.Pointer, m); k.wants(m.Key) || m.Key.Count > k.set.count && k.loan.sealerOf(m.Key.ID) == nil {
 			k.noteLead(from.Address, m.Key.Set)
 		}
 	}

@@ -73,6 +73,12 @@ func (k *Keyring) Write(entries ...register.Entry) {
 	k.followTable()
 }
 
+// TakeIn takes in what [Recall] has made of a disk that was read after the start.
+func (k *Keyring) TakeIn(saved Saved) {
+	k.aside.Write(slices.Collect(saved.Aside.All())...)
+	k.Write(slices.Collect(saved.Revocations.All())...)
+}
+
 // setAside does so if a revocation's signer has been replaced, and reports whether it has.
 func (k *Keyring) setAside(e register.Entry) bool {
 	if !k.replaced()(e) {

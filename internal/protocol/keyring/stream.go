@@ -93,8 +93,8 @@ func (k *Keyring) offer() *wire.Keying {
 	return m
 }
 
-func (k *Keyring) noteOffer(m *wire.Keying) {
-	if m.Set != 0 {
+func (k *Keyring) noteOffer(from wire.Pointer, m *wire.Keying) {
+	if m.Set != 0 || k.Overlay.Neighbors.At(from) == nil { // The revoked are no neighbors.
 		return
 	}
 	if k.interim(k.ring.next.KeyName) {

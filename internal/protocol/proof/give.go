@@ -124,7 +124,9 @@ func (g *Guard) sign(m *wire.Proof, token wire.Token) signed {
 
 // addChallenge does so even while no proof is required, or a revocation could not be matched with a neighbor.
 func (g *Guard) addChallenge(d *datagram, nonce uint32) {
-	nonce &^= base.TryMask
+	if nonce &^= base.TryMask; g.holdsAnswer(d.to, nonce) {
+		return
+	}
 	g.add(d, &wire.Proof{Step: wire.Challenge, Pointer: wire.Pointer{Address: d.to}, Nonce: nonce, Token: g.token(0, nonce), Number: g.knownAt(d.to)})
 }
 
@@ -169,6 +171,7 @@ func (g *Guard) addFarewell(d *datagram, gone run) {
 func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
 	var proof *wire.Proof
 	switch own := g.isOwn(m.Pointer); {
+	case g.declines(from):
 	case own && m.Nonce != 0:
 		proof = g.answer(m.Nonce, challenge{at: m.Address, token: m.Token})
 	case own && !g.signedAfresh: // What it has been sending may be junk.
@@ -183,7 +186,7 @@ func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
 	}
 	if proof.Number != m.Number {
 		pieces := g.Certificates.Pieces(proof.ID, credential.Number(proof.Number))
-		if g.outbox.Post(from, pieces...); len(pieces) == 0 {
+		if g.outbox.Post(from, g.rotated(pieces)...); len(pieces) == 0 {
 			g.fetch(m.Pointer) // for the asker's next demand
 		}
 	}

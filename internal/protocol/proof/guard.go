@@ -125,6 +125,7 @@ type challenge struct {
 // Init readies a guard where it lies.
 func (g *Guard) Init(parts Parts) {
 	*g = Guard{Parts: parts, decoder: new(wire.Decoder), agedAt: parts.Self.Now}
+	parts.Self.LongChain = len(parts.Own.Chain) > pieceBytes
 	g.outbox = NewOutbox(parts.Self, parts.Port, parts.Pacer)
 	g.Certificates = Certificates{self: parts.Self, own: parts.Own}
 	g.Renew()
@@ -149,6 +150,7 @@ func (g *Guard) Audit() {
 		g.challenges.Age()
 		g.callers.Age()
 		g.waiting.asked.Age()
+		g.waiting.long.askedAt.Age()
 		g.waiting.fetchedAt.Age()
 		g.Certificates.partial.Age()
 	}

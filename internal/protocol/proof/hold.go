@@ -28,6 +28,7 @@ type waiting struct {
 	// early are the proofs that have come before their certificates.
 	early []wire.Proof
 	asked Cache[answer, demands]
+	long  longChains
 	// fetchedAt is when a proof was last asked for on behalf of others.
 	fetchedAt Cache[wire.Pointer, base.Time]
 	// proved: something has been since the last look, and lookAt is when the next is due in any case.
@@ -111,7 +112,7 @@ func (g *Guard) Advance() base.Time {
 func (g *Guard) demandAll(since base.Time) (made int) {
 	for _, h := range g.waiting.held {
 		for _, need := range h.needs {
-			if h.since > since || g.outbox.crowded() || made == slowBatch && g.Pacer.Slowed() {
+			if h.since > since || g.outbox.crowded() && !g.strained() || made == slowBatch && g.Pacer.Slowed() {
 				return made
 			}
 			if !g.proves(need) && g.demand(&h.from, need) {
@@ -129,7 +130,7 @@ func (g *Guard) demand(from *session.Sender, a answer) (made bool) {
 	if since > holdFor {
 		d.count = 0
 	}
-	if d.count >= maxDemands || d.count > 0 && since < g.Pacer.Timeout(0)*base.Time(d.count+1)/2 {
+	if d.count >= maxDemands || d.count > 0 && since < g.Pacer.Timeout(0)*base.Time(d.count+1)/2 || !g.mayAskForChain(a.Address) {
 		return false
 	}
 	m, to := &wire.Proof{Step: wire.Demand, Pointer: a.Pointer, Nonce: a.nonce, Number: g.knownAt(a.Address)}, a.Address

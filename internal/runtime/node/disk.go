@@ -208,6 +208,7 @@ func (n *Node) Save() error {
 	if !running {
 		return nil // The stop has saved them.
 	}
+	defer n.rereadKeyring()
 	return n.save(k)
 }
 
@@ -236,6 +237,7 @@ func (d *disk) save(network string, k keepsake) error {
 		}
 		if folder.Moved() {
 			d.saved, d.savedFleet, d.savedRoster, d.savedRate = nil, gateway.FleetMemory{}, gateway.Roster{}, 0
+			d.keyring.moved.Store(true)
 		}
 		try(runsFile, false, d.saveRuns)
 		if len(k.peers) == 0 || k.early {

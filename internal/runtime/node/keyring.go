@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -20,6 +21,8 @@ type storedKeyring struct {
 	// foreign are the stored revocations that keys do not follow, as another authority's.
 	foreign         register.Table
 	unsavedRevokers []*x509.Certificate
+	// moved: the folder has become another since it was read.
+	moved atomic.Bool
 }
 
 // recallKeyring has the disk's turn.
@@ -44,6 +47,24 @@ func (n *Node) recallKeyring() gateway.Keyring {
 		n.log.Warn("some stored revocations are by an authority that is not in ca.crt, and do not count", "count", lapsed)
 	}
 	return saved
+}
+
+// rereadKeyring takes in the revocations of a folder that has been mounted over the first, and gives it those that it lacks.
+func (n *Node) rereadKeyring() {
+	if n.disk == nil || n.credentials == nil || !n.disk.keyring.moved.Swap(false) {
+		return
+	}
+	var saved gateway.Keyring
+	err := n.disk.write(func(*store.Folder) error {
+		saved = n.recallKeyring()
+		return nil
+	})
+	if err == nil {
+		n.call(func() {
+			n.core.RecallKeyring(n.now, saved)
+			n.noticeKeyring(firstSavePause)
+		})
+	}
 }
 
 // recallRevokers returns those that ca.crt has listed before, under a CA that it still lists.

@@ -166,9 +166,7 @@ func (n *Node) awaitLegacy(later <-chan legacy, seedless bool) {
 				n.saveSoon()
 			case !l.read:
 				n.core.Introduce(n.now, l.peers)
-				if n.credentials != nil {
-					n.core.Revoke(n.now, slices.Collect(l.keyring.All().All())...)
-				}
+				n.core.RecallKeyring(n.now, l.keyring)
 			default:
 				n.takeInLate(l, seedless)
 			}

@@ -60,17 +60,18 @@ func TestACrowdGetsTheKeyFromOneSeed(t *testing.T) {
 	}
 }
 
-func (f fleet) mustAcceptNoOldKey(firstSeen map[wire.Key]time.Duration) {
-	f.t.Helper()
+// oldKey names one that is accepted a minute after it was first seen.
+func (f fleet) oldKey(firstSeen map[wire.Key]time.Duration) error {
 	for _, n := range f.Up() {
 		for _, key := range keysOf(n) {
 			if _, seen := firstSeen[key]; !seen {
 				firstSeen[key] = f.Now()
 			} else if f.Now()-firstSeen[key] > time.Minute {
-				f.t.Fatalf("%v still accepts a key of %v ago", n.ID(), f.Now()-firstSeen[key])
+				return fmt.Errorf("%v still accepts a key of %v ago", n.ID(), f.Now()-firstSeen[key])
 			}
 		}
 	}
+	return nil
 }
 
 // It came back with only the next key, which the second revocation then had all others drop.
@@ -93,7 +94,7 @@ func TestAStreamOfRevocationsKeepsNoKeyInUse(t *testing.T) {
 			calls, firstSeen := f.load(nodes[1:], 100*time.Second), map[wire.Key]time.Duration{}
 			nodes[0].Stop()
 			for i, began := 0, f.Now(); f.Now()-began < 100*time.Second; i++ {
-				f.mustAcceptNoOldKey(firstSeen)
+				f.must(f.oldKey(firstSeen))
 				if !nodes[0].Up() && f.Now()-began > time.Minute {
 					nodes[0].SetDisk(nil)
 					nodes[0].Start(nodes[1].Address())
@@ -222,5 +223,26 @@ func TestGatewaysStayInWhileTheyFetchManyRevocations(t *testing.T) {
 			f.mustNeverGet(search.NotFound, f.finish(calls))
 			f.mustAll(nodes, f.Now(), 15*time.Minute, "it has one key", func(n *Node) bool { return slices.Equal(keysOf(n), keysOf(nodes[0])[:1]) })
 		})
+	}
+}
+
+// Their echoes waited for chains, and the repeats of both kept their links full for minutes.
+func TestSlowGatewaysWithLongChainsJoinInTime(t *testing.T) {
+	t.Parallel()
+	f := fleet{NewWorld(Settings{Seed: 1, Certificates: true}), t}
+	f.Authority.ChainBytes = 700
+	for i := range 100 {
+		f.Add(skipplus.ID((i+1)*idSpacing), FieldLink)
+	}
+	nodes, radio := f.Nodes(), FieldLink
+	f.must(f.Converge(nodes))
+	f.RunFor(40 * time.Second)
+	radio.KbitS = 64
+	for i := range 6 {
+		f.Add(skipplus.ID((50+i*100/13)*idSpacing+8), radio).Start(nodes[0].Address(), nodes[1].Address(), nodes[2].Address())
+		f.RunFor(2 * time.Second)
+	}
+	if !f.RunUntil(repairLimit, f.Exact) {
+		t.Error(f.Differences())
 	}
 }

@@ -79,6 +79,7 @@ var spared = map[string]string{
 	"search.Searches.stopped":  "it is the driver's order",
 
 	"gateway.identity.stored":  reported,
+	"base.Self.LongChain":      setting,
 	"keyring.Keyring.fileKeys": setting,
 	"keyring.exchange.sending": scratch,
 

@@ -1,0 +1,59 @@
+package proof
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// A chain of several datagrams takes many times an echo's bytes, and the echo waits for it. On a slow link, the repeats of both would keep the queue full for minutes.
+// A gateway takes the others' chains to be as long as its own.
+
+// longChains paces the demands that bring one.
+type longChains struct {
+	// askedAt is when each address's chain was last asked for, and lastAt when any was.
+	askedAt Cache[netip.AddrPort, base.Time]
+	lastAt  base.Time
+}
+
+// strained reports whether chains are long, and the link slow.
+func (g *Guard) strained() bool { return g.Self.LongChain && g.Pacer.Slowed() }
+
+// mayAskForChain allows one demand at a time for each, however many messages wait for it. They get half of a slow link.
+func (g *Guard) mayAskForChain(holder netip.AddrPort) bool {
+	if !g.Self.LongChain || g.knownAt(holder) != 0 {
+		return true
+	}
+	l, now, takes := &g.waiting.long, g.Self.Now, g.Pacer.AirTime(len(g.Own.Chain)+pieceBytes)
+	at, found := l.askedAt.Get(holder, aPage)
+	if found && (now-at).Abs() < g.Pacer.Timeout(0)+takes || g.strained() && (now-l.lastAt).Abs() < 2*takes {
+		return false
+	}
+	l.lastAt = now
+	l.askedAt.Put(holder, now, aPage)
+	return true
+}
+
+// declines reports whether the answer to a demand would leave only after its asker had asked again.
+func (g *Guard) declines(asker netip.AddrPort) bool {
+	queued := g.outbox.parcels
+	return g.strained() && (len(queued) >= g.Pacer.Budget()/2 || slices.ContainsFunc(queued, func(p parcel) bool { return p.to == asker }))
+}
+
+// holdsAnswer reports whether a nonce has been answered, and lacks only its proof.
+func (g *Guard) holdsAnswer(from netip.AddrPort, nonce uint32) bool {
+	return g.Self.LongChain && slices.ContainsFunc(g.waiting.held, func(h held) bool {
+		return slices.ContainsFunc(h.needs, func(a answer) bool { return a.Address == from && a.nonce == nonce })
+	})
+}
+
+// rotated begins with any piece, since a short queue drops the last of each burst.
+func (g *Guard) rotated(pieces []wire.Message) []wire.Message {
+	if len(pieces) <= 2 {
+		return pieces
+	}
+	first := g.Self.Random.IntN(len(pieces))
+	return slices.Concat(pieces[first:], pieces[:first])
+}

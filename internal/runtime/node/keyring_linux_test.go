@@ -1,0 +1,57 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+)
+
+// withEndedKey returns the settings of a gateway whose data folder has the revocation of its key file.
+func withEndedKey(t *testing.T) node.Config {
+	t.Parallel()
+	authority := issuer.New("fleet")
+	config := node.Config{ID: 1, Credentials: authority.Enroll(1), DataDir: filepath.Join(t.TempDir(), "data")}
+	n := nodetest.Start(t, config)
+	_ = n.Revoke(authority.Revocation(credential.FleetKey)) // It has nobody to confirm that.
+	must(t, n.Close())
+	return config
+}
+
+func awaitRevocation(t *testing.T, n *node.Node) {
+	t.Helper()
+	nodetest.Eventually(t, "it holds the revocation", func() bool {
+		held, _ := n.Revocations() // It has credentials.
+		return held.Summary().Len == 1
+	})
+}
+
+func TestADiskThatAnswersLateStillBringsItsRevocations(t *testing.T) {
+	config := withEndedKey(t)
+	// Reading a pipe waits for its writer.
+	slow := filepath.Join(config.DataDir, "peers")
+	must(t, syscall.Mkfifo(slow, 0o600))
+	n := nodetest.Start(t, config)
+	pipe, err := os.OpenFile(slow, os.O_WRONLY, 0)
+	must(t, err)
+	must(t, os.Remove(slow))
+	must(t, pipe.Close())
+	awaitRevocation(t, n)
+}
+
+func TestAFolderThatIsMountedLateStillBringsItsRevocations(t *testing.T) {
+	config := withEndedKey(t)
+	dir := config.DataDir
+	must(t, os.Rename(dir, dir+".card"))
+	n := nodetest.Start(t, config)
+	must(t, n.Save())
+	must(t, os.Rename(dir, dir+".below"))
+	nodetest.Eventually(t, "it is mounted", func() bool { return os.RemoveAll(dir) == nil && os.Rename(dir+".card", dir) == nil })
+	must(t, n.Save())
+	awaitRevocation(t, n)
+}
