@@ -31,8 +31,9 @@ Nor does a datagram name its receiver or its time, and a stranger's first must b
 Only on paper. A new boot number after every stall of a few seconds would have neighbors ignore a starved gateway just while they wait for it. A random jump of the counter must stay under 2²³ for brief headers, so the copies would overlap days later.
 Random steps of the counter for each datagram can have about 7 bits, for the same reason, so two copies would still share one nonce in 64.
 A longer nonce only for peers that state a newer revision leaves every datagram to a stranger, whose revision is not known.
+AES-SIV is still not sent, since fleets must go on rolling from 0.5.0, which cannot open it.
 A hypervisor's generation id could tell a copy that it is one, but only after the resumed process may have sealed a turn, and no virtual machine was there to test it on.
 
 ## Test
 `TestANodeThatHasMissedTimeSealsWithNewNonces`, `TestCopiesThatAreRenewedShareNoNonceOrChallenge`, `TestARenewedGatewayKeepsItsPlace`, `TestADatagramCountsOnlyOnceFromOneSource`, `TestReplaysDoNotKeepADeadGatewayFromBeingDenied`.
-Expected to fail: `TestASnapshotThatIsResumedWithItsClocksSealsWithNewNonces`.
+Expected to fail: `TestASnapshotThatIsResumedWithItsClocksSealsWithNewNonces` and `TestForgottenReplaysDoNotKeepADeadGatewayFromBeingDenied`.

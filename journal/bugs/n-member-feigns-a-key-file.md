@@ -17,7 +17,7 @@ A key's rank is taken on its giver's word, and the rank of a key file beats all 
 ## Fix
 
 An agent goes by its own key file, or by another gateway's signed word that it has one itself. It asks its neighbors until it has two such words, and disregards those of the certificates that are being revoked.
-A second stolen gateway can still cover for the first. The error names it, and one command revokes both.
+A second stolen gateway can still cover for the first. The error names it, and one command revokes both. `--force` overrules any such word.
 
 Going by its own file alone would have let a revocation shut out every gateway without a certificate, in a fleet that is really moving.
 

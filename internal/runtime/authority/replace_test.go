@@ -1,0 +1,48 @@
+package authority
+
+import (
+	"path/filepath"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+func replaced(t *testing.T) (old, next *Authority) {
+	t.Helper()
+	open := func(dir, replaces string) *Authority {
+		if err := Init(dir, skipplus.DefaultNetwork, replaces); err != nil {
+			t.Fatal(err)
+		}
+		a, err := Open(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return a
+	}
+	old = open(filepath.Join(t.TempDir(), "old"), "")
+	return old, open(filepath.Join(t.TempDir(), "new"), old.dir)
+}
+
+func TestARenewalLeavesAFullRegisterToLapse(t *testing.T) {
+	old, next := replaced(t)
+	held, filler := []wire.Entry{old.Revocation(credential.FleetKey, 1)}, old.Revocation(1, 1)
+	if renewed, _ := next.Renew(append(held, filler)); len(renewed) != 2 {
+		t.Errorf("%d of 2 are renewed", len(renewed))
+	}
+	for len(held) < register.MaxWritten {
+		held = append(held, filler)
+	}
+	if renewed, _ := next.Renew(held); len(renewed) != 1 || renewed[0] != next.Revocation(credential.FleetKey, 2) {
+		t.Errorf("%d are renewed: want only that of the key file", len(renewed))
+	}
+}
+
+func TestAStolenAuthorityCannotForestallItsSuccessorsHandover(t *testing.T) {
+	old, next := replaced(t)
+	if next.Trust.Admits(old.Revocation(next.Signer().Handover(), credential.MaxVersion)) || !next.Trust.Admits(next.Handover(false)[0]) {
+		t.Error("the handover is not the new authority's alone")
+	}
+}

@@ -1,0 +1,43 @@
+# A revocation while the authority is being replaced splits the fleet
+
+Status: open. It is fixed for every gateway that the roll call reaches, and for step 5.
+
+## Found by
+
+A model testing certificates on real agents.
+
+## How it showed
+
+A revocation by the old authority after step 3 shut each gateway out at step 5. One by the new authority during step 2 shut out those that lacked its certificate. They were denied with no mark.
+By reading, a new revoker's certificate in place of the old dropped every revocation.
+
+## Cause
+
+A key goes only to a gateway with the same revocations, and those depended on each gateway's `ca.crt`.
+
+## Fix
+
+`--renew` adds a *handover*, which is the revocation of no certificate. A gateway that holds it moves what only earlier authorities have signed to a second register. That still revokes, but keys do not follow it. So the set is the same before and after step 5.
+Agents then refuse the old authority. A stolen authority's entries lapse at step 5, and leave the disk. `--renew` leaves out over 49,152, which cures a full register.
+Before an authority's first revocation, the agent calls the roll, and refuses if a gateway that is not being revoked says that it lacks the signer. Silence refuses nothing, and `--force` overrules.
+A disk remembers the revokers that it has trusted, and keeps their revocations while their CA is trusted.
+
+## What is left
+
+The roll call misses gateways that are dark, cut off or on 0.6.0. If step 2 has not reached one, it stays out until it has.
+By reading: 0.6.0 sets nothing aside, so an old authority's revocation that crosses the renewal parts it from newer gateways until `--renew` is run again.
+
+## Cost
+
+A roll call, of up to 80 s among 60,000, once for each authority. `--renew` changes the group key, is refused during a move from a key, and adds an entry to `/v1/revocations`.
+
+## Tried in vain
+
+On paper only. Admitting entries that cannot be checked lets any member fill the register. Giving the key to a gateway that cannot check a revocation lets it pass the key to the thief.
+Keeping whatever the disk holds, as the prototype did, shuts out every empty disk and cures no stolen authority.
+
+## Test
+
+`TestEveryProcedureOfTheManualBearsFaultsAtEachStep` in lab/run/sim, which passed 60 seeds. `TestNoRevocationSplitsAFleetWhoseAuthorityIsBeingReplaced` and `TestRevocationsOutlastTheirRevoker` in cmd/fernmoor. `TestARenewalLeavesAFullRegisterToLapse` in runtime/authority.
+18 real gateways, four of them under `--gateways`, went through a theft and the five steps with a cut and an empty disk at each. That passed once, and once with seven on 0.6.0.
+Expected to fail: `TestARevocationDuringStepTwoSparesThoseBeyondACut`.

@@ -1,0 +1,31 @@
+# A rotation of the fleet key stranded gateways that have only credentials
+
+Status: fixed.
+
+## Found by
+
+A model testing certificates on real agents. A review had found that an agent knew only of its neighbors' key files.
+
+## How it showed
+
+After about half of all rotations, such a gateway was denied for good.
+
+## Cause
+
+Two keys of files have one rank, so the lower hash won.
+
+## Fix
+
+A gateway with no file takes over all the keys of any that signs that it has one, and asks again while there are several. It sends other borrowers to that gateway, so all learn that a file is in use. It does not resume a file's key after a restart.
+
+## Cost
+
+A greeting or two every 8 s during a rotation.
+
+## Tried in vain
+
+Nothing.
+
+## Test
+
+`TestGatewaysWithNoKeyFileFollowItsRotation` and `TestAKeyFileIsKnownFarFromItsGateway` in lab/run/sim.
