@@ -20,7 +20,7 @@ type ownAddress struct {
 	changedAt         base.Time
 	// pinned: peers are told to use current, whatever address a datagram leaves from.
 	pinned bool
-	// reachedAt is when a datagram last came over the IP version of current.
+	// reachedAt is when a datagram last came from beyond, over the IP version of current.
 	reachedAt base.Time
 }
 
@@ -28,9 +28,17 @@ func (own *ownAddress) sameVersion(other netip.AddrPort) bool {
 	return own.current.Addr().Is4() == other.Addr().Is4()
 }
 
-func (own *ownAddress) heardFrom(now base.Time, source netip.AddrPort) {
+// noteUse takes a datagram as a sign that its IP version works. One from this machine or a side link arrives even when no other does.
+func (p *Port) noteUse(source netip.AddrPort, opened bool) {
+	own := &p.address
+	if base.Routable(own.current) && !p.Beyond(source) {
+		return
+	}
 	if own.sameVersion(source) {
-		own.reachedAt = now
+		own.reachedAt = p.self.Now
+	}
+	if last := &p.reach.lastSource[versionOf(source)]; opened {
+		last.source, last.at = source, p.self.Now
 	}
 }
 

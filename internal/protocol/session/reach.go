@@ -71,7 +71,7 @@ type reach struct {
 	witness netip.AddrPort
 	// beyondAt is when another machine was last heard of, that is on no side link.
 	beyondAt, testedAt, claimedAt base.Time
-	// lastSource is the last datagram's, for each IP version.
+	// lastSource is that of the last datagram from beyond, for each IP version.
 	lastSource [2]struct {
 		source netip.AddrPort
 		at     base.Time

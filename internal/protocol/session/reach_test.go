@@ -219,3 +219,19 @@ func TestAPeerIsAnsweredByTheIPVersionAtWhichThisGatewayIsReached(t *testing.T) 
 		t.Errorf("it keeps %v", e.aliases)
 	}
 }
+
+// A range that includes the gateway has it call itself, which works though its router passes nothing.
+func TestOnlyADatagramFromBeyondShowsThatAnAddressIsInUse(t *testing.T) {
+	six, housemate := at("[fd00::2]:7470"), netip.AddrPortFrom(onUplink.Addr(), 7472)
+	for source, shows := range map[netip.AddrPort]bool{far: true, onUplink: false, housemate: false, onLoopback: false, mate: false} {
+		e, _ := twoLinks()
+		e.LearnAddress(onUplink)
+		sender := newEnd(2, netip.AddrPort{})
+		sender.listen = source
+		sender.send(e, false, &wire.Taken{Nonce: 1})
+		e.take(sender)
+		if states, inUse := e.StatesAddress(six), e.inUse(onUplink, six); states != shows || inUse != shows {
+			t.Errorf("after a datagram from %v, the address is stated: %v, and in use: %v", source, states, inUse)
+		}
+	}
+}
