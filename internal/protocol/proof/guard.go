@@ -7,6 +7,7 @@ package proof
 
 import (
 	"encoding/binary"
+	"iter"
 	"net/netip"
 	"time"
 
@@ -45,6 +46,8 @@ type Parts struct {
 	Lenient func() bool
 	// Raises reports whether an update would tell a watcher that a gateway is up.
 	Raises func(*wire.Update) bool
+	// Watched yields the gateways that a watcher lists.
+	Watched iter.Seq[wire.Pointer]
 	// Read takes in the messages that the port has been reopened with.
 	Read func(*session.Sender)
 }
@@ -162,9 +165,19 @@ func (g *Guard) Audit() {
 		g.lastAt.Age()
 		g.farewells.Age()
 		g.Certificates.holders.Age()
+		g.keepWatched()
 	}
 	if len(g.waiting.held) == 0 {
 		g.waiting.held, g.waiting.early = nil, nil
+	}
+}
+
+// keepWatched uses the keys of the watched. A calm one proves nothing for hours, and cannot be asked for its key once it has said goodbye.
+func (g *Guard) keepWatched() {
+	for gateway := range g.Watched {
+		if at, found := g.places.Get(spotOf(gateway), wholeFleet); found {
+			g.Certificates.known(gateway.ID, at.number)
+		}
 	}
 }
 
