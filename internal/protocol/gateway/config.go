@@ -81,6 +81,8 @@ type Config struct {
 	Version string
 	// Troubles, if set, returns the warnings that only the driver can know. It must not call the gateway.
 	Troubles func() []base.Warning
+	// Lineage, if set, returns the tags of a [wire.Heritage], and whether the disk may have come from another place. Nor may it call the gateway.
+	Lineage func() (tags []uint32, displaced bool)
 	// Commissioned, if set, takes requests for findings, to be answered by Gateway.Fulfill. Nor may it call the gateway.
 	Commissioned func(Commission)
 	// Repeated, if set, is shown each datagram that opens, and reports whether to drop it as a replay. Nor may it call the gateway.

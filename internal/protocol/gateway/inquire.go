@@ -86,6 +86,10 @@ func (h *hooks) Describe() wire.Condition {
 	for _, warning := range status.Warnings {
 		condition.Troubles = append(condition.Troubles, wire.Trouble{Code: string(warning.Code), Peer: warning.Peer})
 	}
+	if h.config.Lineage != nil {
+		tags, displaced := h.config.Lineage()
+		condition.Heritage = wire.Heritage{Tags: tags, Unsure: !status.Joined || status.Reach.Partitioned() || displaced && (*Gateway)(h).MayLackFleet()}
+	}
 	h.identity.describe(&condition)
 	return condition
 }

@@ -37,7 +37,8 @@ type Condition struct {
 	Traits
 	Findings Findings
 	// Stored is the revocations on its disk.
-	Stored Copy
+	Stored   Copy
+	Heritage Heritage
 	// Boot is its sender's, which travels in the header.
 	Boot uint64
 }
@@ -50,6 +51,14 @@ type Traits struct {
 	Troubles []Trouble
 	// Signers are the tags of the authorities whose revocations it takes. There are none without a certificate, or in release 0.6.0.
 	Signers []uint32
+}
+
+// Heritage helps another gateway to tell whether its data folder is of this fleet.
+type Heritage struct {
+	// Tags name the keys and authorities that this one has had in it. There are none without a data folder, or in release 0.6.0.
+	Tags []uint32
+	// Unsure says that it may be seeing only a small part of the fleet.
+	Unsure bool
 }
 
 // Copy sums up a copy of a register.
@@ -79,6 +88,8 @@ func (m *Condition) fields(c *codec) {
 	integer(c, &m.Stored.Sum, 4)
 	c.varying(&m.Stored.Weight)
 	c.ids(&m.Findings.Unstable)
+	c.words(&m.Heritage.Tags)
+	c.flags(&m.Heritage.Unsure)
 }
 
 func (c *codec) words(words *[]uint32) {

@@ -49,6 +49,7 @@ const (
 	linkFile
 	keyringFile
 	sightingsFile
+	lineageFile
 )
 
 // disk is a node's data folder.
@@ -84,18 +85,20 @@ type disk struct {
 	// historyGrown is nil unless a reader may be waiting.
 	historyGrown chan struct{}
 	// replayedTo ends the last full page that was read.
-	replayedTo  store.Cursor
-	saved       []wire.Pointer
-	savedFleet  gateway.FleetMemory
-	savedRoster gateway.Roster
-	savedRate   int
+	replayedTo   store.Cursor
+	saved        []wire.Pointer
+	savedFleet   gateway.FleetMemory
+	savedRoster  gateway.Roster
+	savedRate    int
+	savedLineage store.Lineage
 }
 
 // keepsake is what a core leaves for the next run.
 type keepsake struct {
-	peers  []wire.Pointer
-	roster gateway.Roster
-	rate   int
+	peers   []wire.Pointer
+	roster  gateway.Roster
+	rate    int
+	lineage store.Lineage
 	// witnessed is empty but for the last save, since it has saves of its own.
 	witnessed register.Witnessed
 	// last: the core has said goodbye.
@@ -107,7 +110,8 @@ type keepsake struct {
 // keepsake is called under the node's mutex.
 func (n *Node) keepsake() keepsake {
 	k := keepsake{peers: n.core.Remembered(), roster: n.core.Roster(), rate: n.core.OwnLink().MeasuredRate, last: n.closing || n.rejoin != nil}
-	if k.early = n.Recalling(); k.last {
+	_, lineage, doubt := n.heritage.read()
+	if k.lineage, k.early = lineage, n.Recalling() || doubt != nil; k.last {
 		k.witnessed = n.core.Witnessed()
 	}
 	return k
@@ -238,10 +242,15 @@ func (d *disk) save(network string, k keepsake) error {
 		if folder.Moved() {
 			d.saved, d.savedFleet, d.savedRoster, d.savedRate = nil, gateway.FleetMemory{}, gateway.Roster{}, 0
 			d.keyring.moved.Store(true)
+			d.savedLineage = store.Lineage{}
 		}
 		try(runsFile, false, d.saveRuns)
 		if len(k.peers) == 0 || k.early {
 			return failures
+		}
+		sameLineage := k.lineage.Seeds == d.savedLineage.Seeds && slices.Equal(k.lineage.Tags, d.savedLineage.Tags)
+		if try(lineageFile, !sameLineage, func() error { return folder.SaveLineage(k.lineage) }) {
+			d.savedLineage = k.lineage
 		}
 		saved := false
 		if try(peersFile, !slices.Equal(k.peers, d.saved), func() error { return folder.Save(k.peers) }) {

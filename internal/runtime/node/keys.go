@@ -44,6 +44,9 @@ func (n *Node) SetKeys(keys []wire.Key) error {
 	n.call(func() {
 		n.keys = slices.Clone(keys)
 		n.core.SetKeys(n.keys)
+		if n.noteKeys(); n.disk != nil {
+			n.saveSoon()
+		}
 	})
 	return nil
 }

@@ -90,6 +90,7 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 	l.keyring = n.recallKeyring()
 	progress <- l
 
+	n.takeBackFiles()
 	if l.fleet, err = d.folder.LoadFleet(); err != nil {
 		n.log.Warn("the fleet's size is lost: going by the seeds until it has been counted again", "error", err)
 	}
@@ -102,9 +103,13 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 		// The size names no network. Recalled, it would let this gateway found a fleet behind a silent seed. The next save clears it.
 		l.fleet = gateway.FleetMemory{}
 	}
+	n.recallLineage(&l)
 	progress <- l
 
-	l.retirements = n.recall()
+	if l.retirements = n.recall(); n.heritage.doubted() != nil {
+		n.heritage.holdBack(slices.Collect(l.retirements.All())...)
+		l.retirements = register.Table{}
+	}
 	l.kept, l.recalled, l.recorded = n.memory.ledger.Kept(), true, !n.memory.ledger.Empty()
 	progress <- l
 
@@ -145,6 +150,10 @@ func (n *Node) takeUpRecord(l legacy) {
 		n.memory.recalling.Store(false)
 		n.memory.runsDue = true
 		n.takeUpKept(l.kept)
+		if n.heritage.doubted() != nil {
+			n.log.Info("the data folder was kept under another key or authority: asking the fleet whether it is theirs")
+			go n.hear()
+		}
 	}
 	if len(n.memory.kept) > 0 || l.recorded {
 		n.tendKept()

@@ -115,10 +115,13 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 	if n.planTending(); n.paused || n.rejoin != nil || n.closing {
 		return false
 	}
-	m, now, roster, retirements := &n.memory, steadyNow(), n.core.Roster(), n.core.Retirements()
+	m, now, roster, retirements := &n.memory, steadyNow(), n.core.Roster(), n.retirements()
 	n.dateRegister()
 	// With an old or empty disk, it would list some who are retired, or leave out some who no longer are.
 	trusted := n.retirementsCaughtUp(!tick) && !m.recalling.Load() && (m.inventoried || n.core.RosterTrusted())
+	if d := n.heritage.doubted(); d != nil {
+		roster, trusted = d.roster, false
+	}
 	var unsearched []*Feed
 	for f := range n.feeds.open {
 		if trusted && f.synced && !f.searched {

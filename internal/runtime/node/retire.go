@@ -41,7 +41,7 @@ func (n *Node) Unretire(r skipplus.Range) (int, error) {
 func (n *Node) change(what string, r skipplus.Range, apply func() (int, error)) (int, error) {
 	running, behind := false, false
 	n.turn(func() {
-		running, behind = !n.closing, n.core.RetirementsBehind()
+		running, behind = !n.closing, n.core.RetirementsBehind() || n.heritage.doubted() != nil
 		n.planTending()
 	})
 	if !running {
@@ -85,11 +85,11 @@ func (n *Node) change(what string, r skipplus.Range, apply func() (int, error)) 
 
 // writeRetirements is a [store.Fleet]. It works after the stop too, for the last save.
 func (n *Node) writeRetirements(entries []register.Entry) (table register.Table) {
-	if len(entries) > 0 {
+	if _, held := n.heritage.holdBack(entries...); !held && len(entries) > 0 {
 		n.call(func() { n.core.WriteRetirements(n.now, entries...) })
 	}
 	n.mu.Lock()
-	table = n.core.Retirements()
+	table = n.retirements()
 	n.mu.Unlock()
 	table, _ = table.With(slices.Values(entries))
 	n.memory.scribe.flush() // The ledger must have all that was seen before that copy was.
@@ -105,7 +105,7 @@ func (n *Node) shareUnsaved() {
 // noticeRegister puts a change in order with what the watches see, so that the ledger knows whether a gateway has returned since its retirement.
 func (n *Node) noticeRegister() {
 	if m := &n.memory; len(n.feeds.open) > 0 {
-		table, now := n.core.Retirements(), steadyNow()
+		table, now := n.retirements(), steadyNow()
 		m.scribe.post(func() { m.ledger.Follow(table, now) })
 	}
 	n.memory.runsDue = true

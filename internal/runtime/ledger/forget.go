@@ -1,0 +1,17 @@
+package ledger
+
+import "fernmoor.example/fernmoor/internal/protocol/register"
+
+// Forget drops all that the ledger has read and seen, and keeps its settings. No watch may be open.
+func (l *Ledger) Forget() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	clear(l.spans)
+	clear(l.survivors)
+	clear(l.returning)
+	l.members, l.newcomers, l.rosters, l.heals = nil, nil, nil, nil
+	l.rosterTickAt, l.lostAt, l.cutAt, l.alarmEndedAt, l.cutsToldAt, l.followedAt = 0, 0, 0, 0, 0, 0
+	l.register, l.unshared, l.made, l.setAside, l.cleared = register.Table{}, false, nil, nil, nil
+	l.chronicle, l.file = chronicle{ranges: l.chronicle.ranges, ids: l.chronicle.ids, astray: true}, file{rewrite: true}
+	l.epoch++
+}

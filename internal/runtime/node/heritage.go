@@ -1,0 +1,181 @@
+package node
+
+import (
+	"hash/crc32"
+	"slices"
+	"strings"
+	"sync"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/store"
+)
+
+// A folder that was kept under none of the present keys and authorities may be a bench's, or may only have missed a rotation.
+// Until a hearing has shown which, it is in doubt: this gateway's own lists go by it, but it and the fleet get nothing of each other.
+
+// heritage is which fleet the data folder is of. No other mutex may be taken under its own.
+type heritage struct {
+	mu sync.Mutex
+	// present is that of the settings, and lineage has the earlier ones too.
+	present, lineage store.Lineage
+	doubt            *doubt
+}
+
+// doubt is what a folder in doubt holds.
+type doubt struct {
+	lineage store.Lineage
+	roster  gateway.Roster
+	// stayed: it had counted a fleet, with the seeds that the gateway still has.
+	stayed bool
+	// retirements are under the heritage's mutex.
+	retirements register.Table
+}
+
+func sumOfSeeds(seeds []string) uint32 {
+	return crc32.ChecksumIEEE([]byte(strings.Join(slices.Sorted(slices.Values(seeds)), " ")))
+}
+
+// noteKeys follows the start, and any change of the keys.
+func (n *Node) noteKeys() {
+	var tags []uint32
+	for _, key := range n.keys {
+		tags = append(tags, wire.KeyFingerprint(key))
+	}
+	if n.credentials != nil {
+		tags = append(tags, n.credentials.Trust.Tags()...)
+	}
+	h := &n.heritage
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.present.Tags = tags; len(h.lineage.Tags) > 0 {
+		h.lineage = h.lineage.Then(h.present)
+	}
+}
+
+func (h *heritage) read() (present, lineage store.Lineage, _ *doubt) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.present, h.lineage, h.doubt
+}
+
+// doubted returns nil unless the folder is in doubt.
+func (h *heritage) doubted() *doubt {
+	_, _, d := h.read()
+	return d
+}
+
+// describeHeritage is for the core. Without a folder it names no tags, since the gateway cannot know what it has had.
+func (n *Node) describeHeritage() (tags []uint32, displaced bool) {
+	_, lineage, d := n.heritage.read()
+	return lineage.Tags, d != nil && !d.stayed
+}
+
+// takeBackFiles has the disk's turn.
+func (n *Node) takeBackFiles() {
+	present, _, _ := n.heritage.read()
+	if err := n.disk.folder.TakeBack(present.Tags); err != nil {
+		n.log.Warn("cannot take back the files that were set aside for this fleet", "error", err)
+	}
+}
+
+// recallLineage has the disk's turn. It holds back the legacy's roster if the folder is in doubt.
+func (n *Node) recallLineage(l *legacy) {
+	h, stored := &n.heritage, n.disk.folder.LoadLineage()
+	n.disk.savedLineage = stored
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(stored.Tags) == 0 || stored.Has(h.present.Tags) || l.roster.Known.Len() <= 1 {
+		h.lineage = stored.Then(h.present)
+		return
+	}
+	h.lineage, h.doubt = h.present, &doubt{lineage: stored, roster: l.roster, stayed: l.fleet.Size > 0 && stored.Seeds == h.present.Seeds}
+	// Its own id tells the core that it has been in a fleet.
+	if l.roster = (gateway.Roster{}); h.doubt.roster.Known.Has(n.id) {
+		l.roster.Known, _ = l.roster.Known.With(n.id)
+		l.roster.Renewed = l.roster.Known
+	}
+}
+
+// holdBack merges entries into the retirements of a folder in doubt, and returns those. It reports false of any other folder.
+func (h *heritage) holdBack(entries ...register.Entry) (table register.Table, held bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.doubt == nil {
+		return table, false
+	}
+	copies := make([]register.Entry, len(entries))
+	for i, e := range entries {
+		copies[i] = register.Copied(e)
+	}
+	h.doubt.retirements, _ = h.doubt.retirements.With(slices.Values(copies))
+	return h.doubt.retirements, true
+}
+
+// retirements returns those that the record goes by, under the node's mutex.
+func (n *Node) retirements() register.Table {
+	if table, held := n.heritage.holdBack(); held {
+		return table
+	}
+	return n.core.Retirements()
+}
+
+// acceptFolder ends the doubt, and gives the fleet what the folder holds.
+func (n *Node) acceptFolder() {
+	n.call(func() {
+		h := &n.heritage
+		h.mu.Lock()
+		d := h.doubt
+		h.lineage, h.doubt = d.lineage.Then(h.present), nil
+		h.mu.Unlock()
+		n.log.Info("the data folder is this fleet's, though the key or authority has changed")
+		n.core.AdoptRoster(n.now, d.roster)
+		n.core.WriteRetirements(n.now, slices.Collect(d.retirements.All())...)
+		n.memory.compared = rosterMark{}
+		n.noticeRegister()
+		n.saveSoon()
+	})
+}
+
+// rejectFolder ends the doubt, and begins a new record. All watches end, since they are entered in the old one.
+func (n *Node) rejectFolder() error {
+	d, m, h := n.disk, &n.memory, &n.heritage
+	return d.write(func(folder *store.Folder) (err error) {
+		if err = folder.PutAside(h.doubted().lineage); err != nil {
+			return err
+		}
+		n.log.Warn("the data folder was kept in another fleet, as on a test bench: its roster, record and retirements are set aside as former-*")
+		d.savedFleet, d.savedRoster, d.savedLineage = gateway.FleetMemory{}, gateway.Roster{}, store.Lineage{}
+		forget := func() {
+			n.closeFeeds()
+			m.scribe.post(m.ledger.Forget)
+			m.compared = rosterMark{}
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			h.lineage, h.doubt = h.present, nil
+		}
+		if !n.call(forget) {
+			n.mu.Lock() // The last save is still to come.
+			forget()
+			n.mu.Unlock()
+		}
+		m.scribe.flush()
+		n.recall()
+		if d.historyGrown != nil {
+			close(d.historyGrown)
+			d.historyGrown = nil
+		}
+		n.call(func() {
+			n.planTending()
+			n.saveSoon()
+		})
+		return nil
+	})
+}
+
+func (n *Node) closeFeeds() {
+	for f := range n.feeds.open {
+		f.close()
+	}
+}

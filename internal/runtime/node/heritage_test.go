@@ -1,0 +1,150 @@
+package node_test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+)
+
+// keyedFleet is gateways with data folders and pictures, whose ids count up from the first.
+type keyedFleet struct {
+	t       *testing.T
+	configs []node.Config
+	nodes   []*node.Node
+}
+
+func startKeyedFleet(t *testing.T, key wire.Key, first fernmoor.ID, size int) *keyedFleet {
+	t.Helper()
+	f := &keyedFleet{t: t, nodes: make([]*node.Node, size)}
+	for i := range size {
+		f.configs = append(f.configs, node.Config{ID: first + fernmoor.ID(i), DataDir: t.TempDir(), Picture: []fernmoor.Range{skipplus.WholeLine}})
+		f.start(i, key, nodetest.Seeds(f.nodes[:min(i, 1)]...)...)
+	}
+	nodetest.AwaitStable(t, f.nodes)
+	mustShow(t, f.nodes, nil, nil)
+	return f
+}
+
+func (f *keyedFleet) start(i int, key wire.Key, seeds ...string) *node.Node {
+	f.configs[i].Keys, f.configs[i].Seeds = []wire.Key{key}, seeds
+	f.nodes[i] = nodetest.Start(f.t, f.configs[i])
+	return f.nodes[i]
+}
+
+func (f *keyedFleet) stop(places ...int) {
+	for _, i := range places {
+		must(f.t, f.nodes[i].Close())
+	}
+}
+
+// loseTwo stops the last two gateways, and retires the very last.
+func (f *keyedFleet) loseTwo() (dark, retired []fernmoor.ID) {
+	f.t.Helper()
+	last := len(f.nodes) - 1
+	dark, retired = []fernmoor.ID{f.configs[last-1].ID}, []fernmoor.ID{f.configs[last].ID}
+	f.stop(last-1, last)
+	mustShow(f.t, f.nodes[:1], slices.Concat(dark, retired), nil)
+	_, err := f.nodes[0].Retire(skipplus.Only(retired[0]))
+	must(f.t, err)
+	mustShow(f.t, f.nodes[:last-1], dark, retired)
+	return dark, retired
+}
+
+// mustShow waits for each node's complete list to be just this.
+func mustShow(t *testing.T, nodes []*node.Node, dark, retired []fernmoor.ID) {
+	t.Helper()
+	var gotDark, gotRetired []fernmoor.ID
+	var complete bool
+	defer func() {
+		if t.Failed() {
+			t.Logf("complete: %v; dark: %v, want %v; retired: %v, want %v", complete, gotDark, dark, gotRetired, retired)
+		}
+	}()
+	for _, n := range nodes {
+		g := (*fernmoor.Gateway)(n)
+		nodetest.Eventually(t, "the list is right", func() bool {
+			outage := g.Outage()
+			complete, gotDark, gotRetired = outage.Complete, slices.Sorted(slices.Values(idsOf(outage.Dark))), idsOf(g.Retired())
+			return complete && slices.Equal(gotDark, dark) && slices.Equal(gotRetired, retired)
+		})
+	}
+}
+
+var oldKey, newKey = wire.Key{1}, wire.Key{2}
+
+func TestSparesFromABenchWithAnotherKeyBringNothingOfIt(t *testing.T) {
+	t.Parallel()
+	bench := startKeyedFleet(t, oldKey, 1, 5)
+	dark, retired := bench.loseTwo()
+	bench.stop(0, 1, 2)
+	// The bench has retired the id of the fleet's dark gateway.
+	fleet := startKeyedFleet(t, newKey, retired[0], 6)
+	fleet.stop(0)
+
+	// They start before their backhaul, and wait for longer than a verdict takes.
+	tie := nodetest.Start(t, node.Config{ID: 0x99, Keys: []wire.Key{newKey}, Seeds: nodetest.Seeds(fleet.nodes[1])})
+	nodetest.AwaitFound(t, fleet.nodes[1], tie)
+	tie.Pause()
+	for i := range 3 {
+		bench.start(i, newKey, nodetest.Seeds(append(bench.nodes[:i:i], tie)...)...)
+	}
+	nodetest.AwaitFound(t, bench.nodes[0], bench.nodes[2])
+	nodetest.Eventually(t, "the spares have a roster", func() bool { return bench.nodes[0].Status().RosterTrusted })
+	time.Sleep(3 * time.Second)
+	tie.Resume()
+	mustShow(t, slices.Concat(bench.nodes[:3], fleet.nodes[1:]), retired, nil)
+
+	// A restart brings nothing back, but a return to the bench does.
+	bench.stop(0, 1, 2)
+	g := (*fernmoor.Gateway)(bench.start(0, newKey))
+	if got := idsOf(g.Retired()); len(got) > 0 || slices.Contains(idsOf(g.Outage().Dark), dark[0]) {
+		t.Errorf("after a restart, retired: %v, dark: %v", got, idsOf(g.Outage().Dark))
+	}
+	bench.stop(0)
+	if got := idsOf((*fernmoor.Gateway)(bench.start(0, oldKey)).Retired()); !slices.Equal(got, retired) {
+		t.Errorf("back on the bench, retired: %v", got)
+	}
+}
+
+func TestAFleetThatIsGivenANewKeyAtOnceKeepsItsRecord(t *testing.T) {
+	t.Parallel()
+	f := startKeyedFleet(t, oldKey, 1, 5)
+	dark, retired := f.loseTwo()
+	f.stop(0, 1, 2)
+	for i := range 3 {
+		f.start(i, newKey, nodetest.Seeds(f.nodes[:i]...)...)
+	}
+	newcomer := nodetest.Start(t, node.Config{ID: 0x99, Keys: []wire.Key{newKey}, Seeds: nodetest.Seeds(f.nodes[0]), DataDir: t.TempDir(), Picture: f.configs[0].Picture})
+	mustShow(t, append(f.nodes[:3], newcomer), dark, retired)
+}
+
+// Its folder lists nobody of the fleet, as a bench's would. Only the old key shows that it belongs.
+func TestASiteThatWasOffThroughARotationBringsItsRecord(t *testing.T) {
+	t.Parallel()
+	site := startKeyedFleet(t, oldKey, 1, 5)
+	dark, retired := site.loseTwo()
+	site.stop(0, 1, 2)
+	fleet := startKeyedFleet(t, oldKey, 0x10, 5)
+	for _, keys := range [][]wire.Key{{oldKey, newKey}, {newKey, oldKey}, {newKey}} {
+		for _, n := range fleet.nodes {
+			must(t, n.SetKeys(keys))
+		}
+	}
+	for i := range fleet.nodes {
+		seed := fleet.nodes[(i+1)%len(fleet.nodes)]
+		fleet.stop(i)
+		nodetest.AwaitFound(t, seed, fleet.start(i, newKey, nodetest.Seeds(seed)...))
+	}
+	back := site.start(0, newKey, nodetest.Seeds(fleet.nodes[0])...)
+	mustShow(t, append(fleet.nodes, back), append([]fernmoor.ID{2, 3}, dark...), retired)
+	if aside, _ := filepath.Glob(filepath.Join(site.configs[0].DataDir, "former-*")); len(aside) > 0 {
+		t.Errorf("set aside: %v", aside)
+	}
+}

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// The lineage file is one sealed line: the sum of the seeds, and then the tags, all in hex.
+// Another fleet's files are kept as former-TAG.NAME, by the last tag of their lineage.
+const (
+	lineageName   = "lineage"
+	lineageHeader = "fernmoor lineage 1"
+	formerPrefix  = "former-"
+	// maxTags keeps a lineage within an answer to an inquiry. It is over three years of monthly rotations.
+	maxTags = 40
+)
+
+// Lineage says which fleet a folder's roster, record and retirements are of.
+type Lineage struct {
+	// Tags name the keys and authorities that the fleet has had, the latest last.
+	Tags []uint32
+	// Seeds is a sum of the seeds that the gateway last had there.
+	Seeds uint32
+}
+
+// Has reports whether it has any of some tags.
+func (l Lineage) Has(tags []uint32) bool {
+	return slices.ContainsFunc(tags, func(tag uint32) bool { return slices.Contains(l.Tags, tag) })
+}
+
+// Then returns the lineage that goes on with a later one.
+func (l Lineage) Then(later Lineage) Lineage {
+	tags := slices.DeleteFunc(slices.Clone(l.Tags), func(tag uint32) bool { return slices.Contains(later.Tags, tag) })
+	tags = append(tags, later.Tags...)
+	return Lineage{tags[max(len(tags)-maxTags, 0):], later.Seeds}
+}
+
+// LoadLineage returns no tags if the file is missing or damaged.
+func (f *Folder) LoadLineage() Lineage { return f.readLineage(lineageName) }
+
+func (f *Folder) readLineage(name string) Lineage {
+	content, _ := f.read(name)
+	content, sound := unseal(content)
+	content, known := strings.CutPrefix(content, lineageHeader+" ")
+	var words []uint32
+	for field := range strings.FieldsSeq(content) {
+		word, err := strconv.ParseUint(field, 16, 32)
+		words, sound = append(words, uint32(word)), sound && err == nil
+	}
+	if !sound || !known || len(words) == 0 {
+		return Lineage{}
+	}
+	return Lineage{words[1:], words[0]}
+}
+
+// SaveLineage replaces it, atomically and durably.
+func (f *Folder) SaveLineage(l Lineage) error {
+	line := fmt.Appendf(nil, "%s %08x", lineageHeader, l.Seeds)
+	for _, tag := range l.Tags {
+		line = fmt.Appendf(line, " %08x", tag)
+	}
+	return f.replace(lineageName, seal(string(line)+"\n"))
+}
+
+// PutAside renames the files that are of a lineage, which must have tags. Nothing is deleted.
+func (f *Folder) PutAside(l Lineage) error {
+	return f.renameFleets("", fmt.Sprintf("%s%08x.", formerPrefix, l.Tags[len(l.Tags)-1]))
+}
+
+// TakeBack swaps the files for those that were put aside under one of some tags, if there are such.
+func (f *Folder) TakeBack(tags []uint32) error {
+	present := f.LoadLineage()
+	if present.Has(tags) {
+		return nil
+	}
+	for _, name := range f.namesWith(formerPrefix) {
+		prefix, is := strings.CutSuffix(name, lineageName)
+		if !is || !f.readLineage(name).Has(tags) {
+			continue
+		}
+		if len(present.Tags) > 0 {
+			if err := f.PutAside(present); err != nil {
+				return err
+			}
+		}
+		return f.renameFleets(prefix, "")
+	}
+	return nil
+}
+
+// renameFleets gives a fleet's files another prefix. The lineage goes last, so that the work is taken up again after a power cut.
+func (f *Folder) renameFleets(from, to string) error {
+	for _, stem := range [...]string{outageName, historyName, RetirementsName, clearedName, fleetName, tieName, rosterName, lineageName} {
+		for _, name := range f.namesWith(from + stem) {
+			if err := os.Rename(filepath.Join(f.dir, name), filepath.Join(f.dir, to+name[len(from):])); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
