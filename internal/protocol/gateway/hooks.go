@@ -66,7 +66,7 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	h.table.DescribePaces(n, &m)
 	h.tenure.Describe(&m)
 	h.join.Describe(n, &m)
-	m.Vote = h.census.Vote()
+	m.Vote, m.Twinned = h.census.Vote(), h.self.TwinAt().IsValid()
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)
 	h.tenure.Accompany(n)

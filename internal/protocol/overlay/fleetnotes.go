@@ -10,6 +10,8 @@ type FleetNotes struct {
 	// Apart: it has said that its fleet was founded without one of its seeds. Adrift: or without all of some gateway's.
 	// NearApart: it has said that of a neighbor.
 	Apart, NearApart, Adrift bool
+	// Twinned: it has said that another gateway runs with its id.
+	Twinned bool
 	// Vote is its word on the size of a fleet of which it reaches about half, or less.
 	Vote base.Checked[uint8]
 }

@@ -229,7 +229,7 @@ func (w *Watcher) bearOut(m *member, at base.Time) {
 			continue // only its own answer leads to that stranger
 		}
 		m.checkedAt[side] = max(m.checkedAt[side], at)
-		if n != nil && named && seen.mark == markOf(n.Pointer, uint16(n.boot)) {
+		if n != nil && named && seen.mark == markOf(n.Pointer, n.bootMark()) {
 			facing := &n.checkedAt[base.SideOf(n.ID, m.ID)]
 			*facing = max(*facing, at)
 		}

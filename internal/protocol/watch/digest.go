@@ -13,6 +13,16 @@ func mix(hash, word uint64) uint64 {
 	return hash ^ hash>>29
 }
 
+// bootMark is what the gateway beside one tells of its boot. A twin changes it too, since a roll call asks only every second member.
+func bootMark(boot uint64, twinned bool) uint16 {
+	if twinned {
+		return ^uint16(boot)
+	}
+	return uint16(boot)
+}
+
+func (m *member) bootMark() uint16 { return bootMark(m.boot, m.twin().IsValid()) }
+
 // markOf stands for a gateway at one address and in one boot, as far as the gateway beside it tells that.
 func markOf(gateway wire.Pointer, boot uint16) uint32 {
 	return base.Fingerprint(gateway) + uint32(boot)

@@ -42,7 +42,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 			}
 			end = next.ID - skipplus.ID(side.Step())
 			w.meet(m, next, first)
-			if n := w.members.find(next.ID); n != nil && !next.Doubted && next.Address == n.Address && next.Mark == uint16(n.boot) {
+			if n := w.members.find(next.ID); n != nil && !next.Doubted && next.Address == n.Address && next.Mark == n.bootMark() {
 				n.checkedAt[base.SideOf(n.ID, m.ID)] = w.Self.Now
 			}
 		}
@@ -72,7 +72,7 @@ func (w *Watcher) checkAdjacent(teller *member, next *wire.Adjacent) {
 	case m == nil || !next.Address.IsValid():
 	case next.Doubted:
 		w.checkRumor(teller, m)
-	case next.Address != m.lead() || next.Mark != uint16(m.boot) && m.run != 0:
+	case next.Address != m.lead() || next.Mark != m.bootMark() && m.run != 0:
 		m.spread = max(m.spread, teller.spread)
 		w.follow(m, next.Pointer)
 	}

@@ -172,7 +172,7 @@ func (p *Publisher) look() wire.Surroundings {
 		}
 		a.Vouched, a.Departed = p.Tenure.Vouches(side), p.departed[side]
 		if n := p.Table.Adjacent(side); n != nil {
-			a.Pointer, a.Mark, a.Doubted = n.Pointer, uint16(n.Boot), n.Doubted()
+			a.Pointer, a.Mark, a.Doubted = n.Pointer, bootMark(n.Boot, n.Twinned), n.Doubted()
 		}
 	}
 	return seen
