@@ -16,8 +16,22 @@ import (
 )
 
 func TestANeighborsGarbageEarlyInARunLeavesNoMark(t *testing.T) {
-	world, nodes := converged(t, 12)
-	random := rand.New(rand.NewPCG(*seed, 0))
+	for name, then := range map[string]func(nodes []*sim.Node){
+		"calm": func([]*sim.Node) {},
+		"restarts": func(nodes []*sim.Node) {
+			for _, n := range nodes[:4] {
+				n.Stop()
+				n.Start()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) { plantEarlyGarbage(t, *seed, then) })
+	}
+}
+
+func plantEarlyGarbage(t *testing.T, seed uint64, then func([]*sim.Node)) {
+	world, nodes := convergedFrom(t, 12, seed)
+	random := rand.New(rand.NewPCG(seed, 0))
 	for _, n := range nodes[:4] {
 		n.Stop()
 		n.Start()
@@ -32,6 +46,8 @@ func TestANeighborsGarbageEarlyInARunLeavesNoMark(t *testing.T) {
 		nodes[4+dose%8].Plant(planted, false)
 		world.RunFor(1500 * time.Millisecond)
 	}
+	then(nodes)
+	nodes = world.Up()
 	settle(t, world, nodes)
 	if world.RunFor(counted); warned(nodes) > 0 {
 		t.Errorf("%d are warned", warned(nodes))
