@@ -27,9 +27,13 @@ func startKeyedFleet(t *testing.T, key wire.Key, first fernmoor.ID, size int) *k
 		f.configs = append(f.configs, node.Config{ID: first + fernmoor.ID(i), DataDir: t.TempDir(), Picture: []fernmoor.Range{skipplus.WholeLine}})
 		f.start(i, key, nodetest.Seeds(f.nodes[:min(i, 1)]...)...)
 	}
-	nodetest.AwaitStable(t, f.nodes)
-	mustShow(t, f.nodes, nil, nil)
 	return f
+}
+
+func (f *keyedFleet) settle() {
+	f.t.Helper()
+	nodetest.AwaitStable(f.t, f.nodes)
+	mustShow(f.t, f.nodes, nil, nil)
 }
 
 func (f *keyedFleet) start(i int, key wire.Key, seeds ...string) *node.Node {
@@ -47,6 +51,7 @@ func (f *keyedFleet) stop(places ...int) {
 // loseTwo stops the last two gateways, and retires the very last.
 func (f *keyedFleet) loseTwo() (dark, retired []fernmoor.ID) {
 	f.t.Helper()
+	f.settle()
 	last := len(f.nodes) - 1
 	dark, retired = []fernmoor.ID{f.configs[last-1].ID}, []fernmoor.ID{f.configs[last].ID}
 	f.stop(last-1, last)
@@ -81,11 +86,11 @@ var oldKey, newKey = wire.Key{1}, wire.Key{2}
 
 func TestSparesFromABenchWithAnotherKeyBringNothingOfIt(t *testing.T) {
 	t.Parallel()
-	bench := startKeyedFleet(t, oldKey, 1, 5)
+	// The bench retires the id of the fleet's dark gateway.
+	bench, fleet := startKeyedFleet(t, oldKey, 1, 5), startKeyedFleet(t, newKey, 5, 6)
 	dark, retired := bench.loseTwo()
 	bench.stop(0, 1, 2)
-	// The bench has retired the id of the fleet's dark gateway.
-	fleet := startKeyedFleet(t, newKey, retired[0], 6)
+	fleet.settle()
 	fleet.stop(0)
 
 	// They start before their backhaul, and wait for longer than a verdict takes.
@@ -128,10 +133,10 @@ func TestAFleetThatIsGivenANewKeyAtOnceKeepsItsRecord(t *testing.T) {
 // Its folder lists nobody of the fleet, as a bench's would. Only the old key shows that it belongs.
 func TestASiteThatWasOffThroughARotationBringsItsRecord(t *testing.T) {
 	t.Parallel()
-	site := startKeyedFleet(t, oldKey, 1, 5)
+	site, fleet := startKeyedFleet(t, oldKey, 1, 5), startKeyedFleet(t, oldKey, 0x10, 5)
 	dark, retired := site.loseTwo()
 	site.stop(0, 1, 2)
-	fleet := startKeyedFleet(t, oldKey, 0x10, 5)
+	fleet.settle()
 	for _, keys := range [][]wire.Key{{oldKey, newKey}, {newKey, oldKey}, {newKey}} {
 		for _, n := range fleet.nodes {
 			must(t, n.SetKeys(keys))
