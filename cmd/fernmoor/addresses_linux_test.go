@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,14 +10,8 @@ import (
 
 // neverAt looks gateways up from every agent for a while, and fails if any is found at an address with a prefix.
 func (fleet machines) neverAt(period time.Duration, prefix string, sought machines) {
-	for end := time.Now().Add(period); time.Now().Before(end); time.Sleep(time.Second) {
-		for _, m := range fleet {
-			for _, other := range sought {
-				if found := m.find(other.id); strings.HasPrefix(found, prefix) {
-					m.t.Fatalf("%v finds %v at %s", m.id, other.id, found)
-				}
-			}
-		}
+	if err := fleet.foundAt(period, prefix, sought); err != nil {
+		fleet[0].t.Fatal(err)
 	}
 }
 

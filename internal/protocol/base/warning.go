@@ -72,6 +72,8 @@ const (
 	WarnDuplicateID WarningCode = "duplicate_id"
 	// WarnUnreachableAddress: peers hear this gateway but cannot reach it at its address, or that holds only on one link.
 	WarnUnreachableAddress WarningCode = "unreachable_address"
+	// WarnTranslatedAddress: it gives out an address that is neither its machine's nor advertised.
+	WarnTranslatedAddress WarningCode = "translated_address"
 	// WarnRelayed: Peer and this gateway reach each other only through a third.
 	WarnRelayed WarningCode = "relayed"
 	// WarnRepliesOnly: strangers reach this gateway only through a relay, as behind a firewall that passes only replies.

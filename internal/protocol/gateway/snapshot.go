@@ -94,6 +94,9 @@ func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
 			warnings = append(warnings, warning)
 		}
 	}
+	if g.port.Translated() && !g.config.Advertise.IsValid() {
+		warnings = append(warnings, base.Warning{Code: base.WarnTranslatedAddress})
+	}
 	// A peer whose key is refused here gets through those that still take it. Its way is not to be opened.
 	peer, ok := g.detector.Ways().Blocked(now)
 	if ok && !slices.Contains(warnings, base.Warning{Code: base.WarnRetiredKey, Peer: peer}) && !slices.Contains(warnings, base.Warning{Code: base.WarnWrongKey, Peer: peer}) {

@@ -28,7 +28,7 @@ var (
 	waitBucketsS = []float64{.001, .01, .05, .1, .25, .5, 1, 2, 3, 10}
 	warningCodes = []base.WarningCode{
 		base.WarnIsolated, base.WarnPartitioned, base.WarnSilentSeed, base.WarnWrongKey, base.WarnRetiredKey, base.WarnOtherVersion, base.WarnDuplicateID,
-		base.WarnUntrusted, base.WarnRevoked, base.WarnFleetKey,
+		base.WarnUntrusted, base.WarnRevoked, base.WarnFleetKey, base.WarnTranslatedAddress,
 		base.WarnUnreachableAddress, base.WarnOverBudget, base.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnBadFile, node.WarnAddressGone,
 		base.WarnRelayed, base.WarnRepliesOnly, base.WarnLinkOutage, base.WarnSlowLink, base.WarnLossyLink, base.WarnShortOfCPU, node.WarnCrashLoop,
 	}

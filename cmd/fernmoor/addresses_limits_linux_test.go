@@ -1,0 +1,52 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+)
+
+// foundAt looks gateways up from every agent for a while, and returns the first answer that has an address with a prefix.
+func (fleet machines) foundAt(period time.Duration, prefix string, sought machines) error {
+	for end := time.Now().Add(period); time.Now().Before(end); time.Sleep(time.Second) {
+		for _, m := range fleet {
+			for _, other := range sought {
+				if found := m.find(other.id); strings.HasPrefix(found, prefix) {
+					return fmt.Errorf("%v finds %v at %s", m.id, other.id, found)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func TestALoneGatewayBehindNATWarnsOfItsAddress(t *testing.T) {
+	t.Parallel()
+	needs(t, "nft")
+	key, hidden := fernmoor.NewKey(), newMachine(t)
+	router, fleet := routedFleet(t, key, 3, firstAsSeed...)
+	hidden.uplink(router, 99)
+	router.sh(`ip addr add 10.200.0.1/32 dev lo; nft 'table ip n {
+		chain i { type nat hook prerouting priority -100; }
+		chain o { type nat hook postrouting priority 100; ip saddr 10.99.0.2 snat to 10.200.0.1; }
+	}'`)
+	hidden.start(0x9900, key, firstAsSeed...)
+	machines{hidden}.awaitWarning("translated_address")
+	for _, m := range fleet {
+		if m.warns("translated_address") {
+			t.Errorf("%v warns, though it has its own address", m.id)
+		}
+	}
+	knownbug.Sometimes(t, "r084-lone-gateway-behind-nat", fleet.foundAt(10*time.Second, "10.200.", machines{hidden}))
+}
+
+func TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites(t *testing.T) {
+	t.Parallel()
+	fleet, inner := flatSites(t, "10.9.0", 10, 20, 30)
+	fleet.awaitJoins()
+	knownbug.Sometimes(t, "r083-address-that-works-only-at-its-site", fleet[:1].foundAt(15*time.Second, "10.0.0.", inner[1:]))
+}
