@@ -23,6 +23,8 @@ A decision that knowingly follows one with a later date takes a version from `be
 ## Cost
 
 A retirement is set aside if another center undid its own under 0.5.0, and was upgraded only after it. No fix exists for that. Let B retire at 0 s, and A at 10 s. B's file is the same whether it undoes at 5 s or at 20 s, since the undoing gets the rank of 2 s in both.
+If that center crashed, was cut off or watched nothing, its file's own time counts. A copy that does not keep that, in an empty folder, can set a later retirement aside.
+An undoing that is made while the center hears nobody, from then until its upgrade, is dated too early.
 What 0.6.0 has already merged wrongly stays so. A retirement is also set aside if 0.5.0 made it on a restored file that is older than the undoing in the same folder.
 
 ## Tried in vain

@@ -20,6 +20,7 @@ After each change of the register, the agent tells its core when its watches las
 
 ## Cost
 
+A center takes a death that it has witnessed to be at most 10 s old. So a run that ends within about 15 s of the retirement still needs a neighbor, and a center that is far slower than that can end a retirement which was made just after the death.
 Every fleet now has the traffic and the saves of sightings that one with a standing picture had. The simulator still begins no timeline unless a gateway is set up as a center.
 
 ## Test

@@ -16,7 +16,7 @@ With 11 of its 12 neighbors gone, the center marked itself for 5 s, and the reco
 
 ## Fix
 
-A mark that ends within 15 s, before the watch has had a list under it, widens only the dates of those that fell silent with it. If any gateway then returns in the same run, it was a cut after all.
+A mark that ends within 15 s, and is the only break in the watching, widens only the dates of those that fell silent with it. If any gateway then returns in the same run, it was a cut after all.
 
 ## Cost
 
@@ -24,7 +24,7 @@ The mark itself, and its gap, remain: a gateway with one neighbor left cannot kn
 
 ## Tried in vain
 
-Going by the length of the mark alone. The random play of runtime/ledger then found false dates in 8 plays of 600.
+Going by the length of the mark alone. The random play of runtime/ledger then found false dates in 8 plays of 600. Sparing only a mark under which the watch had no list: a real center mostly has one.
 
 ## Test
 

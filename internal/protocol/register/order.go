@@ -55,7 +55,8 @@ func (r *Retirements) isLater(lower, higher item) bool {
 	if goByDates(lower.Entry, higher.Entry) {
 		switch date := DateOf(lower.Entry); {
 		case undatedAgainst(lower.Entry, higher.Entry):
-			return r.latestDate(lower) > DateOf(higher.Entry)
+			// One from a disk has lost its age. So it counts only against a retirement that has come after it, and in this run.
+			return higher.madeBy > max(lower.madeBy, 0) && r.latestDate(lower) > DateOf(higher.Entry)
 		case DateOf(higher.Entry) == 0:
 			return date > r.latestDate(higher) && date <= r.dateAt(r.Self.Now)
 		default:

@@ -1,11 +1,13 @@
 package register_test
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -78,5 +80,47 @@ func TestWithAFleetKeyNoVersionRetiresARunningGatewayForGood(t *testing.T) {
 				t.Errorf("version %d keeps a running gateway retired", version)
 			}
 		}
+	})
+}
+
+func TestAnUndoingWithNoDateOverrulesOnlyARetirementThatIsNewToTheFleet(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		const rank = date / 2000 * 2
+		undoing := func(id skipplus.ID) register.Entry { return register.Entry{Key: id, Version: rank} }
+		retirement := func(id skipplus.ID) register.Entry { return register.Inherited(id, rank+21, date, 1) }
+		off := f.Nodes()[0]
+		off.PowerCut()
+		old, _ := register.Table{}.With(slices.Values([]register.Entry{undoing(firstAbsent)}))
+		off.SetRetirements(old)
+		f.any().WriteRetirements(retirement(firstAbsent), undoing(firstAbsent+1))
+		f.RunFor(healsWithin)
+		off.Start(f.any().Address())
+		f.any().WriteRetirements(retirement(firstAbsent + 1))
+		f.RunFor(healsWithin)
+		f.mustAgree("in the end", 0, retirement(firstAbsent), undoing(firstAbsent+1))
+	})
+}
+
+func TestTheLaterDecisionStandsIfEachSideOfACutLosesPower(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.addCenter()
+		parts := f.cutOff(*gateways / 2)
+		f.blackOut(parts.near)
+		f.RunFor(healsWithin)
+		for range 3 {
+			reverse(parts.near[0], firstAbsent)
+		}
+		f.RunFor(healsWithin)
+		for range 2 {
+			reverse(parts.far[0], firstAbsent)
+		}
+		f.blackOut(parts.far)
+		parts.heal()
+		f.RunFor(4 * healsWithin)
+		var shown error
+		if f.mustAgree("after the heal", 0); register.IsRetired(parts.near[0].Retirements().Get(firstAbsent).Version) {
+			shown = errors.New("the earlier retirement stands")
+		}
+		knownbug.Sometimes(t, "n-crossing-after-two-power-cuts", shown)
 	})
 }

@@ -13,8 +13,7 @@ const (
 	maxHeals = 64
 	// unsettledFor is how long after a heal a gateway that still runs may be dark. It has some to spare, so that a slow heal does not move it each second.
 	unsettledFor = NoticeWithin + 10*time.Second
-	// A gateway that loses nearly all its neighbors takes itself for cut off until it has new ones. So a mark that ends within briefMark,
-	// and before the watch has had a list under it, was a cut only if a survivor shows that.
+	// A gateway that loses nearly all its neighbors takes itself for cut off until it has new ones. So a mark that ends within briefMark was a cut only if a survivor shows that.
 	briefMark = NoticeWithin / 2
 )
 

@@ -13,7 +13,9 @@ func (b *bench) alarm(lost skipplus.ID, reason string, seconds int) {
 	down.Gateway.ID = lost
 	b.watch.Note(down, b.now)
 	b.watch.Note(watch.Event{Kind: watch.Stale, Reason: watch.ReasonReach}, b.now)
+	b.watch.Note(watch.Event{Kind: watch.Synced, Partitioned: true}, b.now)
 	b.run(seconds)
+	b.watch.Note(watch.Event{Kind: watch.Stale, Reason: watch.ReasonReach}, b.now)
 	b.note(watch.Synced, 0)
 }
 

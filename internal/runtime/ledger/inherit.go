@@ -14,16 +14,12 @@ import (
 
 // inherit returns the entries for what release 0.5.0 has decided, less those that the register has or overrules. They may have higher versions than their members.
 // Standing says that the agent has a standing picture.
-func (r *loader) inherit(known register.Table, modified time.Time, standing bool) (entries []register.Entry) {
+func (r *loader) inherit(known register.Table, source Source, standing bool) (entries []register.Entry) {
 	l := r.ledger
 	// The highest rank comes first, since all that rank below a retirement were made by its date.
 	slices.SortFunc(r.ranked, func(a, b *member) int { return cmp.Compare(b.version, a.version) })
-	// An undoing adds no date to the file, which may have none as late unless a clean stop has ended a watch.
 	noted := l.clock.unixMilli(l.latest())
-	madeBy := max(noted, min(modified.UnixMilli(), l.clock.unixMilli(r.now)))
-	if standing {
-		madeBy = min(madeBy, noted+maxRangePause.Milliseconds()) // Copying may have changed the file's own time.
-	}
+	madeBy := r.writtenBy(noted, source, standing)
 	shared, _ := register.Table{}.With(slices.Values(r.shared))
 	for _, m := range r.ranked {
 		held, date := known.Get(m.ID), l.clock.unixMilli(m.retiredAt)
@@ -52,6 +48,20 @@ func (r *loader) inherit(known register.Table, modified time.Time, standing bool
 	}
 	slices.SortFunc(entries, func(a, b register.Entry) int { return cmp.Compare(a.Key, b.Key) })
 	return entries
+}
+
+// writtenBy returns a date that no undoing in the file is later than. One adds no date, so the last that is noted serves only if a clean stop has ended a watch.
+// Otherwise the file's own time must, though copying may have changed that.
+func (r *loader) writtenBy(noted int64, source Source, standing bool) int64 {
+	watched := standing || len(r.ledger.rangesWhere(func(s *span) bool { return s.keptUntil != 0 })) > 0
+	modified := max(noted, min(source.Modified.UnixMilli(), r.ledger.clock.unixMilli(r.now)))
+	switch {
+	case !watched || r.ledger.cutAt != 0:
+		return modified
+	case source.Crashed:
+		return min(modified, noted+maxRangePause.Milliseconds())
+	}
+	return noted
 }
 
 // undoneBy returns the date of an undoing that was made by a given one. Its rank is no earlier than the retirement that it ended,

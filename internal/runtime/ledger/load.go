@@ -71,6 +71,8 @@ type Source struct {
 	Content io.Reader
 	// Modified, unless it is zero, is the time of day at which that was last written.
 	Modified time.Time
+	// Crashed: release 0.5.0 has left what it removes at a clean stop.
+	Crashed bool
 	// Network, unless it is zero, stands in for a tag that the content lacks.
 	Network uint32
 	// Sealed, unless it is nil, is the file's second name. It has what is missing from one that release 0.3.0 has replaced it with.
@@ -99,7 +101,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	}
 	r.numberDecisions(source, err == nil, known, present)
 	corrected := r.setClock(present)
-	inherited := r.inherit(known, source.Modified, l.Chronicled())
+	inherited := r.inherit(known, source, l.Chronicled())
 	if err != nil {
 		r.ledger.noteDamage(now)
 	}

@@ -14,8 +14,12 @@ import (
 // The fleet's register says who is retired. Each member has its version there, so the ledger and its file are further copies,
 // which merge in the same way: the higher version stands.
 
-// returnShowsWithin is how soon after its neighbors a watch mostly sees a gateway run.
-const returnShowsWithin = 5 * time.Second
+const (
+	// returnShowsWithin is how soon after its neighbors a watch mostly sees a gateway run.
+	returnShowsWithin = 5 * time.Second
+	// deathShowsWithin is how soon it mostly sees one die. Where it is slower, a retirement in between ends, which hides nothing.
+	deathShowsWithin = 10 * time.Second
+)
 
 var errRegisterFull = invalid.Errorf("the register of retirements has room for %d ids, and these would pass that", register.MaxWritten)
 
@@ -223,7 +227,11 @@ func (l *Ledger) RunsOfRetired() (runs []Run) {
 		if !register.IsRetired(m.version) || m.retiredAt.ofThisBoot() {
 			continue
 		}
-		if at := l.ranAt(m); at.ofThisBoot() {
+		at := l.ranAt(m)
+		if m.witnessed && !m.living() {
+			at = max(at, m.at.add(-deathShowsWithin))
+		}
+		if at.ofThisBoot() {
 			runs = append(runs, Run{m.ID, time.UnixMilli(int64(at - thisBoot))})
 		}
 	}

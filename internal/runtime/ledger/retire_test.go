@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
 func TestAGatewayThatRanWhenItWasLastWatchedIsListedAsRetired(t *testing.T) {
@@ -39,4 +40,15 @@ func TestAnIDThatOnlyAnotherCentersInventoryHadIsNotDarkOnceItIsUnretired(t *tes
 		t.Errorf("got %q", b.dark())
 	}
 	knownbug.Always(t, "n-unretired-typo-is-dark-everywhere", shown)
+}
+
+func TestAWatchTestifiesToARunUntilShortlyBeforeItsEnd(t *testing.T) {
+	b := newBench(t, 1)
+	b.run(100)
+	b.note(watch.Down, 1)
+	table, _ := register.Table{}.With(slices.Values([]register.Entry{register.Retirement(1, register.Reversed(0), b.now.UnixMilli())}))
+	b.Follow(table, b.now)
+	if runs := b.RunsOfRetired(); len(runs) != 1 || b.now.Sub(runs[0].At) != deathShowsWithin {
+		t.Errorf("got %v", runs)
+	}
 }

@@ -72,7 +72,6 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 		w.setSynced(false, now)
 	case watch.Synced:
 		if w.cause, w.marked = "", event.Partitioned; event.Partitioned {
-			w.alarmAt = 0
 			l.noteCut(now)
 		} else {
 			l.noteReach(w.brieflyAlarmed(now), now)

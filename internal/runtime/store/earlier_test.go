@@ -118,3 +118,24 @@ func TestWhatAnotherCenterDecidedUnderTheEarlierReleaseYieldsToWhatIsDecidedNow(
 	first.write(slices.Collect(late.copy.All()))
 	first.save().expect(false, late.shows(ledger.Retired)[0].Gateway.ID, undone)
 }
+
+func TestCopyingTheFileOfACleanStopMakesNoUndoingLater(t *testing.T) {
+	var dates []int64
+	now := noon.AddDate(1, 0, 0)
+	for _, modified := range []time.Time{noon.AddDate(-1, 0, 0), now} {
+		dir := t.TempDir()
+		put(t, dir, outageName, content(t, "testdata/006bf82/data", outageName))
+		must(t, os.Chtimes(filepath.Join(dir, outageName), time.Time{}, modified))
+		l := ledger.New()
+		l.Chronicle(everyID)
+		must(t, openFolder(t, dir).Outage("fernmoor", l).Load(now))
+		for _, e := range l.Decisions() {
+			if !register.IsRetired(e.Version) {
+				dates = append(dates, register.DateOf(e))
+			}
+		}
+	}
+	if len(dates) != 2 || dates[0] != dates[1] {
+		t.Errorf("it has the dates %v", dates)
+	}
+}

@@ -13,8 +13,8 @@ import (
 
 // A long profile is stored with the first entry that has it. Each later one has only its key.
 const (
-	// shortProfile is the longest that is stored each time. With that, a file that is about to be trimmed is under mostBytes.
-	shortProfile = 48
+	// shortProfile is the longest that is stored each time. Release 0.6.0 reads no key, so it is as long as mostBytes allow.
+	shortProfile = 88
 	// keyField follows the cursor's two, and the entry's.
 	keyField = 2 + ledger.EntryFields
 	// lineBytes is more than an entry's line has.

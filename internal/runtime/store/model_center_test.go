@@ -94,6 +94,9 @@ func (c *center) stop(clean bool) {
 	if c.earlier {
 		c.storeTopRank()
 	}
+	if c.earlier && !clean {
+		c.must(os.WriteFile(filepath.Join(c.dir, "outage.retired-LEFT"), nil, 0o600)) // Only a clean stop removes its second copy.
+	}
 	c.node.Save()
 	c.node.PowerCut()
 	c.must(c.folder.Close())

@@ -136,7 +136,7 @@ func (o *Outage) read(name string, source ledger.Source, now time.Time) error {
 	defer file.Close()
 	source.Content = file
 	if info, err := file.Stat(); err == nil {
-		source.Modified = info.ModTime()
+		source.Modified, source.Crashed = info.ModTime(), len(o.folder.namesWith(secondCopyName)) > 0
 	}
 	return o.ledger.Load(source, now)
 }

@@ -166,7 +166,7 @@ func (o *Outage) overBeforeItWasSeen() bool {
 
 // wasOnlyAReturn is true where the neighbors' word that a retired gateway runs has come before the watch saw it.
 func (o *Outage) wasOnlyAReturn() bool {
-	return o.EndedBy == fernmoor.EventUp && !o.ranAt.IsZero() && (!o.End.Witnessed || o.End.Time.Sub(o.ranAt) < directory.NoticeWithin)
+	return o.EndedBy == fernmoor.EventUp && o.End.Time.Sub(o.ranAt) < directory.NoticeWithin
 }
 
 func (r *Report) end(o *Outage, by fernmoor.EventKind, date fernmoor.Date) {

@@ -86,6 +86,7 @@ func TestAnOutageKeepsItsTrueEndWhateverIsToldOfItLater(t *testing.T) {
 		"retired before it was seen":   {[]fernmoor.StoredEvent{event(fernmoor.EventRetired, 0, 500, fernmoor.Date{Time: second(500)})}, "[]"},
 		"retired, and back":            {[]fernmoor.StoredEvent{down, retired, ran, event(fernmoor.EventUp, 3, 501, at(501))}, "[2retired]"},
 		"retired, and back for a time": {[]fernmoor.StoredEvent{down, retired, ran}, "[2retired ~100]"},
+		"that, and back in a gap":      {[]fernmoor.StoredEvent{down, retired, ran, event(fernmoor.EventUp, 3, 560, between(550, 560))}, "[2retired ~60up]"},
 		"told again from an old file":  {[]fernmoor.StoredEvent{down, event(fernmoor.EventDown, 1, 500, between(10, 500))}, "[500]"},
 	} {
 		r := NewReport(fernmoor.StoredEvent{Kind: fernmoor.EventGap})
