@@ -66,5 +66,8 @@ func (n *Node) retirementsLag() bool {
 func (n *Node) RetirementsUnknown() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if len(n.coreConfig.Seeds) == 0 && !n.remembers && n.seen.stable == 0 {
+		return false // It is a new fleet of one.
+	}
 	return !n.core.RetirementsCaughtUp() && !n.core.RetirementsCompared() && (n.core.Retirements().Summary().Len == 0 || n.core.RetirementsFetching())
 }
