@@ -1,6 +1,7 @@
 package archtest
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,13 +17,32 @@ func read(t *testing.T, path string) string {
 	return string(text)
 }
 
-func TestEveryBugIsInTheIndexAndEachOpenOneInTheKnownIssues(t *testing.T) {
+// testsWithMarks returns the text of all test files that mark a known bug.
+func testsWithMarks(t *testing.T) string {
+	var all strings.Builder
+	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if path == filepath.Join(root, "out") {
+			return fs.SkipDir // it may hold an earlier release
+		}
+		if strings.HasSuffix(path, "_test.go") && strings.Contains(read(t, path), "knownbug.") {
+			all.WriteString(read(t, path))
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return all.String()
+}
+
+func TestEveryBugIsInTheIndexAndEachOpenOneInTheKnownIssuesAndAMarkedTest(t *testing.T) {
 	folder := filepath.Join(root, "journal/bugs")
-	pages, _ := filepath.Glob(folder + "/[kn]*.md")
+	pages, _ := filepath.Glob(folder + "/[knr]*.md")
 	if len(pages) == 0 {
 		t.Fatal("there are no bugs in the journal")
 	}
 	index, known := read(t, folder+"/README.md"), read(t, filepath.Join(root, "docs/known-issues.md"))
+	marking := testsWithMarks(t)
 	for _, page := range pages {
 		name := filepath.Base(page)
 		_, status, _ := strings.Cut(read(t, page), "\nStatus: ")
@@ -32,6 +52,9 @@ func TestEveryBugIsInTheIndexAndEachOpenOneInTheKnownIssues(t *testing.T) {
 		}
 		if listed := strings.Contains(known, "(../journal/bugs/"+name+")"); listed == (status == "fixed") {
 			t.Errorf("%s is %.20q, and among the known issues: %t", name, status, listed)
+		}
+		if marked := strings.Contains(marking, `"`+strings.TrimSuffix(name, ".md")+`"`); marked == (status == "fixed" || status == "untested") {
+			t.Errorf("%s is %.20q, and has a test that is marked to fail: %t", name, status, marked)
 		}
 	}
 }
