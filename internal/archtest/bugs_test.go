@@ -41,8 +41,7 @@ func TestEveryBugIsInTheIndexAndEachOpenOneInTheKnownIssuesAndAMarkedTest(t *tes
 	if len(pages) == 0 {
 		t.Fatal("there are no bugs in the journal")
 	}
-	index, known := read(t, folder+"/README.md"), read(t, filepath.Join(root, "docs/known-issues.md"))
-	marking := testsWithMarks(t)
+	index, marking := read(t, folder+"/README.md"), testsWithMarks(t)
 	for _, page := range pages {
 		name := filepath.Base(page)
 		_, status, _ := strings.Cut(read(t, page), "\nStatus: ")
@@ -50,8 +49,10 @@ func TestEveryBugIsInTheIndexAndEachOpenOneInTheKnownIssuesAndAMarkedTest(t *tes
 		if !strings.Contains(index, "("+name+") | "+status+" |") {
 			t.Errorf("the index lacks %s, as %.20q", name, status)
 		}
-		if listed := strings.Contains(known, "(../journal/bugs/"+name+")"); listed == (status == "fixed") {
-			t.Errorf("%s is %.20q, and among the known issues: %t", name, status, listed)
+		for _, list := range []string{"README.md", "docs/known-issues.md"} {
+			if listed := strings.Contains(read(t, filepath.Join(root, list)), "journal/bugs/"+name+")"); listed == (status == "fixed") {
+				t.Errorf("%s is %.20q, and among the known issues of %s: %t", name, status, list, listed)
+			}
 		}
 		if marked := strings.Contains(marking, `"`+strings.TrimSuffix(name, ".md")+`"`); marked == (status == "fixed" || status == "untested") {
 			t.Errorf("%s is %.20q, and has a test that is marked to fail: %t", name, status, marked)

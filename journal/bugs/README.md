@@ -1,7 +1,7 @@
 # Bugs
 
 Each page says who found a bug, how it showed, its cause, the fix and its cost, what was tried in vain, and its test. The finders were models.
-*Open* includes those that are partly fixed. *Impossible* means that the page argues that no whole fix exists. Both stand in the [known issues](../../docs/known-issues.md).
+*Open* includes those that are partly fixed. *Impossible* means that the page argues that no whole fix exists. *Untested* means open, with no test that shows it. All three stand in the [known issues](../../docs/known-issues.md).
 
 [Loosened tests](loosened-tests.md) says what became of the tests and checkers that hid some of these. [Differences](differences.md) does so for the places where the manual said less than the brief, or contradicted itself. [Leads](leads.md) lists what nobody had time for.
 
@@ -264,3 +264,85 @@ Some came from the fixes above, and were in no release.
 | [A denial counted the silence from an earlier death](n-silence-counted-from-an-earlier-death.md) | fixed |
 | [Gateways that had missed a key were denied, or stayed out, after their return](n-return-after-a-missed-key.md) | fixed |
 | [As a block begins, gateways behind a slow bridge are denied for seconds](n-slow-bridge-is-heard-too-late.md) | open |
+
+## Found in release 0.6.0
+
+| Bug | Status |
+|---|---|
+| [A retired gateway stays retired if no disk has its last run](r001-run-that-no-disk-has.md) | open |
+| [A leap of the timeline could undo a retirement](r002-leap-undoes-a-retirement.md) | fixed |
+| [A gateway that joins as an agent begins to watch can be listed as dark](r004-joiner-at-an-agents-start.md) | open |
+| [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | open |
+| [A blackout could forget a gateway that had joined in the last 30 s](r006-newcomer-within-30-s.md) | fixed |
+| [A gateway that returned and died beyond a cut kept its old date](r008-return-beyond-a-cut.md) | fixed |
+| [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | open |
+| [A new site that lacks its fleet can deny it with no mark](r023-site-without-its-fleet-is-unmarked.md) | open |
+| [A small fleet stayed marked for a day after a merge without its old tie](r024-merged-small-fleet-stays-marked.md) | fixed |
+| [The audit exited 0 over a dead gateway that a remark named](r032-audit-passes-a-mentioned-id.md) | fixed |
+| [With a fleet key, a member could retire a running gateway for good](r034-last-version-with-a-fleet-key.md) | fixed |
+| [Old copies and lost disks miss revocations](r040-old-copies-miss-revocations.md) | open |
+| [DNS clients were charged to no allowance](r045-dns-clients-are-not-charged.md) | fixed |
+| [On a frozen disk the agent cannot exit](r046-frozen-disk-holds-the-process.md) | open |
+| [A watch goes stale if its link cannot carry the roll call](r047-wide-watch-on-a-narrow-link.md) | open |
+| [Storms in bad weather, and crowds for a weak gateway, have requests refused for 10 s](r049-crowds-and-storms-in-weather.md) | open |
+| [Refusals and slow repair that no test shows yet](r051-refusals-that-have-no-test.md) | untested |
+| [Garbage among slow links and small budgets can outlast the bound on repair](r061-repair-misses-its-bound.md) | open |
+| [On a random mix of links, ranges are refused for over 10 s](r063-ranges-on-long-paths.md) | open |
+| [A watch can stay stale or marked after 30 calm seconds](r068-watch-stays-stale.md) | open |
+| [Strangers can crowd newcomers out of the key exchange](r092-strangers-crowd-out-newcomers.md) | open |
+| [The proofs of 60,000 gateways took up to 28 MB](r093-proofs-of-a-whole-fleet.md) | fixed |
+| [Of two decisions that crossed, the earlier stood, or neither](r104-decisions-that-cross.md) | fixed |
+| [An upgrade lost a retirement, or brought an ended one back](r105-upgrade-takes-the-earlier-decision.md) | fixed |
+| [A restored center among gateways of 0.5.0 called its old retirements complete](r107-silence-passes-for-caught-up.md) | fixed |
+| [A retired gateway that ran behind a cut stayed retired, with no power cut](r108-run-behind-a-cut.md) | fixed |
+| [What an ended watch had seen passed for the present](r109-last-seen-passes-for-now.md) | fixed |
+| [An outage beside a center turned every date into a span](r110-brief-mark-loses-every-date.md) | fixed |
+| [An outage was in neither the history nor a gap](r111-outage-in-no-gap.md) | fixed |
+| [Old retirements were listed as outages that lasted until an upgrade, a start or a trim](r112-retired-listed-as-new-outages.md) | fixed |
+| [One outage was listed twice](r113-outage-listed-twice.md) | fixed |
+| [A move was dated before the gateway had the address](r114-move-dated-at-the-boot.md) | fixed |
+| [A reload during a trim lost an `unlisted`](r115-reload-during-a-trim.md) | fixed |
+| [A read-only disk withheld the stored history](r116-read-only-history.md) | fixed |
+| [The history took 251 MB with long names](r117-history-passes-100-mb.md) | fixed |
+| [A confirmed revocation never reached the fleet](r118-confirmed-revocation-is-lost.md) | fixed |
+| [`revoke` exited 0 while the gateway stayed in](r120-revoke-misses-a-certificate.md) | fixed |
+| [A revocation while the authority is being replaced splits the fleet](r121-authority-change-splits-the-fleet.md) | open |
+| [A rotation of the fleet key stranded gateways that have only credentials](r122-rotation-strands-a-gateway.md) | fixed |
+| [A bad line of the callers file kept a withdrawn token working](r123-bad-line-keeps-a-withdrawn-token.md) | fixed |
+| [An empty `--prefix` or `--expires` made a token with no limit](r124-empty-limits.md) | fixed |
+| [`token` damaged a callers file in UTF-16](r125-token-damages-utf16.md) | fixed |
+| [A rollback by the manual opened a guarded API, or left the gateway down](r126-rollback-opens-the-api.md) | fixed |
+| [With `--gateways`, private keys that all could read gave no warning](r127-sites-keys-give-no-warning.md) | fixed |
+| [A TLS chain that was cut short replaced the good one](r128-tls-chain-cut-short.md) | fixed |
+| [With six or more sites heard one way, the fleet denied them with no mark](r130-many-heard-sites-denied-unmarked.md) | fixed |
+| [A watch, a full last page and the outage list left out a heard site with no mark](r131-heard-site-left-out-unmarked.md) | fixed |
+| [Two quick restarts at new addresses gave a false conflict](r132-two-quick-moves-give-a-conflict.md) | fixed |
+| [An agent of several gateways that lost its link reported the fleet as down](r133-site-without-its-link-reports-all-down.md) | fixed |
+| [A refused page with profiles passed its limit](r134-retry-page-passes-its-limit.md) | fixed |
+| [The manual's backup of a linked data folder held nothing](r142-backup-of-a-linked-folder.md) | fixed |
+| [A rollback by the manual ended a center's watch](r143-rollback-ends-the-watch.md) | fixed |
+| [Monitoring by the manual raised no alert for the field, and two counters were false](r144-no-alert-for-the-field.md) | fixed |
+| [Each row of a site that has an API keeps a whole outage record](r145-each-api-of-a-site-keeps-a-record.md) | open |
+| [`--gateways` repeated for each row what belongs to the agent](r145-site-repeats-what-is-the-agents.md) | fixed |
+| [`enroll` could not go on after a full disk, and asked for a flag that it lacked](r146-half-written-credentials.md) | fixed |
+| [A wide inventory took the agent to 88 MiB](r147-wide-inventory.md) | fixed |
+| [A crowd of new gateways jammed its seeds](r149-crowd-jams-the-key-exchange.md) | fixed |
+| [After a missed key, a heal waited for further knocks](r151-heal-waits-after-a-missed-key.md) | fixed |
+| [Revocations in a row keep the stolen group key in use](r152-revocations-in-a-row-keep-the-key.md) | open |
+| [One large revocation split the fleet by key](n-bulk-revocation-splits-the-fleet.md) | fixed |
+| [A callers file that breaks off within its last line can lift that token's limits](n-callers-file-cut-after-a-hash.md) | open |
+| [Several checks passed while a promise was broken](n-checks-excuse-too-much.md) | fixed |
+| [With certificates, unplugging a twin had the survivor's feeder refused for 27 s](n-dead-twin-holds-up-the-survivor.md) | fixed |
+| [Bits that decayed in an open history left its events wrong](n-decayed-history-is-never-restated.md) | fixed |
+| [A denial gave the address from before a move as the last](n-denial-gives-an-old-address.md) | fixed |
+| [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | open |
+| [A slow disk forgot every revocation](n-late-disk-forgets-revocations.md) | fixed |
+| [A start on slow disks forgot the dark for good](n-late-disk-forgets-the-dark.md) | fixed |
+| [A link-local address for clients on a missing interface ended the agent](n-link-local-address-for-clients.md) | fixed |
+| [With a utility's own CA, one blocked pair had lookups refused for 10 to over 33 s](n-long-chain-refused-across-a-blocked-pair.md) | fixed |
+| [With a utility's own CA, a slow gateway jammed as it joined](n-long-chains-jam-a-slow-gateway.md) | fixed |
+| [One range with profiles crashed a feeder's agents on IPv6](n-long-profiles-crash-ipv6-agents.md) | fixed |
+| [A new watch of a dark feeder was synced without a gateway that had returned](n-new-watch-of-a-dark-feeder-asks-nobody.md) | fixed |
+| [Traces and the bounds in replies named ids beyond a token's prefix](n-prefix-token-sees-other-ids.md) | fixed |
+| [Lists took no account of retirements that were still to be fetched](n-retired-list-before-the-fetch.md) | fixed |
+| [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | open |
