@@ -16,7 +16,7 @@ Only the first outage list waited for the register.
 
 ## Fix
 
-The list of the retired is a retry until the first fetch, unless the agent has some and nobody to ask. No outage list is complete once a fetch has lasted 3 s.
+The list of the retired is a retry until the first fetch, unless the data folder has a record, or the agent is a new fleet of one. No outage list is complete once a fetch has lasted 3 s.
 
 ## Test
 

@@ -62,12 +62,12 @@ func (n *Node) retirementsLag() bool {
 	return n.now-n.memory.levelAt > briefFetch
 }
 
-// RetirementsUnknown reports whether this run has yet to hear the fleet's retirements, and either has none or is about to hear them.
+// RetirementsUnknown reports whether this run has yet to hear the fleet's retirements, and its data folder has brought no record.
 func (n *Node) RetirementsUnknown() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if len(n.coreConfig.Seeds) == 0 && !n.remembers && n.seen.stable == 0 {
 		return false // It is a new fleet of one.
 	}
-	return !n.core.RetirementsCaughtUp() && !n.core.RetirementsCompared() && (n.core.Retirements().Summary().Len == 0 || n.core.RetirementsFetching())
+	return !n.core.RetirementsCaughtUp() && !n.core.RetirementsCompared() && !n.memory.hadRecord
 }

@@ -45,6 +45,8 @@ type memory struct {
 	// inventoried: there is an inventory, which stands in for the roster.
 	inventoried bool
 	canvass     canvass
+	// hadRecord: the data folder has brought an outage record or retirements.
+	hadRecord bool
 	// levelAt is when the register was last seen to lack nothing.
 	levelAt time.Duration
 	// runsDue: the register or the ledger has changed since the retirements were held against the runs that watches have seen.
