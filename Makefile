@@ -1,7 +1,8 @@
 GATEWAYS ?= 1000
 SEED ?= 1
+# The oldest release that may share a fleet with this one is 0.5.0. For 0.6.0, give RELEASED=81d6e32f to rollout or old-manual.
 RELEASED := 006bf82
-BASE ?= $(RELEASED)
+BASE ?= 81d6e32f
 BASE_COMMIT := $(shell git rev-parse --short=12 $(BASE) 2>/dev/null)
 SCORES ?= out/scores
 PREVIOUS := out/releases/$(RELEASED)

@@ -332,6 +332,7 @@ Some came from the fixes above, and were in no release.
 | [One large revocation split the fleet by key](n-bulk-revocation-splits-the-fleet.md) | fixed |
 | [A callers file that breaks off within its last line can lift that token's limits](n-callers-file-cut-after-a-hash.md) | open |
 | [Several checks passed while a promise was broken](n-checks-excuse-too-much.md) | fixed |
+| [The earlier of two decisions can stand if each side of a cut loses power](n-crossing-after-two-power-cuts.md) | open |
 | [With certificates, unplugging a twin had the survivor's feeder refused for 27 s](n-dead-twin-holds-up-the-survivor.md) | fixed |
 | [Bits that decayed in an open history left its events wrong](n-decayed-history-is-never-restated.md) | fixed |
 | [A denial gave the address from before a move as the last](n-denial-gives-an-old-address.md) | fixed |

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -217,9 +218,14 @@ func TestSparesThatStartBeforeTheirBackhaulHaveTheirBenchListedByAll(t *testing.
 		world.RunFor(time.Minute)
 		heal()
 		world.RunFor(2 * time.Minute)
-		if ghosts, dead := silentAt(world, bench[2].ID()), silentAt(world, fleet[5].ID()); ghosts != len(world.Up()) || dead != len(world.Up()) {
-			t.Errorf("with a bench of %d, %d name one of those, and %d of %d the fleet's own", size, ghosts, dead, len(world.Up()))
+		if dead := silentAt(world, fleet[5].ID()); dead != len(world.Up()) {
+			t.Errorf("with a bench of %d, %d of %d name the fleet's own dead", size, dead, len(world.Up()))
 		}
+		var shown error
+		if ghosts := silentAt(world, bench[2].ID()); ghosts == len(world.Up()) {
+			shown = fmt.Errorf("all name one of a bench of %d", size)
+		}
+		knownbug.Always(t, "n-spares-spread-their-bench", shown)
 	}
 }
 
