@@ -74,6 +74,13 @@ func (p *Port) LearnAddress(address netip.AddrPort) bool {
 		address = p.widened(address)
 	}
 	better := p.wider(address, own.current) || base.Usable(own.current) && !p.owns(own.current)
+	if base.Routable(own.current) && !own.sameVersion(address) && !p.onSideLink(address) && !better {
+		// A gateway of this machine reaches it by a version that no other does, and must not hold it there.
+		if p.sender.Source.Addr() == address.Addr() {
+			return false
+		}
+		better = own.pinned && !p.reached()
+	}
 	if !better && (own.pinned || p.onSideLink(address)) {
 		return false
 	}
@@ -93,8 +100,14 @@ func (p *Port) StatesAddress(to netip.AddrPort) bool {
 	case base.Local(own.current) && !base.Local(to):
 		return false // the answer would never leave the peer's machine
 	}
-	return own.pinned || base.Usable(own.current) && !own.sameVersion(to) && (p.self.Now-own.reachedAt).Abs() < reachedWithin
+	if base.Usable(own.current) && !own.sameVersion(to) {
+		return p.reached() || own.pinned && !base.Routable(own.current)
+	}
+	return own.pinned
 }
+
+// reached reports whether the IP version of this gateway's address is known to work.
+func (p *Port) reached() bool { return (p.self.Now - p.address.reachedAt).Abs() < reachedWithin }
 
 // inUse reports whether an address is of the other IP version than a peer's, and the one from which the machine answers another that has just been heard.
 // Whatever is remembered of it could be junk, and an alias would keep that alive.

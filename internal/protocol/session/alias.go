@@ -37,7 +37,7 @@ func (p *Port) noteAlias(from *Sender, inUse bool) {
 
 // aliasOf returns where to send what is for an address: by the IP version at which this gateway is reached, if it can.
 func (p *Port) aliasOf(to netip.AddrPort) netip.AddrPort {
-	if len(p.aliases) == 0 || base.Usable(p.address.current) && p.address.sameVersion(to) {
+	if len(p.aliases) == 0 || base.Usable(p.address.current) && p.address.sameVersion(to) && p.reached() {
 		return to
 	}
 	if i := slices.IndexFunc(p.aliases, func(a alias) bool { return a.stated == to && a.check == a.sum() }); i >= 0 {

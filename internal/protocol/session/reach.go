@@ -208,6 +208,15 @@ func (p *Port) cameFromBeyond(at netip.AddrPort) bool {
 	return p.wider(source, at) && p.machine.Owns(at) && !p.machine.Owns(source)
 }
 
+// bridgesVersions reports whether a relay would join a gateway of this machine to a peer of the other IP version.
+// That gateway would be held at its address even where no other machine reaches that.
+func (p *Port) bridgesVersions(from, to netip.AddrPort) bool {
+	here := func(address netip.AddrPort) bool {
+		return p.machine.Owns(netip.AddrPortFrom(address.Addr(), p.listen.Port()))
+	}
+	return versionOf(from) != versionOf(to) && here(from) != here(to)
+}
+
 // noteReach takes in what a message shows of how far addresses are reached from.
 func (p *Port) noteReach(from *Sender, message wire.Message) {
 	relayed := from.Via.IsValid()

@@ -204,7 +204,10 @@ func TestAPeerIsAnsweredByTheIPVersionAtWhichThisGatewayIsReached(t *testing.T) 
 	e, six := newEnd(1, netip.AddrPort{}), at("[fd00::2]:7470")
 	from := &Sender{Pointer: wire.Pointer{Address: far}, Source: six}
 	e.noteAlias(from, true)
-	if e.aliasOf(far) != far {
+	if e.aliasOf(far) != six {
+		t.Error("one whose IPv4 has failed could never answer")
+	}
+	if e.noteUse(far, true); e.aliasOf(far) != far {
 		t.Error("one on IPv4 has no need of IPv6")
 	}
 	if e.LearnAddress(at("[fd00::1]:7470")); e.aliasOf(far) != six || e.aliasOf(mate) != mate {
@@ -232,6 +235,26 @@ func TestOnlyADatagramFromBeyondShowsThatAnAddressIsInUse(t *testing.T) {
 		e.take(sender)
 		if states, inUse := e.StatesAddress(six), e.inUse(onUplink, six); states != shows || inUse != shows {
 			t.Errorf("after a datagram from %v, the address is stated: %v, and in use: %v", source, states, inUse)
+		}
+	}
+}
+
+func TestAGatewayOfTheSameMachineKeepsNoDeadIPVersionAlive(t *testing.T) {
+	e, machine := twoLinks()
+	*machine = *coretest.NewMachine("10.1.0.2/24", "fd00::1/128")
+	own, peer := at("[fd00::1]:7470"), at("[fd01::2]:7470")
+	e.LearnAddress(onUplink)
+	e.PinAddress()
+	if e.sender = *direct(peer); e.StatesAddress(peer) || !e.LearnAddress(own) {
+		t.Fatalf("nothing comes by IPv4, and it keeps %+v", e.address)
+	}
+	if e.sender = *direct(netip.AddrPortFrom(onUplink.Addr(), 7472)); e.LearnAddress(onUplink) {
+		t.Error("it has gone back to IPv4")
+	}
+	housemate := e.sender.Address
+	for ends, want := range map[[2]netip.AddrPort]bool{{peer, housemate}: false, {housemate, peer}: false, {far, housemate}: true, {peer, far}: true} {
+		if _, passed := e.PassOn(direct(ends[0]), &wire.Relay{To: ends[1]}); passed != want {
+			t.Errorf("it relays from %v to %v: %v", ends[0], ends[1], passed)
 		}
 	}
 }
