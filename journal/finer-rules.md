@@ -133,7 +133,7 @@ A second agent that is not on this machine and falls silent may add about 2 s, s
 - An ended watch counts against a member's 8,192 watchers for 7 more minutes, or an hour if it was wide. Each new wide watch fills for itself, and again after its own outage.
 - A reader is also cut off if 262,144 events are unread in all.
 - If open watches name over 1,024 different ranges, the outage list vouches for a further one only once its picture is asked for.
-- A conflict whose notices are all lost shows within 200 s too. A gateway that stops before any neighbor has answered it is never seen.
+- A conflict whose notices are all lost shows in the roll call too, since it changes the mark that the neighbors give. A gateway that stops before any neighbor has answered it is never seen.
 
 ## Being cut off
 

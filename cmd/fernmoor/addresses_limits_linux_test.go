@@ -47,6 +47,9 @@ func TestALoneGatewayBehindNATWarnsOfItsAddress(t *testing.T) {
 func TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites(t *testing.T) {
 	t.Parallel()
 	fleet, inner := flatSites(t, "10.9.0", 10, 20, 30)
+	for site, m := range inner {
+		m.sh("ip route add default via 10.0.0.%d", 10*(site+1))
+	}
 	fleet.awaitJoins()
 	knownbug.Sometimes(t, "r083-address-that-works-only-at-its-site", fleet[:1].foundAt(15*time.Second, "10.0.0.", inner[1:]))
 }

@@ -15,7 +15,7 @@ In that time a single count is taken if the gateway is stable. Junk in a neighbo
 A size from such a count is taken back if four audits fall well short of it, while no neighbor has been given up and few have left. The size that was saved before stays. That is repeated if the junk drains in steps.
 
 ## Cost
-A restart within about 40 s of the garbage, or a neighbor's crash before then, still keeps the false size.
+A restart within about 40 s of the garbage, or a neighbor's crash before then, still kept the false size, until [a later fix](r024-early-garbage-outlasts-a-restart.md).
 
 ## Tried in vain
 Nothing.

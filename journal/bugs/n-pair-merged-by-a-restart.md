@@ -44,4 +44,10 @@ It failed 10 replays of 10, and now none of 20. Its case is `merging-fleet-lists
 **A tie that joins slowly.** In seed 92000992 it has 8 datagrams a round and 8,000 junk ids, and cannot send to the other of its pair. The doubt lapses after 4 s, and that one is found only after 15. The late denials that we read were marked.
 That is a bug and no limit. [Renewing the doubt](../large-searches.md#what-failed-and-wrong-guesses) mended only some replays, and added refusals. `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` is expected to fail.
 
+**800 more merges,** from seed 101000000 with `--shapes merges --answers-only`, had 5 denials, each within 0.1 s of its request. We read three. In each the tie had just started, and the denial came 0.1 to 0.2 s later.
+One denied a gateway that had been acknowledged since the run began, so waiting for the seed could not have helped. The ten earlier wide runs were not replayed, since the generator has changed.
+
+**Holding until the roster has the other fleet,** for 25 s at most ([patch](n-pair-merged-until-listed.patch)), took the slow tie from 60 replays of 60 to 8. It mended none of those 5, and the runs with a refusal went from 11 to 19.
+Ending that hold once an acknowledged gateway of the other fleet is a neighbor left 57 of 60. Both lost.
+
 **Test.** `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.

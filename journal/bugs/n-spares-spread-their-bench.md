@@ -5,6 +5,8 @@ Status: impossible. It was fixed, and that was undone, since the fix [lost a sit
 Two runs look the same to every gateway. In one, five spares from a bench of eight are installed. In the other, three of a new site's eight die, and the rest restart before their backhaul is up.
 Each has five disks that name three more ids, which the fleet never had. The second must list them, so the first does too, and they can be retired.
 
+That holds only if the bench had the fleet's key or authority. [Any other is now told apart](r080-bench-with-another-key.md).
+
 ## Found by
 A model testing the fixes of the outage record.
 
