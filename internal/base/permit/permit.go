@@ -22,6 +22,9 @@ const (
 	Header       = "Fernmoor-Permit"
 )
 
+// PrefixHeader comes with each answer to a token that is only for one prefix, and names that.
+const PrefixHeader = "Fernmoor-Token-Prefix"
+
 func pathOf(dir, permit, request string) string {
 	return filepath.Join(dir, fmt.Sprintf("%s%x", FilePrefix, sha256.Sum256([]byte(permit+"\n"+request))))
 }

@@ -55,7 +55,7 @@ func (h *handler) audit(r *http.Request, message string, details ...any) {
 // deny refuses a caller, and logs that. The query is left out, as it may hold a token in the wrong place.
 func (h *handler) deny(w http.ResponseWriter, r *http.Request, code int, reason string) {
 	if code == http.StatusUnauthorized {
-		w.Header().Set("WWW-Authenticate", `Bearer realm="fernmoor"`)
+		w.Header().Set("WWW-Authenticate", h.challengeFor(r))
 	}
 	h.metrics.denied.Add(1)
 	h.log(&h.Process.refusals, refusalsLogged, r, "a client is refused", "reason", reason)

@@ -1,11 +1,15 @@
 package api
 
 import (
+	"cmp"
+	"fmt"
+	"math/bits"
 	"net/http"
 	"slices"
 	"strings"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/permit"
 	"fernmoor.example/fernmoor/internal/ways/access"
 )
 
@@ -37,7 +41,21 @@ var (
 	}
 )
 
-const reasonPrefix = "this token is only for one prefix: name ids or ranges within it"
+const challenge = `Bearer realm="fernmoor"`
+
+// challengeFor tells the holder of a token that has expired so, as RFC 6750 has it.
+func (h *handler) challengeFor(r *http.Request) string {
+	if caller, _ := h.callerOf(r); caller.Expired() {
+		return challenge + `, error="invalid_token", error_description="the token has expired"`
+	}
+	return challenge
+}
+
+func tokenPrefix(caller access.Caller) string {
+	return fmt.Sprintf("%s/%d", caller.Within.From, bits.LeadingZeros64(uint64(caller.Within.From^caller.Within.To)))
+}
+
+const reasonPrefix = "this token is only for one prefix: name ids or ranges within "
 
 // beyondRights returns why a request's caller may not make it, or nothing.
 func (h *handler) beyondRights(r *http.Request) string {
@@ -46,7 +64,7 @@ func (h *handler) beyondRights(r *http.Request) string {
 	case good && !reads && caller.Role != access.Operate:
 		return "this token may only read"
 	case good && caller.Within != nil && !keepsWithin(caller, r):
-		return reasonPrefix
+		return reasonPrefix + tokenPrefix(caller)
 	}
 	return ""
 }
@@ -79,7 +97,7 @@ func (h *handler) mayKnow(r *http.Request, ids ...fernmoor.ID) bool {
 // allowsBatch has answered if it does not.
 func (h *handler) allowsBatch(w http.ResponseWriter, r *http.Request, ids []fernmoor.ID) bool {
 	if !h.mayKnow(r, ids...) {
-		h.deny(w, r, http.StatusForbidden, reasonPrefix)
+		h.deny(w, r, http.StatusForbidden, reasonPrefix+cmp.Or(w.Header().Get(permit.PrefixHeader), "it"))
 		return false
 	}
 	return true

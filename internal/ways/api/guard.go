@@ -21,6 +21,10 @@ import (
 // pages of other sites that it runs are kept out too.
 func (h *handler) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller, good := h.callerOf(r)
+		if good && caller.Within != nil {
+			w.Header().Set(permit.PrefixHeader, tokenPrefix(caller))
+		}
 		switch beyond := h.beyondRights(r); {
 		case fromOtherOrigin(r):
 			h.deny(w, r, http.StatusForbidden, "a web page from another origin may not use this API")
@@ -28,6 +32,7 @@ func (h *handler) guard(next http.Handler) http.Handler {
 			// A site whose name was rebound to 127.0.0.1 passes for the same origin, but sends its own name.
 			h.deny(w, r, http.StatusForbidden, fmt.Sprintf("host %.80q is not loopback: without a token, call this API as localhost or by its IP address", r.Host))
 		case beyond != "":
+			w.Header().Set("WWW-Authenticate", challenge+`, error="insufficient_scope"`)
 			h.deny(w, r, http.StatusForbidden, beyond)
 		case !h.admits(r):
 			h.deny(w, r, http.StatusUnauthorized, "the token is missing or wrong, or has expired: send the header Authorization: Bearer TOKEN")

@@ -1,6 +1,108 @@
 package statuspage_test
 
-import "testing"
+import (
+	"crypto/sha256"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/ways/access"
+	"fernmoor.example/fernmoor/internal/ways/api"
+)
+
+// guarded serves a fleet whose feeder Mill has a dark gateway, to callers whose tokens are their names.
+type guarded struct {
+	phone
+
+	dark    string
+	callers atomic.Pointer[access.List]
+}
+
+func openGuarded(t *testing.T, readsFreely bool) *guarded {
+	p, a := openPage(t)
+	members := namedFleet("Mill")
+	fleet, g := a.script(members), &guarded{phone: p, dark: members.Members[0].ID.String()}
+	fleet.tell(watch.Down, members.Members[0])
+	members.Silence(members.Members[0].ID)
+	g.admit()
+	handler := api.Handler(api.Config{Directory: retiring{fleet, 1, nil, new(atomic.Bool)}, Callers: func() access.List { return *g.callers.Load() }})
+	if readsFreely {
+		handler = api.WithoutToken(handler)
+	}
+	a.handler.Store(&handler)
+	p.await(`sessionStorage.clear(), true`)
+	p.do(chromedp.Reload())
+	return g
+}
+
+// admit lists some callers beside the usual ones.
+func (g *guarded) admit(more ...access.Caller) {
+	list := access.List{}
+	for _, caller := range append(more,
+		access.Caller{Name: "reader", Role: access.Read},
+		access.Caller{Name: "mill", Role: access.Operate, Within: new(fernmoor.Prefix(0x0101<<48, 16))},
+		access.Caller{Name: "other", Role: access.Operate, Within: new(fernmoor.Prefix(0x0102<<48, 16))},
+		access.Caller{Name: "expired", Role: access.Operate, Expires: time.Unix(1, 0)},
+	) {
+		list[sha256.Sum256([]byte(caller.Name))] = caller
+	}
+	g.callers.Store(&list)
+}
+
+func TestARefusedTokenChangesNothingAndABetterOneCanFollow(t *testing.T) {
+	for name, readsFreely := range map[string]bool{"on loopback": true, "signed in to read": false} {
+		t.Run(name, func(t *testing.T) {
+			g := openGuarded(t, readsFreely)
+			if !readsFreely {
+				g.enter("#token", "reader")
+			}
+			g.find(g.dark, "Retire it")
+			g.click("[data-change]")
+			g.click("#change-confirm")
+			for _, c := range [][2]string{{"other", "within 0102000000000000/16"}, {"expired", "has expired"}, {"reader", "may only read"}} {
+				g.enter("#change-token", c[0])
+				g.sees("token-"+c[0], "change-problem", c[1])
+			}
+			g.await(`!document.getElementById("change-outcome").innerText`)
+			g.enter("#change-token", "mill")
+			g.sees("", "change-outcome", "Retired 1 gateway")
+			g.click("#to-picture")
+			g.sees("", "result", "35 of 36 reachable")
+		})
+	}
+}
+
+func TestThePageOutlivesAWithdrawnTokenAndNamesAnExpiredOne(t *testing.T) {
+	g := openGuarded(t, false)
+	g.admit(access.Caller{Name: "first", Role: access.Operate})
+	g.enter("#token", "first")
+	g.find(g.dark, "Retire it")
+	g.click("[data-change]")
+	g.admit(access.Caller{Name: "second", Role: access.Operate})
+	g.sees("", "health", "Locked")
+	g.click("#change-confirm")
+	g.enter("#change-token", "second")
+	g.sees("", "change-outcome", "Retired 1 gateway")
+	g.admit(access.Caller{Name: "second", Role: access.Operate, Expires: time.Now()})
+	g.sees("expired", "token-help", "has expired")
+}
+
+func TestAFeedersTokenLeadsToThatFeeder(t *testing.T) {
+	g := openGuarded(t, false)
+	g.enter("#token", "mill")
+	g.find("Mill", "Mill switch")
+	g.click("#to-gateway")
+	g.click("#to-picture")
+	g.sees("feeder-token", "result", "Mill switch")
+	g.await(`!document.querySelector('.trail a[href*="watch%200%2F0"]')`)
+	g.find("watch 0/0", "within 0101000000000000/16")
+	g.click("#result .suggestion a")
+	g.sees("", "result", "Mill switch")
+}
 
 func TestOnlyTheGatewaysThatTheDialogNamedAreRetired(t *testing.T) {
 	g := startGrid(t, "--token-file", secretFile(t, []byte(token)), "--picture", "0/0")

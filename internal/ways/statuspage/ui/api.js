@@ -6,10 +6,27 @@ const tokenKey = "fernmoor-token";
 const patienceMs = 10000;
 const bodyPatienceMs = 60000;
 
+// Unauthorized says that another token is needed. Its message is for the reader, if there is more to say than that this one is refused.
 export class Unauthorized extends Error {}
 
 export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
 export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
+
+let tokenPrefix;
+
+// widest is the prefix of all that the tab's token may ask about.
+export const widest = () => tokenPrefix ?? "0/0";
+export const widestBits = () => Number(widest().split("/")[1]);
+
+// checkRights throws if the request needs another token. Otherwise it returns what the head of the response adds to an answer.
+function checkRights(method, { status, headers }) {
+  const challenge = headers.get("WWW-Authenticate") ?? "";
+  if (status === 401) throw new Unauthorized(challenge.includes("expired") ? "That token has expired." : "");
+  const beyondRights = challenge.includes("insufficient_scope");
+  if (method !== "GET") return { beyondRights, refused: status >= 400 && status < 500 };
+  if (status === 200 || beyondRights) tokenPrefix = headers.get("Fernmoor-Token-Prefix");
+  return beyondRights ? { suggestion: widest() } : {};
+}
 
 // linesOf yields each JSON line of the answer, whatever its outcome. It throws if there is no answer.
 async function* linesOf(method, path, parameters, token = sessionStorage.getItem(tokenKey)) {
@@ -24,7 +41,7 @@ async function* linesOf(method, path, parameters, token = sessionStorage.getItem
   try {
     const url = parameters ? `${path}?${new URLSearchParams(parameters)}` : path;
     const response = await fetch(url, { method, headers, cache: "no-store", signal: control.signal });
-    if (response.status === 401) throw new Unauthorized();
+    const added = checkRights(method, response);
     clearTimeout(timer);
     timer = setTimeout(() => control.abort(), bodyPatienceMs);
     const reader = response.body.getReader();
@@ -34,9 +51,9 @@ async function* linesOf(method, path, parameters, token = sessionStorage.getItem
       const lines = decoder.decode(piece.value, { stream: true }).split("\n");
       lines[0] = rest + lines[0];
       rest = lines.pop();
-      for (const line of lines) yield JSON.parse(line);
+      for (const line of lines) yield Object.assign(JSON.parse(line), added);
     }
-    if (rest) yield JSON.parse(rest);
+    if (rest) yield Object.assign(JSON.parse(rest), added);
   } finally {
     clearTimeout(timer);
     control.abort();

@@ -1,6 +1,6 @@
 // Retires gateways, and undoes that. A change is confirmed first, and needs the token even where reading does not.
 
-import { get, post, setToken, Unauthorized } from "./api.js";
+import { get, post, Unauthorized } from "./api.js";
 import { apart, byId, count, html, notice } from "./dom.js";
 
 const changes = {
@@ -100,24 +100,35 @@ async function followUp(change, problem, changed) {
   }
 }
 
+// A token that was given for a change is kept for changes, since it may read less than the tab does.
+const tokenKey = "fernmoor-change-token";
+
+function keepToken(token) {
+  sessionStorage.setItem(tokenKey, token);
+  dispatchEvent(new CustomEvent("tokenaccepted", { detail: token }));
+}
+
 // send returns what was done, or else the problem, and whether that leaves the outcome open.
-async function send(asked, token) {
+async function send(asked, typed) {
+  const token = typed ?? sessionStorage.getItem(tokenKey) ?? undefined;
   const { counted, done, idle } = changes[asked.change];
   try {
     for (const range of asked.ranges) {
       const answer = await post(`v1/picture/${asked.change}`, range, token);
+      if (answer.beyondRights) throw new Unauthorized(`The gateway says: ${answer.reason}.`);
       // An error may come with a change that is made all the same, as when it cannot be saved.
-      if (answer.reason) return { problem: `The gateway says: ${answer.reason}.`, open: true };
-      if (token) setToken(token);
+      if (answer.reason) return { problem: `The gateway says: ${answer.reason}.`, open: !answer.refused };
+      if (typed) keepToken(typed);
       asked.made += answer[counted];
     }
     return asked.made ? { done: done(asked) } : { problem: idle };
   } catch (error) {
     if (!(error instanceof Unauthorized)) return { problem: mayStillHappen, open: true };
+    sessionStorage.removeItem(tokenKey);
     byId("change-token-field").hidden = false;
     byId("change-token").value = "";
     byId("change-token").focus();
-    return { problem: token ? "That token was refused." : "A change needs this gateway's API token." };
+    return { problem: error.message || (typed ? "That token was refused." : "A change needs this gateway's API token.") };
   }
 }
 
@@ -135,6 +146,7 @@ export function watchChanges(changed) {
     byId("change-confirm").disabled = sending = false;
     changed();
     if (open) followUp(sent, problem, changed);
+    else if (asked.made && problem) tell(sent, `Only ${count(asked.made, "gateway")} of ${asked.named} retired`, problem);
     else if (done || asked !== pending) tell(sent, done ?? problem);
     if (asked !== pending) return;
     if (problem) byId("change-problem").textContent = problem;

@@ -19,6 +19,8 @@ let tokenUntried = false;
 let signIns = 0;
 let polledAt = -Infinity;
 let refusal;
+// spareToken has made a change, and is tried once if the tab's own is refused.
+let spareToken;
 
 async function poll() {
   polling = true;
@@ -34,7 +36,7 @@ async function poll() {
     }
   } catch (error) {
     refusal = undefined;
-    if (error instanceof Unauthorized && signIn === signIns) askForToken();
+    if (error instanceof Unauthorized && signIn === signIns) askForToken(error.message);
   }
   if (tokenUntried && signIn === signIns) showUnchecked();
   polling = false;
@@ -83,31 +85,45 @@ function showUnchecked() {
   byId("token-help").textContent = `Your token is not checked yet. ${cause} Trying again.`;
 }
 
-function askForToken() {
+function askForToken(why) {
+  if (spareToken) {
+    tryToken(spareToken);
+    spareToken = undefined;
+    return;
+  }
   locked = true;
   tokenUntried = false;
   showHealth("warn", "Locked");
   showTitle({ summary: "" });
   byId("token-help").textContent = hasToken()
-    ? "That token was refused."
+    ? why || "That token was refused."
     : "This gateway needs its API token. The browser keeps it until you close this tab.";
   byId("content").hidden = true;
   byId("sign-in").hidden = false;
   byId("token").focus();
 }
 
-byId("token-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  setToken(byId("token").value.trim());
+function tryToken(token) {
+  setToken(token);
   byId("token").value = "";
   byId("token-help").textContent = "Checking your token…";
   tokenUntried = true;
   signIns++;
   poll();
+}
+
+byId("token-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  tryToken(byId("token").value.trim());
+});
+addEventListener("tokenaccepted", ({ detail }) => {
+  spareToken = detail;
+  if (locked) askForToken();
 });
 watchSearch();
 // A page that comes back from the background must not show its old state as new, even for a moment.
 document.addEventListener("visibilitychange", tick);
 byId("unsupported").remove();
+byId("loading").remove();
 setInterval(tick, tickMs);
 tick();

@@ -14,18 +14,31 @@ export const districtName = (id, { district }) => masked(id, district).slice(0, 
 export const feederDigits = (id, { district, feeder }) => masked(id, feeder).slice(Math.floor(district / 4), Math.ceil(feeder / 4));
 export const feederName = (id, layout) => `${districtName(id, layout)} ${feederDigits(id, layout)}`.trim();
 
-const plain = (text) => text.toLowerCase().trim().split(/\s+/).join(" ");
+// Phones type curly quotes and long dashes for plain ones, and an accent may be a character of its own.
+const plain = (text) => text.replace(/[‘’‚ʼ´`]/g, "'").replace(/[“”„]/g, '"').replace(/\p{Pd}/gu, "-").normalize("NFKC").toLowerCase().trim().split(/\s+/).join(" ");
 
 function place(id, bits, layout, title, words = "") {
   const prefix = `${masked(id, bits)}/${bits}`;
   return { prefix, title, words, link: linkTo(`watch ${prefix}`, layout) };
 }
 
-// shown has each feeder that a picture of this page has drawn, by its id.
-const shown = new Map();
+// shown has each feeder that a picture in this tab has drawn, by its id.
+const shownKey = "fernmoor-feeders";
+const shown = new Map(JSON.parse(sessionStorage.getItem(shownKey)));
 
 export function rememberFeeders(feeders, layout) {
-  for (const { id, name = "" } of feeders) shown.set(id, { id, name, layout });
+  let changed = false;
+  for (const { id, name } of feeders) {
+    // A picture that is filling has no names yet.
+    const feeder = { id, name: name || (shown.get(id)?.name ?? ""), layout };
+    changed ||= JSON.stringify(feeder) !== JSON.stringify(shown.get(id));
+    shown.set(id, feeder);
+  }
+  try {
+    if (changed) sessionStorage.setItem(shownKey, JSON.stringify([...shown]));
+  } catch {
+    // With no room, they are known until a reload.
+  }
 }
 
 // mayBeName leaves out what the page's own links hold: a whole id, or the whole fleet.
@@ -69,7 +82,7 @@ export function readName(text, layout) {
   const [, kind, name] = plain(text).match(/^(?:(feeder|district) )?(.*)$/);
   const onlyDigits = /^[0-9a-f ]*$/.test(name);
   if (!kind && onlyDigits && name.replaceAll(" ", "").length >= idDigits) return undefined;
-  const [, first, second = ""] = name.match(/^([0-9a-f]+)(?: ([0-9a-f]+)(?: \S*[g-z].*)?)?$/) ?? [];
+  const [, first, second = ""] = name.match(/^([0-9a-f]+)(?: ([0-9a-f]+)(?: (?![0-9a-f]{4}$).*\p{L}.*)?)?$/u) ?? [];
   // A district has one group of digits, and a feeder two.
   if (first && first.length + second.length <= idDigits && (kind === "district") !== Boolean(second)) {
     return { places: [{ ...spelledPlace(first, second, layout), unique: true }], guess: !kind };

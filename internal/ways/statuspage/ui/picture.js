@@ -1,7 +1,7 @@
 // The outage picture of a range: how far it can be trusted, who is dark since when, and its feeders by district.
 // Nothing in it is green unless the agent vouches for it now.
 
-import { justWoke } from "./api.js";
+import { justWoke, widestBits } from "./api.js";
 import { retireButton } from "./change.js";
 import { clock, dateOf } from "./dates.js";
 import { apart, apartInText, count, figure, html, notice, queryLink } from "./dom.js";
@@ -31,14 +31,16 @@ function trail({ from, to }, layout) {
   const size = BigInt(`0x${to}`) - BigInt(`0x${from}`) + BigInt(1);
   const here = size === BigInt(1) << BigInt(64 - steps[steps.length - 1][0]) ? steps.pop()[1] : `${from} to ${to}`;
   return html("nav", { class: "trail", "aria-label": "Range" },
-    ...steps.flatMap(([bits, name]) => [queryLink(bits ? `watch ${masked(from, bits)}/${bits}` : "watch 0/0", {}, name), " › "]), html("strong", {}, here));
+    ...steps.filter(([bits]) => bits >= widestBits()).flatMap(([bits, name]) => [queryLink(bits ? `watch ${masked(from, bits)}/${bits}` : "watch 0/0", {}, name), " › "]), html("strong", {}, here));
 }
 
 // standing returns a word and a sentence on what time the picture has seen. To a line crew "live" means energized, so that word is never shown.
 function standing({ picture, contact, refusal: refused }) {
   const { status, reason, since, earlier, unconfirmed } = picture;
-  if (contact.lost && justWoke()) return ["Checking", `This is the picture of ${clock(contact.heardAt)}.`];
-  if (contact.lost) return ["No contact", `The gateway that serves this page last answered at ${clock(contact.heardAt)}. This is what it said then.`];
+  // After an error nothing more is asked, so the silence is not the agent's.
+  const lost = contact.lost && refused?.status !== "error";
+  if (lost && justWoke()) return ["Checking", `This is the picture of ${clock(contact.heardAt)}.`];
+  if (lost) return ["No contact", `The gateway that serves this page last answered at ${clock(contact.heardAt)}. This is what it said then.`];
   if (refused) return ["Out of date", `Cause: ${refused.reason}. This is the picture of ${clock(picture.time)}.`];
   if (status === "live") return ["Up to date", `Watching since ${clock(since)}.${picture.standing ? " This range is always watched." : ""}`];
   const last = earlier ? ` It was last complete at ${clock(earlier)}.` : "";
@@ -50,9 +52,11 @@ function standing({ picture, contact, refusal: refused }) {
 // isSure says that a feeder with none known to be dark has none.
 const isSure = ({ live, picture }) => live && picture.searched && !picture.lost;
 
+const hasTwins = ({ feeders }) => [...feeders.values()].some(({ twins }) => twins);
+
 function isClear(follower) {
   const { picture } = follower;
-  return isSure(follower) && !picture.partitioned && picture.up > 0 && picture.up === sizeOf(picture);
+  return isSure(follower) && !hasTwins(follower) && !picture.partitioned && picture.up > 0 && picture.up === sizeOf(picture);
 }
 
 function summaryOf(follower) {
@@ -61,6 +65,7 @@ function summaryOf(follower) {
   if (isClear(follower)) return "No gateway is dark";
   if (!live) return "Not known";
   if (suspect) return `${count(suspect, "gateway")} not answering`;
+  if (hasTwins(follower)) return "Two gateways use one id";
   return up ? "None known to be dark" : "No gateway is known here";
 }
 
@@ -108,7 +113,7 @@ function caveats({ picture, contact, live }) {
   ].filter(Boolean);
 }
 
-const toneOf = (feeder, sure) => (allDark(feeder) ? "bad" : feeder.up < sizeOf(feeder) ? "warn" : sure ? "good" : "unsure");
+const toneOf = (feeder, sure) => (allDark(feeder) ? "bad" : feeder.up < sizeOf(feeder) || feeder.twins ? "warn" : sure ? "good" : "unsure");
 const darkOf = (counts) => `${figure(counts.dark)} of ${figure(sizeOf(counts))} dark`;
 const labelOf = (feeder, layout) =>
   `${["Feeder", feederName(feeder.id, layout), feeder.name && apartInText(feeder.name)].filter(Boolean).join(" ")}: ${darkOf(feeder)}${feeder.suspect ? `, ${feeder.suspect} not answering` : ""}`;
@@ -140,7 +145,7 @@ function districts(feeders, follower) {
     groups.get(name).push(feeder);
   }
   const named = groups.size === 1 || feeders.length <= namedCells;
-  const key = [["bad", "all dark"], ["warn", "some dark or not answering"], isSure(follower) ? ["good", "all reachable"] : ["unsure", "not known for sure"]];
+  const key = [["bad", "all dark"], ["warn", `some dark${hasTwins(follower) ? ", sharing an id" : ""} or not answering`], isSure(follower) ? ["good", "all reachable"] : ["unsure", "not known for sure"]];
   return html("div", { class: named ? "map" : "map overview" },
     html("div", { class: named && groups.size === 1 ? "" : "districts" }, ...[...groups.values()].map((inside) => district(inside, follower.picture.layout, isSure(follower), named))),
     html("p", { class: "key muted" }, "Feeders: ", ...key.map(([tone, words]) => html("span", {}, html("i", { class: tone }), ` ${words} `))));
@@ -188,7 +193,7 @@ function retirements(follower, { from, to }, oneFeeder) {
 export function pictureView(follower, range, expanded) {
   const { picture, contact, refusal: refused } = follower;
   if (!picture) {
-    if (refused) return [refusal(refused), ...advice(refused)];
+    if (refused) return [refusal(refused), ...advice(refused, "watch ")];
     return [contact.lost && !follower.asking ? notice("bad", "No picture", "The gateway that serves this page does not answer.") : html("p", { class: "muted" }, "Asking…")];
   }
   const feeders = inOrder(follower.feeders).filter(sizeOf);

@@ -1,7 +1,7 @@
 // The search box and its result. A result follows the agent's picture of it.
 // Without one it shows its age, and is asked for again while the page is in view.
 
-import { ageOf, get, justWoke, Unauthorized } from "./api.js";
+import { ageOf, get, justWoke, Unauthorized, widest, widestBits } from "./api.js";
 import { offerChange, watchChanges } from "./change.js";
 import { byId, html, notice, queryLink, redrawIfChanged, showTitle } from "./dom.js";
 import { Follower } from "./follow.js";
@@ -16,6 +16,7 @@ import { absentNameView, conditionView, followedView, halvesView, lookupView, mo
 
 const refreshMs = 5000;
 const retryMs = 1000;
+const fillingLooks = 5;
 const noAnswer = "The gateway that serves this page did not answer.";
 // A result that has missed its refresh no longer looks sure.
 const staleMs = refreshMs + 3000;
@@ -53,9 +54,11 @@ export function watchSearch() {
   keepPlaces(() => current?.hash === location.hash && !current.place && { expanded: [...current.expanded], pages: current.pages });
 }
 
+const anyId = () => ({ prefix: `${widest().split("/")[0].padEnd(16, "0")}/64` });
+
 // offerWatched links to the picture of each range that this gateway is watching.
 async function offerWatched(s) {
-  const { watched = [] } = s.query ? {} : await get("v1/watch/outage", { from: 0, to: 0 }).catch(() => ({}));
+  const { watched = [] } = s.query ? {} : await get("v1/watch/outage", anyId()).catch(() => ({}));
   if (s !== current) return;
   redrawIfChanged(byId("watched"), watched.filter(({ from, to }) => from !== to).slice(0, 8), (ranges) => ranges.map(({ from, to }) =>
     html("p", { class: "suggestion" }, queryLink(`watch ${from} ${to}`, {}, `Outage picture of ${from} to ${to}`))));
@@ -71,7 +74,7 @@ export function search() {
   byId("district-bits").value = layout.district ?? "";
   byId("feeder-bits").value = layout.feeder ?? "";
   byId("to-gateway").href = linkTo("", layout);
-  byId("to-picture").href = linkTo("watch 0/0", layout);
+  byId("to-picture").href = linkTo(`watch ${widest()}`, layout);
   document.body.classList.toggle("asking", Boolean(query));
   document.body.classList.toggle("picture", verb === "watch");
   offerWatched(current);
@@ -123,14 +126,18 @@ const rangeOf = ({ id, prefix, from, to }) => (prefix ? { prefix } : { from: id 
 // fleet is kept from one search to the next, so that only its changes cross the link.
 let fleet;
 
-// learnNames takes them from the fleet's picture, but only if the agent watches that anyway. It returns whether all are known.
+// learnNames takes them from the fleet's picture, but only if the agent watches that anyway, or the token is for one prefix. It returns whether all are known.
 async function learnNames(s) {
-  const { watched = [] } = await ask(s, "v1/watch/outage", { from: 0, to: 0 }) ?? {};
-  if (!watched.some(({ from, to }) => /^0+ f+$/.test(`${from} ${to}`))) return false;
-  const parameters = { prefix: "0/0", ...s.layout };
+  const { watched = [] } = await ask(s, "v1/watch/outage", anyId()) ?? {};
+  if (!widestBits() && !watched.some(({ from, to }) => /^0+ f+$/.test(`${from} ${to}`))) return false;
+  const parameters = { prefix: widest(), ...s.layout };
   if (JSON.stringify(fleet?.parameters) !== JSON.stringify(parameters) || fleet.asking) fleet = new Follower(parameters);
   const follower = fleet;
   await follower.ask();
+  for (let left = fillingLooks; left > 0 && widestBits() && follower.picture?.status === "filling"; left--) {
+    await new Promise((resolve) => { setTimeout(resolve, retryMs); });
+    await follower.ask();
+  }
   if (follower.failed) s.failure = noAnswer;
   if (follower.failed || follower.refusal) return false;
   knowOnly(follower.feeders.values(), follower.picture.layout);

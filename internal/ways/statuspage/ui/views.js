@@ -1,5 +1,6 @@
 // Turns the API's answers into elements. Only an answer that leaves nothing to worry about is green.
 
+import { widest } from "./api.js";
 import { retireButton, undoButton } from "./change.js";
 import { clock, dateOf } from "./dates.js";
 import { apart, count, html, idLink, notice, queryLink, table, terms } from "./dom.js";
@@ -10,6 +11,8 @@ const cutOff = "The gateway that serves this page is cut off from most of the fl
 export const cutOffNotice = () => notice("bad", "Cut off", cutOff);
 
 const gatewayTable = (gateways) => table(["Id", "Address"], gateways.map(({ id, address }) => [idLink(id), address || "not known"]));
+
+const twinWords = "Two gateways use this id";
 
 const deaths = { left: "Stopped", power: "Lost power", silent: "Went silent" };
 
@@ -24,7 +27,7 @@ function darkWords({ first, ...death }) {
 const retiredWords = ({ retired_at: at }) => (at ? `Retired at ${clock(at)}` : "Retired");
 
 export function stateWords(gateway) {
-  if (gateway.state === "up") return gateway.address;
+  if (gateway.state === "up") return gateway.twin ? twinWords : gateway.address;
   if (gateway.state === "suspect") return `Stopped answering ${dateOf(gateway)}`;
   return gateway.state === "retired" ? `${retiredWords(gateway)}. ${darkWords(gateway)}` : darkWords(gateway);
 }
@@ -129,7 +132,8 @@ export function conditionView(answer) {
 export function rangeView(answer, vanished, known = new Map()) {
   const { status, gateways = [], waiting = [], next, partitioned } = answer;
   const total = count(gateways.length, "gateway");
-  const list = gateways.length ? [gatewayTable(gateways)] : [];
+  const twinned = new Set(answer.conflict?.map(({ id }) => id));
+  const list = gateways.length ? [gatewayTable(gateways.map(({ id, address }) => ({ id, address: twinned.has(id) ? twinWords : address })))] : [];
   if (status !== "complete") {
     return [refusal(answer), ...remarks(answer),
       ...waiting.length ? [notice("warn", `No answer yet from ${count(waiting.length, "gateway")}`, "That may be only a delay."), gatewayTable(waiting)] : [],
@@ -160,7 +164,7 @@ export function followedView(follower, { silent = [], hint, suggestion }) {
 
 export const moreProblem = (text) => notice("bad", "Could not get the next page", text);
 
-const lookInPicture = () => html("p", { class: "suggestion" }, queryLink("watch 0/0", {}, "Look in the outage picture"));
+const lookInPicture = () => html("p", { class: "suggestion" }, queryLink(`watch ${widest()}`, {}, "Look in the outage picture"));
 
 // namesView lists the places that a name may mean. Unless the whole fleet was searched, there may be more.
 export const namesView = ({ places, whole }) => [

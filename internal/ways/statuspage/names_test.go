@@ -1,0 +1,46 @@
+package statuspage_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/ways/api"
+)
+
+func TestAShownNameIsFoundAfterAReloadAndAsAPhoneTypesIt(t *testing.T) {
+	p, a := openPage(t)
+	a.handler.Store(new(api.Handler(api.Config{Directory: unwatching{a.script(namedFleet("St Mary's", "F13"))}})))
+	p.find("01 02 F13", "F13 recloser")
+	p.find("watch 0/0", "36 of 36")
+	p.find("watch 0201000000000000/16", "2 of 2")
+	p.do(chromedp.Reload())
+	p.find("St Mary’s", "Feeder 01 01")
+	p.click("#result .suggestion a")
+	p.sees("", "result", "St Mary's recloser")
+}
+
+func TestNoAddressOfATwinLooksPlain(t *testing.T) {
+	p, a := openPage(t)
+	fleet := a.script(namedFleet())
+	twin := fleet.Members[0]
+	fleet.notes.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer(twin), Run: 1, Twin: netip.MustParseAddrPort("10.9.9.9:7470")}, time.Now())
+	for _, query := range []string{"watch 0101000000000000/16", "0101000000000000/16"} {
+		p.find(query, "Two gateways use this id")
+		p.await(`!` + green + ` && document.getElementById("result").innerText.split("` + twin.Address.String() + `").length === 2`)
+	}
+}
+
+func TestAPageThatLoadsSlowlyDoesNotAskForJavaScript(t *testing.T) {
+	p, a := openPage(t)
+	release := a.hold(t, "/ui/picture.js")
+	p.await(`window.slow = open("/", "_blank", "popup"), true`)
+	p.await(`slow.document.getElementById("unsupported") && slow.performance.now() > 2500`)
+	p.await(`!slow.document.body.innerText.includes("JavaScript")`)
+	release()
+	p.await(`!slow.document.getElementById("unsupported")`)
+}
