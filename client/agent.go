@@ -56,6 +56,8 @@ type response struct {
 	verdict
 	code       int
 	retryAfter time.Duration
+	// prefix is that of the token, if it has one.
+	prefix string
 }
 
 // replaces reports whether the token's file has another by now than one that was used.
@@ -126,7 +128,7 @@ func (a *agent) read(ctx context.Context, reply *http.Response, body any) (respo
 	if err != nil {
 		return response{}, a.failure(ctx, "reading from", err)
 	}
-	r := response{code: reply.StatusCode, retryAfter: parseRetryAfter(reply.Header.Get("Retry-After"))}
+	r := response{code: reply.StatusCode, retryAfter: parseRetryAfter(reply.Header.Get("Retry-After")), prefix: reply.Header.Get(permit.PrefixHeader)}
 	switch {
 	case json.Unmarshal(text, &r.verdict) == nil && json.Unmarshal(text, body) == nil:
 		return r, nil
@@ -162,7 +164,11 @@ func (a *agent) refusal(r response) error {
 	case r.code == http.StatusBadRequest && r.Outcome == "error":
 		return invalid.Errorf("%s", r.Reason)
 	case r.Outcome == "error":
-		return barredError{fmt.Errorf("the agent at %s refused with HTTP %d: %s", a.base.Host, r.code, r.Reason)}
+		barred := barredError{fmt.Errorf("the agent at %s refused with HTTP %d: %s", a.base.Host, r.code, r.Reason)}
+		if within, err := directory.ParsePrefix(r.prefix); err == nil && r.code == http.StatusForbidden {
+			return prefixError{barred, within}
+		}
+		return barred
 	}
 	return a.stranger(r.code, "")
 }

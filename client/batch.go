@@ -31,7 +31,8 @@ func (c *Client) Lookups(ctx context.Context, b directory.Batch) iter.Seq2[direc
 }
 
 func (c *Client) lookups(ctx context.Context, b directory.Batch) iter.Seq2[directory.Result, error] {
-	return func(yield func(directory.Result, error) bool) {
+	return func(give func(directory.Result, error) bool) {
+		yield := func(result directory.Result, err error) bool { return give(c.unlessOwn(ctx, result, b.Profiles), err) }
 		if err := b.Check(); err != nil {
 			yield(directory.Result{}, err)
 			return
@@ -56,6 +57,24 @@ func (c *Client) lookups(ctx context.Context, b directory.Batch) iter.Seq2[direc
 			yield(directory.Result{}, cmp.Or(run.panel.rejected(), silenceAsRetry(run.panel.failure())))
 		}
 	}
+}
+
+// unlessOwn passes a result on, unless it denies the gateway of an isolated agent. That refuses a batch as a whole, and so is asked for itself alone.
+func (c *Client) unlessOwn(ctx context.Context, result directory.Result, profiles bool) directory.Result {
+	if len(c.agents) == 1 || !errors.Is(result.Err, directory.ErrNotFound) || !slices.ContainsFunc(c.agents, func(a *agent) bool {
+		own, _ := a.pulse.ownGateway()
+		return own == result.ID
+	}) {
+		return result
+	}
+	found, err := c.Lookup(ctx, result.ID)
+	if !profiles {
+		found.Gateway.Profile = directory.Profile{}
+	}
+	if err != nil && worthOf(err, false) == failed && !errors.Is(err, directory.ErrConflict) {
+		err = &directory.RetryError{Reason: err.Error()}
+	}
+	return directory.Result{ID: result.ID, Gateway: found.Gateway, Caveats: found.Caveats, Err: err}
 }
 
 // batchRun is one batch under way.

@@ -82,7 +82,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{token: token, timeout: config.Timeout, http: &http.Client{
 		// Neither a proxy nor a redirect gets to see the token.
 		Transport: &http.Transport{
-			DialContext:           dialer.DialContext,
+			DialContext:           dialPlain,
 			DialTLSContext:        dialTLS(config),
 			MaxConnsPerHost:       maxConnections,
 			MaxIdleConnsPerHost:   maxIdleConnections,

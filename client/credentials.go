@@ -55,7 +55,7 @@ func dialTLS(config Config) func(context.Context, string, string) (net.Conn, err
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		settings, err := trusting(config)
 		if err != nil {
-			return nil, err
+			return nil, barredError{err}
 		}
 		// A certificate names a link-local address without its zone, which is this machine's own.
 		if at, err := netip.ParseAddrPort(address); err == nil && settings.ServerName == "" {

@@ -15,12 +15,11 @@ import (
 
 // atWork reports whether an agent answers and has a part in the fleet. It takes as long as a negative answer would wait to learn that.
 func (a *agent) atWork(ctx context.Context) bool {
-	for start := time.Now(); time.Since(start) < grace+probeEvery; {
-		if health, _ := a.pulse.health(); health != working || !sleep(ctx, reviewEvery) {
-			return false
+	for start := time.Now(); ; {
+		if health, _ := a.pulse.health(); health != working || time.Since(start) >= grace+probeEvery || !sleep(ctx, reviewEvery) {
+			return health == working
 		}
 	}
-	return true
 }
 
 // settle looks some ids up, and returns in order those that an agent reaches, and those that are neither found nor denied.
@@ -36,7 +35,7 @@ func (c *Client) settle(ctx context.Context, ids []directory.ID) (reached, unsur
 			case result.Err == nil || errors.Is(result.Err, directory.ErrConflict):
 				reached = append(reached, result.ID)
 				delete(open, result.ID)
-			case errors.Is(result.Err, directory.ErrNotFound):
+			case isUnreached(result.Err):
 				delete(open, result.ID)
 			}
 		}

@@ -49,6 +49,9 @@ type site struct {
 	// seesNothing has its watches and outage vouch for nothing, and name nobody.
 	seesNothing bool
 
+	// before, if set, sees each request first, and reports whether it has answered.
+	before func(http.ResponseWriter, *http.Request) bool
+
 	conns   chan net.Conn
 	closing sync.Once
 	mu      sync.Mutex
@@ -74,6 +77,9 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 			return pause == 0 || sleep(t.Context(), pause)
 		}
 		if !lateBy(s.roundTrip) || s.pagesHang && r.URL.Path == "/v1/gateways" && !lateBy(never) {
+			return
+		}
+		if s.before != nil && s.before(w, r) {
 			return
 		}
 		if s.seesNothing && strings.HasPrefix(r.URL.Path, "/v1/watch") {

@@ -37,12 +37,14 @@ func (a *agent) follow(ctx context.Context, s stream) error {
 	defer cancel(nil)
 	watchdog := time.AfterFunc(s.opening, func() { cancel(context.DeadlineExceeded) })
 	defer watchdog.Stop()
+	sending, sent := context.WithCancel(ctx)
 	// Only an agent that has asked for a large body gets the time that it may take to arrive.
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() {
 		watchdog.Reset(s.opening + time.Duration(len(s.body))*time.Second/leastBytesPerSecond)
+		a.pulse.uploading(sending)
 	}})
 	reply, err := a.send(ctx, s.call)
-	if err != nil {
+	if sent(); err != nil {
 		return err
 	}
 	defer reply.Body.Close()

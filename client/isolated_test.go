@@ -212,8 +212,15 @@ func TestALookupIsNoDenialWhileAnIsolatedAgentIsTooBusyToFindItself(t *testing.T
 			t.Errorf("for another id: got %v", err)
 		}
 		b.busyWith = "this gateway has no neighbors"
-		if _, err := client.Lookup(t.Context(), 2); !errors.Is(err, fernmoor.ErrNotFound) {
-			t.Errorf("once it does not find itself: got %v", err)
+		for _, kind := range []string{"lookup", "batch"} {
+			if _, err := endings[kind](t.Context(), client); !isRetry(err) || !strings.Contains(err.Error(), "no address") {
+				t.Errorf("a %s, once it does not find itself: got %v", kind, err)
+			}
+		}
+		// It holds up no list.
+		v := watchWith(t, client)
+		if wait(time.Minute / 2); v.last.Kind != fernmoor.EventSynced {
+			t.Errorf("the watch has %v", v.events)
 		}
 	})
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -28,6 +27,9 @@ func (r *roll) judge(id directory.ID) {
 	case m.told == nil, down.Event == nil:
 		delete(r.doubts, id)
 	case stands && time.Since(down.at) < denialLasts:
+		if m.foundAt.After(down.at) {
+			down.Time = time.Time{}
+		}
 		r.tellDown(m, *down.Event)
 	case r.doubts[id] == nil || r.doubts[id].twins || !r.doubts[id].foundAt.IsZero() && down.at.After(r.doubts[id].foundAt):
 		r.doubts[id] = &doubt{since: time.Now()}
@@ -112,7 +114,22 @@ func (r *roll) tellAlive(m *member, event *directory.Event) {
 	}
 }
 
+// lastRan returns a time at which a gateway still ran, by the agents that have had it up, and by lookups.
+func (r *roll) lastRan(m *member) time.Time {
+	ran := m.ranAt
+	for i, w := range m.words {
+		if w.Event != nil && w.Kind != directory.EventDown {
+			ran = later(later(w.Time, r.views[i].heardAt).Add(-mayLag), ran)
+		}
+	}
+	return ran
+}
+
+// tellDown takes an event with no time for a death that no agent has dated.
 func (r *roll) tellDown(m *member, event directory.Event) {
+	if event.Time.IsZero() {
+		event.After = r.lastRan(m)
+	}
 	// A goodbye tells nothing of another run.
 	if event.Reason = "silent"; m.goodbye != nil && (m.goodbye.Gateway.Boot == m.told.Gateway.Boot || m.told.Gateway.Boot == 0) {
 		event.Reason, event.Time, event.After = m.goodbye.Reason, m.goodbye.Time, m.goodbye.After
@@ -139,6 +156,7 @@ func (r *roll) toCheck() (ids []directory.ID) {
 	if slices.ContainsFunc(r.views, func(v view) bool { return v.restarting() }) {
 		return nil
 	}
+	r.checkedFrom = stamp()
 	for id, d := range r.doubts {
 		if len(ids) < directory.MaxBatch && time.Now().After(d.checkAt) {
 			ids, d.asked = append(ids, id), true
@@ -165,6 +183,7 @@ func (r *roll) checked(result directory.Result, more bool) {
 		r.judge(result.ID)
 	case result.Err == nil:
 		*d, m.goodbye = doubt{since: time.Now().Add(findLasts), foundAt: time.Now(), checkAt: time.Now().Add(min(r.patience, findLasts))}, nil
+		m.foundAt, m.ranAt = time.Now(), r.checkedFrom
 		found := directory.Member{Record: result.Gateway}
 		if m.told != nil && found.Peer == m.told.Gateway.Peer {
 			found.Boot = m.told.Gateway.Boot
@@ -176,11 +195,15 @@ func (r *roll) checked(result directory.Result, more bool) {
 			}
 		}
 		r.tellAlive(m, &directory.Event{Kind: directory.EventUp, Gateway: found, Conflict: result.Conflict})
-	case errors.Is(result.Err, directory.ErrNotFound) && m.told == nil:
+	case isUnreached(result.Err) && m.told == nil:
 		delete(r.doubts, result.ID)
 		r.judge(result.ID)
-	case errors.Is(result.Err, directory.ErrNotFound):
-		r.tellDown(m, directory.Event{Partitioned: result.Partitioned})
+	case isUnreached(result.Err):
+		event := directory.Event{Partitioned: result.Partitioned}
+		if _, down, _ := r.weigh(m); down.Event != nil && down.at.After(m.foundAt) {
+			event.Time, event.After = down.Time, down.After
+		}
+		r.tellDown(m, event)
 		r.judge(result.ID)
 	}
 	r.conclude()

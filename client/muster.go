@@ -23,6 +23,8 @@ type muster struct {
 	rivals []directory.Peer
 	// closed: no more of the agents' lines count.
 	closed bool
+	// cutOff: some agent's verdict was marked.
+	cutOff bool
 
 	// unread are for the caller. Once it has ended, the last is the verdict, which goes with err.
 	unread  []directory.Line
@@ -129,11 +131,13 @@ func (m *muster) judgeHeld() {
 
 func (m *muster) tell(g *mustered, line directory.Line) {
 	g.told, m.unread, m.caveats.Conflict = line, append(m.unread, line), append(m.caveats.Conflict, line.Conflict...)
+	m.caveats.Partitioned = m.caveats.Partitioned || line.Partitioned
 }
 
 // advance notes that an agent has completed all before next, or the whole range if that is nil.
 func (m *muster) advance(agent int, next *directory.ID, partitioned bool) {
 	defer m.change()()
+	m.cutOff = m.cutOff || partitioned
 	if v := &m.views[agent]; !m.closed && (next == nil || *next > v.rest.From && *next <= v.rest.To) {
 		v.rest.From, v.done, v.partitioned = *cmp.Or(next, &v.rest.To), next == nil, v.partitioned || partitioned
 		m.judgeHeld()
@@ -214,6 +218,8 @@ func (m *muster) end(partitioned bool, err error) {
 		m.judgeHeld()
 		last = directory.Line{State: directory.StateComplete}
 	}
+	// A complete list of several agents is marked only if all are cut off.
+	partitioned = partitioned || err != nil && m.cutOff || (err != nil || len(m.views) == 1) && m.caveats.Partitioned
 	last.Conflict, last.Partitioned = m.caveats.Conflict, partitioned
 	m.unread, m.ended, m.err = append(m.unread, last), true, err
 }

@@ -59,10 +59,18 @@ func (r record) rank() int {
 }
 
 // Outage is like [fernmoor.example/fernmoor.Gateway.Outage]. Given several agents, a gateway is dark only if none reaches it, and
-// has the date of the last to lose it. Those about which they differ are looked up, and Complete needs that to succeed.
+// has the date of the last to lose it. Those about which they differ are looked up, and Complete needs that to succeed,
+// and a list from each agent that is neither gone nor isolated.
 func (c *Client) Outage(ctx context.Context, ranges ...directory.Range) (directory.Outage, error) {
+	outage, _, err := c.outage(ctx, ranges)
+	return outage, err
+}
+
+// outage also returns those of the dark that some agent may yet reach.
+func (c *Client) outage(ctx context.Context, ranges []directory.Range) (directory.Outage, []directory.ID, error) {
 	var records []record
 	best, err := ask(ctx, c, question[record]{
+		thorough: true,
 		try: func(ctx context.Context, a *agent) reply[record] {
 			outage, err := a.outage(ctx, ranges)
 			return ownReply(record{outage, a}, err, outage.Complete)
@@ -76,8 +84,8 @@ func (c *Client) Outage(ctx context.Context, ranges ...directory.Range) (directo
 			return replies[0].value
 		},
 	})
-	if err != nil || len(c.agents) == 1 {
-		return best.Outage, err
+	if err != nil && !isRetry(err) || len(records) == 0 || len(c.agents) == 1 {
+		return best.Outage, nil, err
 	}
 	outage := joinRecords(records)
 	beyond, listed := c.darkBeyondCut(ctx, outage, records)
@@ -86,8 +94,8 @@ func (c *Client) Outage(ctx context.Context, ranges ...directory.Range) (directo
 	outage.Dark = slices.DeleteFunc(outage.Dark, func(d directory.Dark) bool { return has(reached, d.Gateway.ID) })
 	// Near half of the fleet, neither side of a cut is marked. Then one agent reaches what the other has lost.
 	dateDeaths(outage.Dark, records, len(reached) > 0 || slices.ContainsFunc(records, func(r record) bool { return r.Partitioned }))
-	outage.Complete = outage.Complete && listed && len(unsure) == 0
-	return outage, nil
+	outage.Complete = outage.Complete && err == nil && listed && len(unsure) == 0
+	return outage, unsure, nil
 }
 
 // joinRecords lists the dark of the records that rank highest. Of equals, the first gives the other fields.
@@ -123,7 +131,34 @@ func (c *Client) darkBeyondCut(ctx context.Context, outage directory.Outage, rec
 	if living.err != nil {
 		return nil, false
 	}
-	return slices.DeleteFunc(dark, func(d directory.Dark) bool { return has(living.ids, d.Gateway.ID) }), true
+	return unretired(ctx, slices.DeleteFunc(dark, func(d directory.Dark) bool { return has(living.ids, d.Gateway.ID) }), records, c.timeFor(ctx))
+}
+
+// unretired leaves out those that the large side has retired since they last ran, which an agent beyond the cut cannot know. It reports false if that fails.
+func unretired(ctx context.Context, dark []directory.Dark, records []record, timeout time.Duration) ([]directory.Dark, bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, r := range records {
+		if r.Partitioned || len(dark) == 0 {
+			continue
+		}
+		retired, err := r.agent.retired(ctx, []directory.Range{{From: dark[0].Gateway.ID, To: dark[len(dark)-1].Gateway.ID}})
+		if err != nil {
+			return dark, false
+		}
+		dark = slices.DeleteFunc(dark, func(d directory.Dark) bool {
+			at, found := search(d.Gateway.ID, retired, idOfDark)
+			return found && !ranUntil(d).After(retired[at].RetiredAt)
+		})
+	}
+	return dark, true
+}
+
+func ranUntil(d directory.Dark) time.Time {
+	if d.Witnessed {
+		return d.Time
+	}
+	return d.After
 }
 
 // accountsOf returns what the records say of a gateway, each brought up to date by those that rank higher.
@@ -171,12 +206,6 @@ func dateDeaths(dark []directory.Dark, records []record, cut bool) {
 
 // betterAccount takes the one in which the gateway ran longer, unless the other has heard that same run say goodbye.
 func betterAccount(a, b directory.Dark) directory.Dark {
-	ranUntil := func(d directory.Dark) time.Time {
-		if d.Witnessed {
-			return d.Time
-		}
-		return d.After
-	}
 	saidGoodbye := func(d directory.Dark) bool {
 		return d.Reason != "silent" || d.First != nil && d.First.Reason != "silent"
 	}

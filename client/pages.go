@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 
 	"fernmoor.example/fernmoor/directory"
 )
@@ -50,7 +52,7 @@ func (r pageRequest[Member]) ofIsolated(ctx context.Context, a *agent, own direc
 	if !r.Contains(own) {
 		return page
 	}
-	found := lookupOf(own, url.Values{}).ofIsolated(ctx, a, own)
+	found := a.findOwn(ctx, own)
 	if page.err = found.err; found.worth == final {
 		page.value.Gateways, page.value.Conflict = []Member{r.memberOf(found.value.Gateway)}, found.value.Conflict
 		page.worth = unsure
@@ -58,9 +60,30 @@ func (r pageRequest[Member]) ofIsolated(ctx context.Context, a *agent, own direc
 	return page
 }
 
-// cannotFindItself tells the retry of an agent that has no address, which lasts as long as it is isolated, from that of one that is busy.
-func cannotFindItself(retry *directory.RetryError) bool {
-	return retry.Reason == directory.ReasonIsolated || retry.Reason == directory.ReasonNotJoined
+const hasNoAddress = "it is the agent's own gateway, which runs, but is isolated and has no address"
+
+// ownRetry explains why an isolated agent has not found itself. It may be busy, or have no address for as long as it is isolated.
+func (a *agent) ownRetry(retry *directory.RetryError) error {
+	cause := retry.Reason
+	if cause == directory.ReasonIsolated || cause == directory.ReasonNotJoined {
+		cause = hasNoAddress
+	}
+	return &directory.RetryError{Reason: unheard(a.base.Host, cause), After: retry.After}
+}
+
+// isUnreached reports whether a lookup's error keeps a gateway off lists. One with no address is not denied,
+// but nobody reaches it, and it must not hold up answers about its feeder.
+func isUnreached(err error) bool {
+	retry, refused := errors.AsType[*directory.RetryError](err)
+	return errors.Is(err, directory.ErrNotFound) || refused && strings.HasSuffix(retry.Reason, hasNoAddress)
+}
+
+// findOwn asks an isolated agent for its own gateway, as a member of a list.
+func (a *agent) findOwn(ctx context.Context, own directory.ID) (found reply[directory.Found]) {
+	if found = lookupOf(own, url.Values{}).ofIsolated(ctx, a, own); isUnreached(found.err) {
+		found.err = nil
+	}
+	return found
 }
 
 // merge lists each gateway that any agent has reached, up to where the shortest complete page ends.

@@ -135,8 +135,10 @@ func (p *panel[News]) excused(i int, cutOff bool) bool {
 		return true // It has given no sign of being back.
 	}
 	// An isolated agent still finds itself, and may find gateways that were never its neighbors.
+	// A silent one's link may be back while the probe still hangs, which only this request's own attempt shows.
 	_, patience := p.agents[i].pulse.ownGateway()
-	return health == silent || health == adrift && !cutOff && time.Since(p.began) > patience
+	tried := time.Since(p.began) > patience
+	return health == silent && (tried || !p.agents[i].pulse.isFar()) || health == adrift && !cutOff && tried
 }
 
 func (s seat) barred() bool { return s.stage != trying && isBarred(s.err) }
@@ -175,7 +177,9 @@ func (p *panel[News]) dissent(words tally) error {
 	} else if err != nil {
 		cause = err.Error()
 	}
-	if a.pulse.distant && a.pulse.isUnheard(p.began) && (err == nil || errors.As(err, new(silenceError))) {
+	if a.pulse.isResolving() {
+		cause = "the name server has not given its address"
+	} else if a.pulse.distant && a.pulse.isUnheard(p.began) && (err == nil || errors.As(err, new(silenceError))) {
 		cause = "it is silent, and only a timeout of 4 s or more tells a distant agent from one that is off"
 	}
 	return &directory.RetryError{Reason: unheard(a.base.Host, cause), After: maxBackoff}

@@ -8,6 +8,7 @@ import (
 	"net/http/httptrace"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor/directory"
@@ -67,6 +68,10 @@ type pulse struct {
 	// probing is the connection of a probe to plain loopback, until it has been looked at. Tunneled is what that showed.
 	probing  net.Conn
 	tunneled bool
+	// listenedAt is when the client was last seen to run. Resolving is set while the latest probe waits for the agent's address.
+	listenedAt time.Time
+	resolving  *atomic.Bool
+	uploads    atomic.Int32
 }
 
 // health also returns when a probe was last answered.
@@ -77,6 +82,7 @@ func (p *pulse) health() (health, time.Time) {
 		p.running, p.unansweredSince, p.isolatedSince, p.unjoinedSince = true, time.Time{}, time.Time{}, time.Time{}
 		go p.run()
 	}
+	p.listen()
 	lasted := func(since time.Time, longest time.Duration) bool {
 		return !since.IsZero() && time.Since(since) > longest
 	}
@@ -152,9 +158,7 @@ func (p *pulse) isCutOff() bool {
 func (p *pulse) heard() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.heardAt = time.Now(); !p.unansweredSince.IsZero() {
-		p.unansweredSince = p.heardAt
-	}
+	p.heardAt, p.unansweredSince = time.Now(), restarted(p.unansweredSince)
 }
 
 // tracing has the handshakes of a request noted, since a distant agent's first response takes three round trips.
@@ -199,24 +203,19 @@ func (p *pulse) run() {
 	if p.distant {
 		timeout += 2 * longestRoundTrip // for the handshakes
 	}
+	running, end := context.WithCancel(context.Background())
+	defer end()
+	go p.keepListening(running)
 	for pause := reviewEvery; ; {
 		time.Sleep(pause)
 		if !p.begin() {
 			return
 		}
 		began := time.Now()
-		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		status, err := p.probe(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: p.gotConn}))
+		ctx, cancel := context.WithTimeout(running, timeout)
+		status, err := p.probe(httptrace.WithClientTrace(ctx, p.probeTrace()))
 		cancel()
 		pause = p.note(began, status, err)
-	}
-}
-
-func (p *pulse) gotConn(info httptrace.GotConnInfo) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !p.distant {
-		p.probing = info.Conn
 	}
 }
 

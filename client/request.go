@@ -211,8 +211,8 @@ func aboutGateway[Value any](id directory.ID, path string, query url.Values, par
 				return part
 			}
 			r := try(ctx, a)
-			if retry, refused := errors.AsType[*directory.RetryError](r.err); refused && !cannotFindItself(retry) {
-				part.err = &directory.RetryError{Reason: unheard(a.base.Host, retry.Reason), After: retry.After}
+			if retry, refused := errors.AsType[*directory.RetryError](r.err); refused {
+				part.err = a.ownRetry(retry)
 			}
 			if r.worth == final {
 				return r

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/loopback"
@@ -14,21 +15,67 @@ import (
 
 // Retire is like [fernmoor.example/fernmoor.Gateway.Retire], at each agent. It returns the largest count, and the errors of those that failed.
 // An agent wants its token for this, on loopback too. One on this machine also yields to a program that may write its data folder.
+// Of several agents, none retires a gateway that another reaches.
 func (c *Client) Retire(ctx context.Context, r directory.Range) (int, error) {
-	return c.changeAll(ctx, call{method: http.MethodPost, path: "v1/picture/retire", query: rangesQuery(r)})
+	const path = "v1/picture/retire"
+	if len(c.agents) == 1 {
+		return c.changeAll(ctx, path, allOf(r))
+	}
+	outage, unsure, err := c.outage(ctx, []directory.Range{r})
+	if err != nil {
+		return 0, err
+	}
+	return c.changeAll(ctx, path, func(ctx context.Context, a *agent) ([]directory.Range, error) {
+		ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
+		defer cancel()
+		own, err := a.outage(ctx, []directory.Range{r})
+		return sparing(r, own.Dark, func(id directory.ID) bool {
+			_, dark := search(id, outage.Dark, idOfDark)
+			return !dark || has(unsure, id)
+		}), err
+	})
+}
+
+// sparing returns the parts of a range that hold an agent's dark, but none that is spared.
+func sparing(r directory.Range, dark []directory.Dark, spared func(directory.ID) bool) (parts []directory.Range) {
+	if !slices.ContainsFunc(dark, func(d directory.Dark) bool { return spared(d.Gateway.ID) }) {
+		return []directory.Range{r}
+	}
+	for i, d := range dark {
+		switch id := d.Gateway.ID; {
+		case spared(id):
+		case i == 0 || spared(dark[i-1].Gateway.ID):
+			parts = append(parts, directory.Range{From: id, To: id})
+		default:
+			parts[len(parts)-1].To = id
+		}
+	}
+	return parts
 }
 
 // Unretire undoes [Client.Retire], in the same way.
 func (c *Client) Unretire(ctx context.Context, r directory.Range) (int, error) {
-	return c.changeAll(ctx, call{method: http.MethodPost, path: "v1/picture/unretire", query: rangesQuery(r)})
+	return c.changeAll(ctx, "v1/picture/unretire", allOf(r))
 }
 
-func (c *Client) changeAll(ctx context.Context, change call) (most int, failures error) {
+// scope returns the ranges that an agent is to change.
+type scope func(context.Context, *agent) ([]directory.Range, error)
+
+func allOf(r directory.Range) scope {
+	return func(context.Context, *agent) ([]directory.Range, error) { return []directory.Range{r}, nil }
+}
+
+func (c *Client) changeAll(ctx context.Context, path string, rangesOf scope) (most int, failures error) {
 	for _, a := range c.agents {
-		ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
-		count, err := a.change(ctx, change)
-		most, failures = max(most, count), errors.Join(failures, err)
-		cancel()
+		parts, err := rangesOf(ctx, a)
+		for count, total := 0, 0; err == nil && len(parts) > 0; parts = parts[1:] {
+			ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
+			count, err = a.change(ctx, call{method: http.MethodPost, path: path, query: rangesQuery(parts[0])})
+			total += count
+			most = max(most, total)
+			cancel()
+		}
+		failures = errors.Join(failures, err)
 	}
 	return most, failures
 }

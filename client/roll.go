@@ -36,6 +36,8 @@ type roll struct {
 	doubts   map[directory.ID]*doubt
 	// disputedAt is when an agent last missed a gateway for which another vouched.
 	disputedAt time.Time
+	// checkedFrom is when the latest batch of lookups began.
+	checkedFrom time.Time
 	// overdue says that some doubt was so at the last review.
 	overdue bool
 
@@ -89,6 +91,8 @@ type member struct {
 	goodbye *directory.Event
 	// twins are what a lookup has found, while agents have it up at different addresses.
 	twins []directory.Peer
+	// foundAt is when a lookup last reached it. RanAt is a time at which it ran, by that or by streams that have ended.
+	foundAt, ranAt time.Time
 }
 
 type word struct {
@@ -216,14 +220,10 @@ func (m *member) hear(from int, event *directory.Event) {
 
 // denyUnlisted takes a complete list for a fresh denial of all that it lacks.
 func (r *roll) denyUnlisted(from int, synced *directory.Event) {
-	var lastSeen time.Time
-	if r.told.Kind == directory.EventStale {
-		lastSeen = r.told.After
-	}
 	for _, m := range r.members {
 		if w := &m.words[from]; w.Event == nil && m.told != nil {
 			*w = word{&directory.Event{
-				Kind: directory.EventDown, Gateway: m.told.Gateway, Reason: "silent", Partitioned: synced.Partitioned, After: lastSeen, Time: synced.Time,
+				Kind: directory.EventDown, Gateway: m.told.Gateway, Reason: "silent", Partitioned: synced.Partitioned, After: r.lastRan(m), Time: synced.Time,
 			}, time.Now()}
 		}
 	}
@@ -235,6 +235,7 @@ func (r *roll) lose(from int, cause string) {
 	if v.synced, v.trouble = false, cause; v.open {
 		v.open, v.lostAt = false, time.Now()
 		for _, m := range r.members {
+			m.ranAt = r.lastRan(m)
 			m.words[from] = word{}
 		}
 		for _, d := range r.doubts {

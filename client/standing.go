@@ -99,12 +99,7 @@ func (r *roll) withdraw() {
 		return
 	}
 	r.tell(directory.Event{Kind: directory.EventStale, Reason: reason})
-	if r.told.Kind, r.told.Reason = directory.EventStale, reason; synced {
-		r.told.After = slices.MaxFunc(r.views, func(a, b view) int { return a.heardAt.Compare(b.heardAt) }).heardAt
-		if !r.told.After.IsZero() {
-			r.told.After = r.told.After.Add(-mayLag)
-		}
-	}
+	r.told.Kind, r.told.Reason = directory.EventStale, reason
 }
 
 // upsets says why no agent vouches for the list as the caller has it. There is nothing to say while a first list is on the way.

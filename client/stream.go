@@ -8,7 +8,6 @@ import (
 	"io"
 	"iter"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -173,7 +172,7 @@ func (r streamRun) ofIsolated(ctx context.Context, a *agent, own directory.ID) (
 	if !r.ids.Contains(own) {
 		return part
 	}
-	found := lookupOf(own, url.Values{}).ofIsolated(ctx, a, own)
+	found := a.findOwn(ctx, own)
 	if part.err = found.err; found.worth == final {
 		line := directory.Line{State: directory.StateUp, Gateway: found.value.Gateway, Caveats: found.value.Caveats}
 		if !r.profiles {

@@ -22,17 +22,27 @@ type (
 	goneError struct{ error }
 	// barredError shows that something runs there, and will not serve this client until a setting changes.
 	barredError struct{ error }
+	// prefixError is a refusal to a token that is only for some ids.
+	prefixError struct {
+		barredError
+		within directory.Range
+	}
 )
 
 func (e silenceError) Error() string { return "the agent at " + e.host + " did not answer in time" }
 func (e goneError) Unwrap() error    { return e.error }
 func (e barredError) Unwrap() error  { return e.error }
+func (e prefixError) Unwrap() error  { return e.barredError }
+
+// Within returns the ids that the token is for.
+func (e prefixError) Within() directory.Range { return e.within }
 
 func isRetry(err error) bool { return errors.As(err, new(*directory.RetryError)) }
 
+// isGone leaves out a dial that timed out, which the client's own pause may have caused. That is mere silence.
 func isGone(err error) bool {
 	network, failed := errors.AsType[*net.OpError](err)
-	return failed && network.Op == "dial" && !isOwnFault(err) || errors.As(err, new(goneError))
+	return failed && network.Op == "dial" && !network.Timeout() && !isOwnFault(err) || errors.As(err, new(goneError))
 }
 
 // shortages keep this machine from dialing at all.
@@ -53,11 +63,15 @@ func isBarred(err error) bool {
 		errors.Is(err, http.ErrSchemeMismatch) || errors.Is(err, ErrUnauthorized) || errors.Is(err, errGarbled) || errors.As(err, new(barredError))
 }
 
-// stranger is the error for a response that is no agent's. A proxy's may say that the agent behind it is gone.
+// stranger is the error for a response that is no agent's. A proxy's may say that the agent behind it is gone, or silent.
+// Its 503 may be only a limit on the rate.
 func (a *agent) stranger(code int, detail string) error {
 	err := fmt.Errorf("%s did not answer as an agent does: HTTP %d%s", a.base.Host, code, detail)
-	if code >= http.StatusBadGateway && code <= http.StatusGatewayTimeout {
+	switch code {
+	case http.StatusBadGateway:
 		return goneError{err}
+	case http.StatusGatewayTimeout:
+		return err
 	}
 	return barredError{err}
 }

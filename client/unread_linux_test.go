@@ -1,6 +1,7 @@
 package client
 
 import (
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -18,7 +19,7 @@ func TestATunnelIsToldFromAFrozenAgent(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	near, err := net.Dial("tcp", listener.Addr().String())
+	near, err := dialPlain(t.Context(), "tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,8 +32,17 @@ func TestATunnelIsToldFromAFrozenAgent(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer far.Close()
-	if _, err := far.Read([]byte{0}); err != nil || !handedOn(near) {
+	if !handedOn(near) {
+		t.Error("a tunnel that is still opening its far side counts as frozen")
+	}
+	if _, err := io.CopyN(far, far, 1); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := near.Read([]byte{0}); err != nil || !handedOn(near) {
 		t.Errorf("a byte that was read does not count as handed on: %v", err)
+	}
+	if _, err := near.Write([]byte{0}); err != nil || handedOn(near) {
+		t.Errorf("after an answer, a byte that nobody has read counts as handed on: %v", err)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"time"
 )
 
 // Pager lists a range one page at a time, as an embedded gateway and a client of an agent do.
@@ -46,14 +47,18 @@ func Members(ctx context.Context, pager Pager, r Range) iter.Seq2[Peer, error] {
 // Pages yields a range page by page. A page that fails is the last: it holds the
 // gateways confirmed so far, and its Next is the id from which to ask again.
 func Pages(ctx context.Context, pager Pager, r Range) iter.Seq2[Page, error] {
-	limit := MaxLimit
+	// Pages begin short, and grow as far as they should still come within this. A narrow link carries no long one in time.
+	const pageWithin = 4 * time.Second
+	limit, longest := DefaultLimit, MaxLimit
 	return Follow(r, func(rest Range) (Page, error) {
+		began := time.Now()
 		page, err := pager.Range(ctx, rest, limit)
 		// Shorter pages get nearer to the trouble, and a busy agent of release 0.5.0 can finish them.
-		if errors.As(err, new(*RetryError)) && len(page.Gateways) > DefaultLimit && ctx.Err() == nil {
-			limit = DefaultLimit
+		if errors.As(err, new(*RetryError)) && limit > DefaultLimit && (len(page.Gateways) == 0 || len(page.Gateways) > DefaultLimit) && ctx.Err() == nil {
+			limit, longest = DefaultLimit, DefaultLimit
 			return pager.Range(ctx, rest, limit)
 		}
+		limit = min(max(int(time.Duration(limit)*pageWithin/max(time.Since(began), time.Millisecond)), DefaultLimit), longest)
 		return page, err
 	})
 }

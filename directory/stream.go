@@ -47,15 +47,18 @@ func (r StreamRequest) Filter(lines iter.Seq2[Line, error]) iter.Seq2[Line, erro
 		return lines
 	}
 	return func(yield func(Line, error) bool) {
-		named := map[ID]bool{}
+		// Those that are up are named again only within about a page, so older ones are forgotten.
+		named, up, upBefore := map[ID]bool{}, map[ID]bool{}, map[ID]bool{}
 		for line, err := range lines {
 			id := line.Gateway.ID
-			wasNamed := named[id]
+			wasNamed := named[id] || up[id] || upBefore[id]
 			if delete(named, id); line.State == StateWaiting || line.State == StateDown {
 				named[id] = true
 			}
 			if line.State == StateUp && !line.Gateway.HasTags(r.Tags...) {
 				line = Line{State: StateUntagged, Gateway: Record{Peer: line.Gateway.Peer}, Caveats: line.Caveats}
+			} else if up[id] = true; len(up) > MaxLimit {
+				up, upBefore = map[ID]bool{}, up
 			}
 			if (line.State != StateUntagged || wasNamed) && !yield(line, err) {
 				return

@@ -55,6 +55,8 @@ class Feeder:
             self.missing.pop(gateway, None)
         elif kind in ("suspect", "down"):
             self.missing.setdefault(gateway, False)
+        elif kind == "error":
+            self.trusted = False
         elif kind in ("synced", "stale"):
             self.trusted = kind == "synced" and not event.get("partitioned")
             print("synced" if self.trusted else "the feeder cannot be seen just now", flush=True)
@@ -103,6 +105,7 @@ def main():
     while True:
         try:
             feeder.watch()
+            print("the feeder cannot be seen just now: the agent has ended or refused the watch", flush=True)
         except BROKEN as error:
             print(f"the feeder cannot be seen just now: {error}", flush=True)
         time.sleep(1)

@@ -18,8 +18,8 @@ const (
 	tooLate = 2500 * time.Millisecond
 	// One that was found is looked up every foundEvery, until its watch has it up.
 	foundEvery = time.Second
-	// Up to maxUnderWay lookups take little from other requests. A down waits for a turn for longestTurn, if others are being answered.
-	maxUnderWay, longestTurn = 32, 700 * time.Millisecond
+	// Up to maxUnderWay lookups take little from other requests.
+	maxUnderWay = 32
 )
 
 // Looks are the lookups of one directory, which its watches share. The zero value is ready.
@@ -27,8 +27,8 @@ type Looks struct {
 	mu       sync.Mutex
 	byID     map[uint64]look
 	underWay int
-	// endedAt is when a lookup last did, and sweptAt when the old ones were last dropped.
-	endedAt, sweptAt time.Time
+	// surprisedAt is when a lookup last found another gateway that was due, and sweptAt when the old ones were last dropped.
+	surprisedAt, sweptAt time.Time
 }
 
 // look is the latest lookup of an id. foundAt is when one last found it, or zero.
@@ -45,6 +45,8 @@ type Source struct {
 	// Finds reports whether a lookup finds a gateway before the context ends.
 	Finds func(ctx context.Context, id uint64) bool
 	alarm *time.Timer
+	// queuedAt is when one of its downs last had to wait for a turn.
+	queuedAt time.Time
 }
 
 // Alarm tells the watch to yield an extra heartbeat. Call it anew for each wait.
@@ -73,26 +75,32 @@ func (s *Source) Gone(id uint64, dueAt time.Time) bool {
 	if found {
 		dueAt = last.foundAt.Add(foundEvery)
 	}
-	switch late := now.Sub(dueAt); {
+	late := now.Sub(dueAt)
+	queued := now.Sub(s.queuedAt) <= tooLate
+	switch {
+	case queued && !found && late > Patience && now.Sub(l.surprisedAt) > Patience:
+		// In a crowd it rests on the watch, once that has had time for news that a fade swallowed, and lookups have stopped proving it wrong.
+		return true
 	case known && !last.began.Before(dueAt):
 		return last.ended
 	case late < 0:
 		return false
-	case late > tooLate:
+	case late > tooLate && !queued:
 		return true
 	case known && !last.ended:
 		return false
 	case l.underWay >= maxUnderWay:
-		return !found && late > longestTurn && l.endedAt.After(dueAt)
+		s.queuedAt = now
+		return false
 	}
 	l.sweep(now)
 	l.byID[id] = look{began: now, foundAt: last.foundAt}
 	l.underWay++
-	go s.look(id)
+	go s.look(id, found)
 	return false
 }
 
-func (s *Source) look(id uint64) {
+func (s *Source) look(id uint64, foundBefore bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
 	found := s.Finds(ctx, id)
@@ -100,9 +108,11 @@ func (s *Source) look(id uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	this := l.byID[id]
-	this.ended, l.endedAt = true, s.Now()
-	if found {
-		this.foundAt = l.endedAt
+	if this.ended = true; found {
+		this.foundAt = s.Now()
+	}
+	if found && !foundBefore {
+		l.surprisedAt = this.foundAt
 	}
 	l.byID[id] = this
 	l.underWay--

@@ -41,7 +41,7 @@ func TestADownWaitsForItsLookup(t *testing.T) {
 		"in a fade":        {ids: 3, takes: 2 * time.Second, least: 2 * time.Second, most: 2*time.Second + quick, mostLookups: 3},
 		"never answered":   {ids: 3, takes: time.Hour, least: Patience, most: Patience + quick, mostLookups: 3},
 		"back for a while": {ids: 1, takes: quick, foundFor: 20 * time.Second, least: 20 * time.Second, most: 22 * time.Second, mostLookups: 20},
-		"a whole district": {ids: 2000, takes: quick, least: longestTurn, most: time.Second, mostLookups: 5 * maxUnderWay},
+		"a whole district": {ids: 2000, takes: quick, least: Patience, most: Patience + quick, mostLookups: 21 * maxUnderWay},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var lookups atomic.Int64
@@ -60,6 +60,26 @@ func TestADownWaitsForItsLookup(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoneOfACrowdThatReturnedInAFadeIsGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd, fade = 2000, 3 * time.Second
+		dueAt := time.Now()
+		s := Source{Looks: new(Looks), Now: time.Now, Finds: func(context.Context, uint64) bool {
+			time.Sleep(time.Until(dueAt.Add(fade)))
+			return true
+		}}
+		defer time.Sleep(Patience)
+		for ; time.Since(dueAt) < fade+Patience; time.Sleep(100 * time.Millisecond) {
+			synctest.Wait()
+			for id := range uint64(crowd) {
+				if s.Gone(id, dueAt) {
+					t.Fatalf("%d is gone after %s", id, time.Since(dueAt))
+				}
+			}
+		}
+	})
 }
 
 func TestAReaderThatIsBehindGetsNoLookup(t *testing.T) {

@@ -156,6 +156,9 @@ func (s *survey) list(ctx context.Context, stretch fernmoor.Range) error {
 	}
 	// Several run at once, so their pages stay short.
 	for page, err := range fernmoor.Follow(stretch, func(rest fernmoor.Range) (fernmoor.Page, error) { return s.directory.Range(ctx, rest, 0) }) {
+		if narrower, limited := allowedOf(stretch, err); limited {
+			return s.listAllowed(ctx, narrower)
+		}
 		covered := stretch
 		if page.Next != nil && err == nil {
 			covered.To, stretch.From = *page.Next-1, *page.Next
@@ -165,6 +168,26 @@ func (s *survey) list(ctx context.Context, stretch fernmoor.Range) error {
 		}
 	}
 	return nil
+}
+
+// allowedOf returns the part of a stretch that the token is for, if it was refused for being wider. That may be empty.
+func allowedOf(stretch fernmoor.Range, err error) (part fernmoor.Range, limited bool) {
+	var refusal interface{ Within() fernmoor.Range }
+	if !errors.As(err, &refusal) {
+		return stretch, false
+	}
+	part = fernmoor.Range{From: max(stretch.From, refusal.Within().From), To: min(stretch.To, refusal.Within().To)}
+	return part, part != stretch
+}
+
+func (s *survey) listAllowed(ctx context.Context, part fernmoor.Range) error {
+	s.mutex.Lock()
+	s.caveat = cmp.Or(s.caveat, "Live gateways that the file lacks were sought only within the token's prefix.")
+	s.mutex.Unlock()
+	if part.From > part.To {
+		return nil
+	}
+	return s.list(ctx, part)
 }
 
 // settle records which ids are on a page. Only a complete one shows that the others are absent.

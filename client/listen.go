@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"net/http/httptrace"
+	"sync/atomic"
+	"time"
+)
+
+// This file keeps the client's own delays from counting as an agent's silence.
+
+// A tick that is late by stall shows that the client was kept from running. After longStall, what it had begun may have timed out.
+const stall, longStall = 200 * time.Millisecond, time.Second
+
+// listen takes out of the agent's silence the time in which it could not be asked or heard.
+func (p *pulse) listen() {
+	switch gap := time.Since(p.listenedAt); {
+	case gap > longStall:
+		p.unansweredSince, p.isolatedSince, p.unjoinedSince = restarted(p.unansweredSince), time.Time{}, time.Time{}
+	case !p.unansweredSince.IsZero() && (gap > stall || p.uploads.Load() > 0 || p.resolving != nil && p.resolving.Load()):
+		p.unansweredSince = p.unansweredSince.Add(min(gap, time.Since(p.unansweredSince)))
+	}
+	p.listenedAt = time.Now()
+}
+
+func restarted(since time.Time) time.Time {
+	if since.IsZero() {
+		return since
+	}
+	return time.Now()
+}
+
+func (p *pulse) keepListening(ctx context.Context) {
+	for sleep(ctx, stall/2) {
+		p.mu.Lock()
+		p.listen()
+		p.mu.Unlock()
+	}
+}
+
+// isFar reports whether it may be beyond a link.
+func (p *pulse) isFar() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.distant || p.tunneled
+}
+
+func (p *pulse) isResolving() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.resolving != nil && p.resolving.Load()
+}
+
+// uploading says that probes wait behind a large body until the context ends.
+func (p *pulse) uploading(ctx context.Context) {
+	p.uploads.Add(1)
+	context.AfterFunc(ctx, func() { p.uploads.Add(-1) })
+}
+
+func (p *pulse) probeTrace() *httptrace.ClientTrace {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	resolving := new(atomic.Bool)
+	p.resolving = resolving
+	return &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { resolving.Store(true) },
+		DNSDone:  func(httptrace.DNSDoneInfo) { resolving.Store(false) },
+		GotConn: func(info httptrace.GotConnInfo) {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if resolving.Store(false); !p.distant {
+				p.probing = info.Conn
+			}
+		},
+	}
+}

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernmoor.example/fernmoor"
+)
+
+// besideDistant returns a client of an agent that lacks gateway 2, and of a distant one. Each dial of that goes through a hurdle first.
+func besideDistant(t *testing.T, far *site, hurdle func(context.Context) error) *Client {
+	client := clientOf(t, newSite(t, 1), far)
+	client.agents[1].pulse.distant = true
+	transport := client.http.Transport.(*http.Transport)
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address == "localhost:2" && hurdle != nil {
+			if err := hurdle(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return dial(ctx, network, address)
+	}
+	return client
+}
+
+func TestAnAgentThatCouldNotBeAskedIsNotSilent(t *testing.T) {
+	for _, kind := range []string{"lookup", "range", "batch"} {
+		synctest.Test(t, func(t *testing.T) {
+			limited := newSite(t, 2)
+			limited.before = func(w http.ResponseWriter, _ *http.Request) bool {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return true
+			}
+			for cause, client := range map[string]*Client{
+				"a proxy's limit": besideDistant(t, limited, nil),
+				"a hung resolver": besideDistant(t, newSite(t, 2), func(ctx context.Context) error {
+					if trace := httptrace.ContextClientTrace(ctx); trace.DNSStart != nil {
+						trace.DNSStart(httptrace.DNSStartInfo{})
+					}
+					<-t.Context().Done()
+					return io.EOF
+				}),
+				"a missing CA file": besideDistant(t, newSite(t, 2), func(ctx context.Context) error {
+					_, err := dialTLS(Config{CAFile: "missing"})(ctx, "tcp", "")
+					return err
+				}),
+			} {
+				if _, err := endings[kind](t.Context(), client); !isRetry(err) || !strings.Contains(err.Error(), "localhost:2") {
+					t.Errorf("%s beside %s: got %v", kind, cause, err)
+				}
+			}
+		})
+	}
+}
+
+func TestTheClientsOwnPauseIsNoSilence(t *testing.T) {
+	before := time.Now().Add(-5 * time.Second)
+	p := pulse{running: true, distant: true, unansweredSince: before, listenedAt: before}
+	if health, _ := p.health(); health != working {
+		t.Errorf("got %v", health)
+	}
+}
+
+func TestALookupAfterAFadeAsksTheAgentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		far := newSite(t, 2)
+		far.roundTrip = grace / 2
+		var back atomic.Bool
+		client := besideDistant(t, far, func(context.Context) error {
+			if !back.Load() {
+				<-t.Context().Done()
+			}
+			return t.Context().Err()
+		})
+		if _, err := client.Lookup(t.Context(), absent); !errors.Is(err, fernmoor.ErrNotFound) {
+			t.Fatal(err)
+		}
+		back.Store(true)
+		if _, err := client.Lookup(t.Context(), 2); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// narrowBody holds a link up until some time, once its first byte has been asked for.
+type narrowBody struct {
+	io.ReadCloser
+
+	until time.Time
+}
+
+func (b narrowBody) Read(into []byte) (int, error) {
+	defer time.Sleep(time.Until(b.until))
+	return b.ReadCloser.Read(into)
+}
+
+func TestAnUploadIsNoSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		far, until := newSite(t, 2), time.Now().Add(8*time.Second)
+		far.before = func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Body = (narrowBody{r.Body, until}); r.Method == http.MethodGet {
+				time.Sleep(time.Until(until))
+			}
+			return false
+		}
+		var batch fernmoor.Batch
+		for id := range fernmoor.ID(500) {
+			batch.IDs = append(batch.IDs, 1+id)
+		}
+		for result, err := range besideDistant(t, far, nil).Lookups(t.Context(), batch) {
+			if err != nil || result.ID == 2 && result.Err != nil {
+				t.Errorf("got %+v, %v", result, err)
+			}
+		}
+		wait(time.Until(until))
+	})
+}
