@@ -68,8 +68,9 @@ func allOf(r directory.Range) scope {
 func (c *Client) changeAll(ctx context.Context, path string, rangesOf scope) (most int, failures error) {
 	for _, a := range c.agents {
 		parts, err := rangesOf(ctx, a)
-		for count, total := 0, 0; err == nil && len(parts) > 0; parts = parts[1:] {
+		for total := 0; err == nil && len(parts) > 0; parts = parts[1:] {
 			ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
+			var count int
 			count, err = a.change(ctx, call{method: http.MethodPost, path: path, query: rangesQuery(parts[0])})
 			total += count
 			most = max(most, total)

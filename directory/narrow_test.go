@@ -42,8 +42,10 @@ func TestOneThatIsNamedAgainWithoutItsTagIsUntagged(t *testing.T) {
 	tagged, bare := directory.Line{State: directory.StateUp}, directory.Line{State: directory.StateUp}
 	tagged.Gateway.Tags = request.Tags
 	var got []directory.State
-	for line := range request.Filter(func(yield func(directory.Line, error) bool) { _ = yield(tagged, nil) && yield(bare, nil) }) {
-		got = append(got, line.State)
+	for line, err := range request.Filter(func(yield func(directory.Line, error) bool) { _ = yield(tagged, nil) && yield(bare, nil) }) {
+		if got = append(got, line.State); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if !slices.Equal(got, []directory.State{directory.StateUp, directory.StateUntagged}) {
 		t.Errorf("got %v", got)
