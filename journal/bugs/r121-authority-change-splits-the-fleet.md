@@ -17,15 +17,15 @@ A key goes only to a gateway with the same revocations, and those depended on ea
 
 ## Fix
 
-`--renew` adds a *handover*, which is the revocation of no certificate. A gateway that holds it moves what only earlier authorities have signed to a second register. That still revokes, but keys do not follow it. So the set is the same before and after step 5.
-Agents then refuse the old authority. A stolen authority's entries lapse at step 5, and leave the disk. `--renew` leaves out over 49,152, which cures a full register.
+`--renew` adds a *handover*, which is the revocation of no certificate. Once a gateway has refused them at step 5, all that hold it move what only earlier authorities have signed to a second register. That still revokes, but keys do not follow it. So the set is the same before and after step 5.
+Agents then refuse the old authority. A stolen authority's entries lapse at step 5, and leave the disk. `--renew` leaves out over 90,112, which cures a full register.
 Before an authority's first revocation, the agent calls the roll, and refuses if a gateway that is not being revoked says that it lacks the signer. Silence refuses nothing, and `--force` overrules.
 A disk remembers the revokers that it has trusted, and keeps their revocations while their CA is trusted.
 
 ## What is left
 
 The roll call misses gateways that are dark, cut off or on 0.6.0. If step 2 has not reached one, it stays out until it has.
-By reading: 0.6.0 sets nothing aside, so an old authority's revocation that crosses the renewal parts it from newer gateways until `--renew` is run again.
+By reading, two things remain during step 5 if some revocations were not renewed. Release 0.6.0 sets nothing aside, so it parts from newer gateways. And a newcomer that still trusts the old authority gets the key before it has fetched those, and could hand it on.
 
 ## Cost
 
@@ -33,11 +33,13 @@ A roll call, of up to 80 s among 60,000, once for each authority. `--renew` chan
 
 ## Tried in vain
 
-On paper only. Admitting entries that cannot be checked lets any member fill the register. Giving the key to a gateway that cannot check a revocation lets it pass the key to the thief.
+At first the handover itself set those revocations aside. A model testing the fix showed that this split a fleet with 0.6.0 at once, and let a newcomer hand the key to a thief. It also showed that a roll call of 10 s ended too soon on slow links, so that now has 50 s or more.
+
+On paper only: admitting entries that cannot be checked lets any member fill the register. Giving the key to a gateway that cannot check a revocation lets it pass the key to the thief.
 Keeping whatever the disk holds, as the prototype did, shuts out every empty disk and cures no stolen authority.
 
 ## Test
 
-`TestEveryProcedureOfTheManualBearsFaultsAtEachStep` in lab/run/sim, which passed 60 seeds. `TestNoRevocationSplitsAFleetWhoseAuthorityIsBeingReplaced` and `TestRevocationsOutlastTheirRevoker` in cmd/fernmoor. `TestARenewalLeavesAFullRegisterToLapse` in runtime/authority.
+`TestEveryProcedureOfTheManualBearsFaultsAtEachStep` in lab/run/sim, which passed 40 seeds, and `TestKeysFollowTheOldAuthorityUntilAGatewayDropsIt`. `TestNoRevocationSplitsAFleetWhoseAuthorityIsBeingReplaced` and `TestRevocationsOutlastTheirRevoker` in cmd/fernmoor. `TestARenewalLeavesAFullRegisterToLapse` in runtime/authority.
 18 real gateways, four of them under `--gateways`, went through a theft and the five steps with a cut and an empty disk at each. That passed once, and once with seven on 0.6.0.
 Expected to fail: `TestARevocationDuringStepTwoSparesThoseBeyondACut`.

@@ -21,10 +21,11 @@ A gateway with no file takes over all the keys of any that signs that it has one
 ## Cost
 
 A greeting or two every 8 s during a rotation.
+By reading, a gateway with a certificate and the old file still keeps that key in use among borrowers if it runs throughout the rotation, or if they restart. `revoke --fleet-key` ends that.
 
 ## Tried in vain
 
-Nothing.
+At first any file counted. A model testing the fix showed that one gateway which returned with the old file brought the retired key back. The last retired key is now refused.
 
 ## Test
 

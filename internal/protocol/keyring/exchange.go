@@ -253,7 +253,7 @@ func (k *Keyring) fetchRevocations(from netip.AddrPort, m *wire.Keying) {
 	if e := &k.exchange; m.Set != k.set.digest && m.Weight >= k.summary.Weight {
 		e.visitors.Put(from, k.Self.Now, maxStrangers)
 		e.lead.address, e.lead.set = from, m.Set
-		k.hearRevocations(&session.Sender{Pointer: wire.Pointer{Address: from}}, &wire.Digest{Topic: topic, Sum: m.Sum, Weight: m.Weight, Bulk: true})
+		k.hearRevocations(&session.Sender{Pointer: wire.Pointer{Address: from}}, &wire.Digest{Topic: topic, Sum: m.Sum, Weight: m.Weight, Bulk: true, Urgent: true})
 	}
 }
 

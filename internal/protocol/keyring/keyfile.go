@@ -41,7 +41,7 @@ func (k *Keyring) seeksFilers() bool { return k.filers[1].Number == 0 && k.borro
 
 // noteFiler takes in a handout whose signature has been checked.
 func (k *Keyring) noteFiler(from netip.AddrPort, m *wire.Keying) {
-	if !m.Lenient {
+	if !m.Lenient || k.retired(m.Key.ID) {
 		return
 	}
 	k.lender = from
@@ -55,7 +55,12 @@ func (k *Keyring) noteFiler(from netip.AddrPort, m *wire.Keying) {
 
 // isLender reports whether a step is from a gateway whose file counts here.
 func (k *Keyring) isLender(m *wire.Keying) bool {
-	return m.Lenient && m.Set == k.set.digest && k.borrowsFileKey() && k.ring.current.Rank == filed
+	return m.Lenient && m.Set == k.set.digest && k.borrowsFileKey() && k.ring.current.Rank == filed && !k.retired(m.Key.ID)
+}
+
+// retired reports whether a rotation has taken a key out, and the fleet has gone on without it.
+func (k *Keyring) retired(id uint64) bool {
+	return id == k.outdated && k.inFleet() && !slices.ContainsFunc(k.ring.all(), func(t timed) bool { return t.ID == id })
 }
 
 func (k *Keyring) isOtherFile(m *wire.Keying) bool {

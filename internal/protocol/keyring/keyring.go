@@ -37,6 +37,16 @@ type set struct {
 	count  uint32
 }
 
+func setOf(table register.Table) (s set) {
+	hash := sha256.New()
+	for e := range table.All() {
+		hash.Write(binary.BigEndian.AppendUint64(nil, uint64(e.Key)))
+		s.count++
+	}
+	s.digest = binary.BigEndian.Uint64(hash.Sum(nil))
+	return s
+}
+
 // Keyring is one gateway's.
 type Keyring struct {
 	Parts
@@ -50,6 +60,8 @@ type Keyring struct {
 
 	revocations, aside register.Register
 	asideSummary       register.Summary
+	// lastStep: some gateway no longer trusts the authority that has been replaced. leftOut: the message at hand had an entry that was not taken.
+	lastStep, leftOut bool
 	// set is derived from the table that summary sums up, and last changed at changedAt.
 	set       set
 	summary   register.Summary
@@ -73,6 +85,13 @@ type Keyring struct {
 // Init readies a keyring where it lies, and gives the port its keys.
 func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	*k = Keyring{Parts: parts, fileKeys: fileKeys, public: wire.NewSealer(parts.Self.Network, []wire.Key{{}}), decoder: new(wire.Decoder)}
+	k.stream = stream{olderAt: base.LongAgo, toldAt: base.LongAgo}
+	if k.Own.Trust.Changing() && saved.Aside.Summary().Len > 0 {
+		if k.lastStep = saved.Key.Set == setOf(saved.Revocations).digest; !k.lastStep {
+			saved.Revocations, _ = saved.Revocations.With(those(saved.Aside, k.Own.Trust.Admits).All())
+			saved.Aside = those(saved.Aside, func(e register.Entry) bool { return !k.Own.Trust.Admits(e) })
+		}
+	}
 	k.holdRevocations(saved.Revocations)
 	k.aside = register.New(parts.Parts, register.Config{Topic: asideTopic, Admits: parts.Own.Trust.Admits}, saved.Aside)
 	idle := pace{base.LongAgo}
@@ -120,13 +139,8 @@ func (k *Keyring) InForce() uint32 {
 // review derives the set, and sees to it that there is a key to seal with.
 func (k *Keyring) review() {
 	k.followHandover()
-	table, hash, before := k.revocations.Table(), sha256.New(), k.set
-	k.summary, k.set = table.Summary(), set{}
-	for e := range table.All() {
-		hash.Write(binary.BigEndian.AppendUint64(nil, uint64(e.Key)))
-		k.set.count++
-	}
-	k.set.digest = binary.BigEndian.Uint64(hash.Sum(nil))
+	table, before := k.revocations.Table(), k.set
+	k.summary, k.set = table.Summary(), setOf(table)
 	if k.set != before {
 		k.followSet(before)
 		k.exchange.lead.dueAt = min(k.exchange.lead.dueAt, k.leadDueAt())

@@ -30,6 +30,8 @@ func (k *Keyring) OnUnopened(source netip.AddrPort, datagram []byte) (public boo
 			k.onFetch(source, m)
 		case *wire.Excerpt:
 			k.onExcerpt(from, m)
+		default:
+			k.hearOfLastStep(m)
 		}
 	}
 	return true
@@ -48,11 +50,15 @@ func (k *Keyring) onExcerpt(from *session.Sender, m *wire.Excerpt) {
 // Hear takes in a message of a register, or a neighbor's offer.
 func (k *Keyring) Hear(from *session.Sender, message wire.Message) {
 	if m, ok := message.(*wire.Keying); ok && m.Step == wire.Offer {
-		if k.noteOffer(from.Pointer, m); k.wants(m.Key) || m.Key.Count > k.set.count && k.loan.sealerOf(m.Key.ID) == nil {
+		if m.Set == 0 {
+			k.noteOlder(from.Pointer)
+		}
+		if k.wants(m.Key) || m.Key.Count > k.set.count && k.loan.sealerOf(m.Key.ID) == nil {
 			k.noteLead(from.Address, m.Key.Set)
 		}
 	}
 	if k.hearRevocations(from, message); k.Own.Trust.Changing() {
+		k.hearOfLastStep(message)
 		k.aside.Hear(from, message)
 	}
 	k.followTable()

@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -10,7 +11,8 @@ import (
 )
 
 // Keys follow the revocations of the authority in charge, so those must be the same whether or not a gateway still trusts the one before.
-// From a handover on, whatever only that one has signed is therefore set aside, in a register of its own. It still revokes.
+// After a handover, whatever only that one has signed is therefore set aside, in a register of its own. It still revokes.
+// That waits for the first gateway that has dropped the old authority, since neither a newcomer nor release 0.6.0 heeds that register in time.
 const topic, asideTopic wire.Topic = 1, 2
 
 // Saved is what the disk keeps. A gateway that has lost it gets all from any other.
@@ -53,7 +55,9 @@ func those(table register.Table, chosen func(register.Entry) bool) register.Tabl
 
 func (k *Keyring) holdRevocations(table register.Table) {
 	k.revocations = register.New(k.Parts.Parts, register.Config{Topic: topic, Urgent: true, Admits: func(e register.Entry) bool {
-		return k.Own.Trust.Admits(e) && !k.setAside(e)
+		taken := k.Own.Trust.Admits(e) && !k.setAside(e)
+		k.leftOut = k.leftOut || !taken
+		return taken
 	}}, table)
 }
 
@@ -75,8 +79,9 @@ func (k *Keyring) Write(entries ...register.Entry) {
 
 // TakeIn takes in what [Recall] has made of a disk that was read after the start.
 func (k *Keyring) TakeIn(saved Saved) {
-	k.aside.Write(slices.Collect(saved.Aside.All())...)
-	k.Write(slices.Collect(saved.Revocations.All())...)
+	untraced := func(e register.Entry) bool { return !k.Own.Trust.Admits(e) }
+	k.aside.Write(slices.Collect(those(saved.Aside, untraced).All())...)
+	k.Write(slices.AppendSeq(slices.Collect(saved.Revocations.All()), those(saved.Aside, k.Own.Trust.Admits).All())...)
 }
 
 // setAside does so if a revocation's signer has been replaced, and reports whether it has.
@@ -93,13 +98,29 @@ func (k *Keyring) replaced() func(register.Entry) bool {
 	trust := k.Own.Trust
 	inCharge, handedOver := trust.InCharge(k.revocations.Table().Get)
 	return func(e register.Entry) bool {
-		return handedOver && trust.Changing() && !slices.Contains(inCharge, trust.SignerOf(e))
+		return k.lastStep && handedOver && trust.Changing() && !slices.Contains(inCharge, trust.SignerOf(e))
+	}
+}
+
+// tellOfLastStep answers entries that were not taken with an empty digest of those that are set aside.
+func (k *Keyring) tellOfLastStep(to netip.AddrPort) {
+	if _, handedOver := k.Own.Trust.InCharge(k.revocations.Table().Get); handedOver && k.allows(&k.desk.referrals, 4) {
+		k.exchange.outbox.Post(to, &wire.Digest{Topic: asideTopic})
+	}
+}
+
+// hearOfLastStep takes anybody's word, which undoes no revocation.
+func (k *Keyring) hearOfLastStep(message wire.Message) {
+	if m, ok := message.(*wire.Digest); ok && m.Topic == asideTopic && !k.lastStep && k.Own.Trust.Changing() {
+		if _, k.lastStep = k.Own.Trust.InCharge(k.revocations.Table().Get); k.lastStep {
+			k.review()
+		}
 	}
 }
 
 // followHandover sets aside what was taken before a handover came. A register never shrinks, so another takes its place.
 func (k *Keyring) followHandover() {
-	if !k.Own.Trust.Changing() {
+	if !k.lastStep || !k.Own.Trust.Changing() {
 		return
 	}
 	table, replaced := k.revocations.Table(), k.replaced()

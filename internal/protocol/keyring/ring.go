@@ -6,7 +6,6 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
-	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 )
 
@@ -114,7 +113,7 @@ func (k *Keyring) makeKey() base.Time {
 		}
 	}
 	switch {
-	case k.behind():
+	case k.behind() && !k.lastStep:
 		dueAt += refillTakes
 	case k.revocations.Fetching() || !k.inFleet():
 		dueAt += spreadTakes
@@ -137,15 +136,16 @@ func (k *Keyring) adopt(key Key) {
 	k.ring.next = timed{key, k.Self.Now + spreadTakes}
 	k.tellPort()
 	k.changed()
-	for _, n := range k.Overlay.Neighbors {
-		k.Pacer.Post(pacer.Chores, n.Address, k.offer())
-	}
+	k.offerToAll()
 	k.Self.RepairSoon()
 }
 
 // takeRing takes in another gateway's keys, whose best is better than this one's. Outside a fleet there is nobody to wait for, so it does as the giver does.
 func (k *Keyring) takeRing(given ring) {
 	now, own := k.Self.Now, k.ring.current
+	if own.Rank == filed {
+		k.outdated = own.ID
+	}
 	if k.interim(given.next.KeyName) {
 		k.stream.beganAt = min(k.stream.beganAt, now-insistAfter)
 	}

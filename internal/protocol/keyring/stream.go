@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -15,6 +16,8 @@ const (
 	insistAfter = 8 * time.Second
 	// maxHad is more sets than a gateway passes through while one key spreads.
 	maxHad = 64
+	// olderLasts is how long word of an older gateway holds.
+	olderLasts = 45 * time.Second
 	// bulk is more revocations at once than spread in the time of a key. The change of key starts over after those.
 	bulk = 128
 )
@@ -28,19 +31,22 @@ type stream struct {
 	farBehind bool
 	// had are the digests of the last sets before this one.
 	had []uint64
-	// amidOlder: some gateway takes no interim key, as in release 0.6.0, and would be shut out by one.
-	amidOlder bool
+	// olderAt is when word last came of a gateway that takes no interim key, and toldAt when that was passed on.
+	olderAt, toldAt base.Time
 }
 
+// amidOlder reports whether an interim key would shut a gateway out, as one of release 0.6.0.
+func (k *Keyring) amidOlder() bool { return (k.Self.Now - k.stream.olderAt).Abs() < olderLasts }
+
 func (k *Keyring) insists() bool {
-	return !k.stream.amidOlder && k.Self.Now-k.stream.beganAt >= insistAfter
+	return !k.amidOlder() && k.Self.Now-k.stream.beganAt >= insistAfter
 }
 
 // followSet acts on a change of the set.
 func (k *Keyring) followSet(before set) {
 	s, r, now := &k.stream, &k.ring, k.Self.Now
 	if before == (set{}) || before == (set{r.current.Set, r.current.Count}) {
-		s.beganAt, s.amidOlder = now, false
+		s.beganAt = now
 	}
 	if s.grewAt = now; s.farBehind || k.set.count > before.count+bulk {
 		s.beganAt, k.loan.until = now, now+lingerFor
@@ -63,15 +69,20 @@ func (k *Keyring) advanceRevocations() base.Time {
 }
 
 func (k *Keyring) hearRevocations(from *session.Sender, message wire.Message) {
-	if m, ok := message.(*wire.Digest); ok && m.Topic == topic && m.Weight > k.summary.Weight+bulk {
-		k.stream.farBehind = true
+	if m, ok := message.(*wire.Digest); ok && m.Topic == topic {
+		if k.stream.farBehind = k.stream.farBehind || m.Weight > k.summary.Weight+bulk; !m.Urgent {
+			k.noteOlder(from.Pointer)
+		}
 	}
-	k.revocations.Hear(from, message)
+	k.leftOut = false
+	if k.revocations.Hear(from, message); k.leftOut {
+		k.tellOfLastStep(from.Address)
+	}
 }
 
 // interim reports whether a key is on its way, and was made before the last revocations.
 func (k *Keyring) interim(key wire.KeyName) bool {
-	return key.Rank == shared && 0 < key.Count && key.Count < k.set.count && !k.stream.amidOlder
+	return key.Rank == shared && 0 < key.Count && key.Count < k.set.count && !k.amidOlder()
 }
 
 // later orders keys that need not have been made after the same revocations.
@@ -87,19 +98,30 @@ func (k *Keyring) holdsAllOf(digest uint64) bool {
 // offer names a set only if all are thought to take interim keys.
 func (k *Keyring) offer() *wire.Keying {
 	m := &wire.Keying{Step: wire.Offer, Key: k.ring.next.KeyName}
-	if !k.stream.amidOlder {
+	if !k.amidOlder() {
 		m.Set = k.set.digest
 	}
 	return m
 }
 
-func (k *Keyring) noteOffer(from wire.Pointer, m *wire.Keying) {
-	if m.Set != 0 || k.Overlay.Neighbors.At(from) == nil { // The revoked are no neighbors.
+// noteOlder tells the whole fleet, while its key is changing.
+func (k *Keyring) noteOlder(from wire.Pointer) {
+	s, now := &k.stream, k.Self.Now
+	if k.Overlay.Neighbors.At(from) == nil { // The revoked are no neighbors.
 		return
 	}
 	if k.interim(k.ring.next.KeyName) {
-		k.ring.dropNext(k.Self.Now)
+		k.ring.dropNext(now)
 		k.tellPort()
 	}
-	k.stream.amidOlder = true
+	if s.olderAt = now; !k.fits(k.ring.current.KeyName) && (now-s.toldAt).Abs() > olderLasts/3 {
+		s.toldAt = now
+		k.offerToAll()
+	}
+}
+
+func (k *Keyring) offerToAll() {
+	for _, n := range k.Overlay.Neighbors {
+		k.Pacer.Post(pacer.Chores, n.Address, k.offer())
+	}
 }

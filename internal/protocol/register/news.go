@@ -89,7 +89,7 @@ func (r *Register) digest() wire.Digest {
 	if s.Len >= MaxEntries {
 		s.Weight = math.MaxUint64
 	}
-	return wire.Digest{Topic: r.config.Topic, Sum: s.Sum, Weight: s.Weight}
+	return wire.Digest{Topic: r.config.Topic, Sum: s.Sum, Weight: s.Weight, Urgent: r.config.Urgent}
 }
 
 func (r *Register) tell() base.Time {

@@ -44,14 +44,16 @@ type Digest struct {
 	Weight uint64
 	// Bulk: it has just learned more than news could carry.
 	Bulk bool
-	News []AgedEntry
+	// Urgent: its register is. Release 0.6.0 never says so.
+	Urgent bool
+	News   []AgedEntry
 }
 
 func (m *Digest) fields(c *codec) {
 	integer(c, &m.Topic, 1)
 	integer(c, &m.Sum, 4)
 	c.varying(&m.Weight)
-	c.flags(&m.Bulk)
+	c.flags(&m.Bulk, &m.Urgent)
 	c.entries(&m.News, 0)
 }
 

@@ -101,12 +101,12 @@ func (a *Authority) Handover(forced bool) []wire.Entry {
 
 // Renew signs those of a fleet's revocations that another has signed. It also returns the numbers of those whose signer it does not know.
 //
-// An authority that issues its own certificates ends all earlier ones. So it leaves their revocations to lapse with them, if they would take half its room.
+// An authority that issues its own certificates ends all earlier ones. So it leaves their revocations to lapse with them, if they would leave it little room.
 func (a *Authority) Renew(held []wire.Entry) (renewed []wire.Entry, untraced []skipplus.ID) {
 	held = slices.DeleteFunc(slices.Clone(held), func(e wire.Entry) bool {
 		return e.Version >= credential.MaxVersion || a.Trust.SignerOf(e) == a.Signer()
 	})
-	crowded := a.own.IsCA && len(held) > register.MaxWritten/2
+	crowded := a.own.IsCA && len(held) > register.MaxWritten/12*11
 	for _, e := range held {
 		if crowded && credential.Number(e.Key) != credential.FleetKey && e.Version < credential.HandoverVersion {
 			continue

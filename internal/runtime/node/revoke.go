@@ -17,7 +17,10 @@ import (
 )
 
 // rollCallTakes, and rollCallTakesEach for each gateway, bound how long silence can put a revocation off.
-const rollCallTakes, rollCallTakesEach, rollCallTakesAtMost = 10 * time.Second, time.Millisecond, 80 * time.Second
+const rollCallTakes, rollCallTakesEach, rollCallTakesAtMost = 50 * time.Second, time.Millisecond, 80 * time.Second
+
+// objectorsTake bounds the check of whether those who object are being revoked.
+const objectorsTake = 10 * time.Second
 
 var (
 	errNoCertificate = invalid.Errorf("this agent has no certificate, so it knows no revocations: rotate the fleet key, or move the fleet to certificates")
@@ -85,7 +88,11 @@ func (n *Node) checkRevocations(entries []register.Entry) error {
 		signers[trust.SignerOf(e)] = true
 	}
 	after, _ := held.Revocations.With(slices.Values(entries))
-	inCharge, _ := trust.InCharge(after.Get)
+	inCharge, handedOver := trust.InCharge(after.Get)
+	room := register.MaxWritten
+	if handedOver && trust.Changing() {
+		room = register.MaxEntries - directory.MaxRevocations // The old authority's are about to lapse.
+	}
 	adds := slices.ContainsFunc(entries, func(e register.Entry) bool {
 		return held.Revocations.Get(e.Key).Version == 0 && e.Version < credential.HandoverVersion
 	})
@@ -95,7 +102,7 @@ func (n *Node) checkRevocations(entries []register.Entry) error {
 	switch {
 	case signers[""]:
 		return invalid.Errorf("nothing is revoked: the signer is not in this agent's ca.crt, or is another network's")
-	case adds && after.Summary().Len > register.MaxWritten:
+	case adds && after.Summary().Len > room:
 		return invalid.Errorf("nothing is revoked: a fleet holds at most %d revocations, so replace the authority", register.MaxWritten)
 	case filed && !slices.ContainsFunc(entries, revokes(credential.FleetKey)):
 		return invalid.Errorf("nothing is revoked: the fleet still admits gateways with only its key file, as %v says of itself. "+
@@ -134,7 +141,7 @@ func (n *Node) distruster(signer credential.Signer, entries []register.Entry) (s
 	roll := n.Survey(ctx, skipplus.WholeLine, func(int) {})
 	answers, began := make(chan search.Answer, 1), time.Now()
 	for _, id := range roll.Distrusting(signer.Tag()) {
-		if time.Since(began) > rollCallTakes {
+		if time.Since(began) > objectorsTake {
 			return id, true
 		}
 		n.Lookup(search.LookupRequest{ID: id, Timeout: gateway.DefaultTimeout}, func(a search.Answer) { answers <- a })

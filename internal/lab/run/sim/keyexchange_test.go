@@ -168,6 +168,13 @@ func TestGatewaysWithNoKeyFileFollowItsRotation(t *testing.T) {
 			f.mustAnswer(calls)
 		}
 		f.mustAll(nodes, f.Now(), time.Minute, "only the new key counts", func(n *Node) bool { return slices.Equal(keysOf(n), []wire.Key{key}) })
+		// One returns with the file that it had before.
+		filers[9].SetKeys(old)
+		f.RunFor(15 * time.Second)
+		f.mustShareOneKey(borrowers)
+		filers[9].SetKeys(key)
+		f.mustSettle(nodes)
+		f.RunFor(30 * time.Second)
 		old = key
 	}
 }
@@ -245,4 +252,41 @@ func TestSlowGatewaysWithLongChainsJoinInTime(t *testing.T) {
 	if !f.RunUntil(repairLimit, f.Exact) {
 		t.Error(f.Differences())
 	}
+}
+
+// Release 0.6.0 counts it, and a newcomer must have it before it may hand the key on.
+func TestKeysFollowTheOldAuthorityUntilAGatewayDropsIt(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 12)
+	next := issuer.New("new")
+	install := func(n *Node, by *issuer.Authority, trust *credential.Trust) {
+		n.PowerCut()
+		n.Install(by.Issue(n.ID()).Under(trust))
+		n.Start(nodes[0].Address(), nodes[1].Address())
+		f.mustAll([]*Node{n}, f.Now(), 25*time.Second, "it has joined", isJoined)
+	}
+	for _, by := range []*issuer.Authority{f.Authority, next} {
+		for _, n := range nodes {
+			install(n, by, next.Trust(f.Authority))
+		}
+	}
+	nodes[0].Revoke(next.Renewal(register.Table{}.All())...)
+	f.RunFor(time.Minute)
+	f.revokeOthers(nodes[0], 1)
+	f.mustShutOut(nodes, keysOf(nodes[0]))
+	install(nodes[7], next, next.Trust())
+	f.RunFor(time.Minute)
+	f.mustShareOneKey(nodes)
+}
+
+// A slow gateway of release 0.6.0 never offers a key during a stream, so only its digests tell of it.
+func TestNoInterimKeySealsBesideAnOlderGateway(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 30)
+	older, old := nodes[29], keysOf(nodes[0])
+	sealer, neighbor := wire.NewSealer(skipplus.DefaultNetwork, old), nodes[28]
+	for i := range uint32(40) {
+		f.revokeOthers(nodes[0], 1)
+		neighbor.Inject(older.Address(), sealer.Seal(nil, wire.Header{Sender: older.ID(), Boot: 1, Counter: i}, new(wire.Encoder).Append(nil, &wire.Digest{Topic: 1})))
+		f.RunFor(time.Second)
+	}
+	f.mustAll(nodes, f.Now(), 0, "it seals with the old key", func(n *Node) bool { return keysOf(n)[0] == old[0] })
 }
