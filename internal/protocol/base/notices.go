@@ -62,3 +62,14 @@ func (s *Notices) After(at Time) iter.Seq[skipplus.ID] {
 		}
 	}
 }
+
+// All yields each id with its time.
+func (s *Notices) All() iter.Seq2[skipplus.ID, Time] {
+	return func(yield func(skipplus.ID, Time) bool) {
+		for _, n := range *s {
+			if !yield(n.id, n.at) {
+				return
+			}
+		}
+	}
+}

@@ -31,3 +31,13 @@ const (
 // Bridge is how long after a block's first missed try its vetoes may come, if the only bridge has this round trip.
 // An accusation and its answer take a call's trips. The rest is for the accusation to be made, and the vetoes to spread.
 func Bridge(roundTrip time.Duration) time.Duration { return VetoEvery + callTrips*roundTrip }
+
+// An inquest into a gateway that a tie may hide.
+const (
+	// InquestAfter is how old its loss must be. By then the ways across any other block of the same moment are known too.
+	InquestAfter = 2 * VetoLasts
+	// InquestTries, InquestGap apart, outlast the longest round trip by more tries than 30% loss takes.
+	InquestTries, InquestGap = 24, 200 * time.Millisecond
+	// FindingLasts is how long their failure counts. A gateway that starts again takes longer to be acknowledged.
+	FindingLasts = repair
+)

@@ -29,6 +29,8 @@ type blockedDistrict struct {
 	// tieLink is added to the link of the bridge, or of the pair's inner end.
 	tieLink link.Profile
 	oneWay  bool
+	// twoDistricts: as many others are blocked from all the rest, but for a pair of their own.
+	twoDistricts bool
 	// So many gateways on each side die as the block begins. So many restart a third of the way through it, or stop for good then.
 	dying, restarting int
 	forGood           bool
@@ -38,8 +40,9 @@ type blockedDistrict struct {
 // districtRequest is one request, and how it ended.
 type districtRequest struct {
 	*sim.Call
-	origin     *sim.Node
-	fromInside bool
+	origin *sim.Node
+	// fromInside: the origin is in the district. fromEnd: it is one of those that reach across.
+	fromInside, fromEnd bool
 	// askedAt counts from the start of the block.
 	askedAt time.Duration
 	// living is how many gateways a right answer has.
@@ -57,7 +60,7 @@ func allBut(nodes []*sim.Node, left ...*sim.Node) []*sim.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *sim.Node) bool { return slices.Contains(left, n) })
 }
 
-// block builds the fleet and blocks it. It returns the two sides, and two neighbors that still reach each other.
+// block builds the fleet and blocks it. It returns the two sides, and the neighbors that still reach across.
 func (d blockedDistrict) block(t *testing.T, world *sim.World, random *rand.Rand) (sides [2][]*sim.Node, ends []*sim.Node) {
 	t.Helper()
 	var ids []skipplus.ID
@@ -73,7 +76,8 @@ func (d blockedDistrict) block(t *testing.T, world *sim.World, random *rand.Rand
 	inside := nodes[from : from+d.size]
 	outside := allBut(nodes, inside...)
 	var inner, outer *sim.Node
-	for near := oracle.Fleet("fernmoor", ids); !slices.Contains(outside, outer); {
+	near := oracle.Fleet("fernmoor", ids)
+	for !slices.Contains(outside, outer) {
 		i := from + random.IntN(d.size)
 		inner, outer = nodes[i], nodes[near[i][random.IntN(len(near[i]))]]
 	}
@@ -85,6 +89,17 @@ func (d blockedDistrict) block(t *testing.T, world *sim.World, random *rand.Rand
 		weak, blocks = outer, [][2][]*sim.Node{{inside, allBut(outside, outer)}}
 	case bridgeInside:
 	}
+	if d.twoDistricts {
+		second := allBut(outside, outer)[:d.size]
+		var a, b *sim.Node
+		for !slices.Contains(allBut(outside, second...), b) {
+			a = second[random.IntN(d.size)]
+			b = nodes[near[a.Index()][random.IntN(len(near[a.Index()]))]]
+		}
+		others := allBut(nodes, second...)
+		blocks = append(blocks, [2][]*sim.Node{allBut(second, a), others}, [2][]*sim.Node{{a}, allBut(others, b)})
+		ends = []*sim.Node{a, b}
+	}
 	world.Degrade([]*sim.Node{weak}, d.tieLink)
 	world.RunFor(time.Minute)
 	for _, between := range blocks {
@@ -92,7 +107,7 @@ func (d blockedDistrict) block(t *testing.T, world *sim.World, random *rand.Rand
 			world.Block(between[1], between[0])
 		}
 	}
-	return [2][]*sim.Node{inside, outside}, []*sim.Node{inner, outer}
+	return [2][]*sim.Node{inside, outside}, append(ends, inner, outer)
 }
 
 // play returns the requests of one block. One in ten is a range of three gateways.
@@ -124,6 +139,7 @@ func (d blockedDistrict) play(t *testing.T, seed uint64) (requests []districtReq
 		if len(allBut(targets, restarted...)) == len(targets) {
 			r.living, r.Timeout = len(allBut(targets, dead...)), patience
 			r.hasDead, r.fromInside = r.living < len(targets), slices.Contains(sides[0], r.origin)
+			r.fromEnd = slices.Contains(ends, r.origin)
 			r.origin.Ask(began+at, r.Call)
 			requests = append(requests, r)
 		}

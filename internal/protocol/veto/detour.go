@@ -171,4 +171,6 @@ func (v *Vetoes) offerTie(d *detour) {
 	v.renewTie(&word)
 	v.Pacer.Post(pacer.Chores, d.Address, &word)
 	v.tellTie(word, v.Self.ID, false)
+	word.Far = d.Address
+	v.Pacer.Post(pacer.Chores, word.Way.Address, &word)
 }

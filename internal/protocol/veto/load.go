@@ -31,6 +31,11 @@ func (v *Vetoes) weak() bool { return v.swamped() || v.Detector.Slack() > 0 }
 // swamped reports whether this gateway cannot try all its neighbors in time, so that their silence here shows little.
 func (v *Vetoes) swamped() bool { return v.Self.Now < max(v.swampedUntil, v.drownedUntil) }
 
+// full reports whether this gateway's link is known to lose what it cannot carry. A wide one can be swamped and lose nothing.
+func (v *Vetoes) full() bool {
+	return v.swamped() && (v.Pacer.Slowed() || v.Pacer.Overflowing() || v.Detector.Own.Strained())
+}
+
 // Unreliable reports whether a try of this gateway's shows little, since its link is full or it is near a block.
 func (v *Vetoes) Unreliable() bool {
 	return v.swamped() || v.nearBlock()

@@ -2,6 +2,7 @@ package veto
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -35,6 +36,16 @@ func (v *Vetoes) noteWay(named wire.Pointer) *way {
 	v.across[i].Pointer, v.across[i].at = named, v.Self.Now
 	return &v.across[i]
 }
+
+// noteEnds keeps two gateways that reach each other only through this one, for as long as they go on proving that.
+func (v *Vetoes) noteEnds(near, far netip.AddrPort) {
+	ends := [2]netip.AddrPort{near, far}
+	if ends == v.ends || (v.Self.Now-v.endsAt).Abs() > 2*safety.VetoLasts {
+		v.ends, v.endsAt = ends, v.Self.Now
+	}
+}
+
+func (v *Vetoes) hasEnds() bool { return (v.Self.Now - v.endsAt).Abs() < 2*safety.TieRemembered }
 
 // Ways returns a few other gateways that reach across the ties that stand. It leaves out those known to be on the far side.
 func (v *Vetoes) Ways() (ways []wire.Pointer) {

@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // Tie says that a block has life behind it, so that nobody denies those who fell silent as it began. Releases up to 0.6.0 skip it.
 type Tie struct {
@@ -14,6 +17,8 @@ type Tie struct {
 	AgeTenths uint32
 	// Way reaches across the block. It is zero if none is named.
 	Way Pointer
+	// Far is told only to the Way. It is the address that the sender reaches through that one, and not directly.
+	Far netip.AddrPort
 }
 
 // Age is how long ago the block began.
@@ -26,4 +31,23 @@ func (m *Tie) fields(c *codec) {
 	integer(c, &m.AgeTenths, 4)
 	c.id(&m.Way.ID)
 	c.address(&m.Way.Address)
+	c.address(&m.Far)
+}
+
+// Inquest asks for direct tries of a gateway that a tie may hide. Releases up to 0.6.0 skip it.
+type Inquest struct {
+	// Answer: the sender's own tries have all failed.
+	Answer bool
+	// Hops is how many gateways have asked in turn.
+	Hops    uint8
+	Subject Pointer
+	// Silent are the ways on none of whose sides it answers, and how long ago each said so.
+	Silent []Named
+}
+
+func (m *Inquest) fields(c *codec) {
+	c.flags(&m.Answer)
+	integer(c, &m.Hops, 1)
+	c.pointer(&m.Subject)
+	c.named(&m.Silent)
 }

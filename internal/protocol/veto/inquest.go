@@ -1,0 +1,176 @@
+package veto
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	maxInquests = 24
+	// An inquest passes through inquestHops ways at most.
+	inquestHops = 3
+	// askEvery is the time between two questions about one gateway.
+	askEvery = 2 * reviewEvery
+)
+
+// inquest tells a gateway that has died from one that a tie hides. Each way tries it, and has two others do so that lie on either side of the block.
+// The tries go on while anybody asks, since it may come back on either side.
+type inquest struct {
+	wire.Pointer
+	// Another last asked about it at askedAt, and this gateway at passedAt.
+	askedAt, passedAt base.Time
+	// It has missed so many tries from here, of which the last left at triedAt.
+	tries   uint8
+	triedAt base.Time
+	// endsAt is when each of the two last said that it gets no answer.
+	endsAt [2]base.Time
+	// silent has the other ways that get none on any side, and when each last said so.
+	silent base.Notices
+}
+
+func (v *Vetoes) findInquest(id skipplus.ID) *inquest {
+	if i := slices.IndexFunc(v.inquests, func(q inquest) bool { return q.ID == id }); i >= 0 {
+		return &v.inquests[i]
+	}
+	return nil
+}
+
+// openInquest returns nil if there is no room, or the id is being tried at another address.
+func (v *Vetoes) openInquest(subject wire.Pointer) *inquest {
+	if v.findInquest(subject.ID) == nil && len(v.inquests) < maxInquests && subject.ID != v.Self.ID {
+		never := base.LongAgo
+		v.inquests = append(v.inquests, inquest{Pointer: subject, askedAt: never, passedAt: never, triedAt: never, endsAt: [2]base.Time{never, never}})
+	}
+	if q := v.findInquest(subject.ID); q != nil && q.Pointer == subject {
+		return q
+	}
+	return nil
+}
+
+// Inquire asks the ways about a lost gateway. It may be called as often as the answer is wanted.
+func (v *Vetoes) Inquire(subject wire.Pointer) {
+	if q := v.openInquest(subject); q != nil {
+		if v.isWay() {
+			q.askedAt = v.Self.Now
+		}
+		v.passInquest(q, 0)
+	}
+}
+
+func (v *Vetoes) isWay() bool {
+	return slices.ContainsFunc(v.across, func(w way) bool { return w.ID == v.Self.ID })
+}
+
+// Unreached reports whether every way has just said that a gateway answers on none of its sides.
+func (v *Vetoes) Unreached(id skipplus.ID) bool {
+	q := v.findInquest(id)
+	if q == nil || len(v.across) == 0 || !v.Tied() {
+		return false
+	}
+	silent := v.silentWays(q)
+	return !slices.ContainsFunc(v.across, func(w way) bool {
+		return !slices.ContainsFunc(silent, func(named wire.Named) bool { return named.ID == w.ID })
+	})
+}
+
+// silentWays dates the findings that are new enough.
+func (v *Vetoes) silentWays(q *inquest) (silent []wire.Named) {
+	note := func(id skipplus.ID, at base.Time) {
+		if ago := v.Self.Now - at; ago >= 0 && ago < safety.FindingLasts {
+			silent = append(silent, wire.Named{ID: id, Ago: wire.SpanOf(ago)})
+		}
+	}
+	for id, at := range q.silent.All() {
+		note(id, at)
+	}
+	switch {
+	case !v.triedInVain(q):
+	case v.hasEnds():
+		note(v.Self.ID, min(q.endsAt[0], q.endsAt[1]))
+	case len(silent) > 0:
+		note(v.Self.ID, v.Self.Now-silent[0].Ago.Duration()) // it has only passed on another way's word, so that one speaks for the far side
+	}
+	return silent
+}
+
+func (v *Vetoes) triedInVain(q *inquest) bool {
+	return q.tries > safety.InquestTries && (v.Self.Now-q.triedAt).Abs() < safety.FindingLasts
+}
+
+func (v *Vetoes) passInquest(q *inquest, hops uint8) {
+	if hops >= inquestHops || (v.Self.Now-q.passedAt).Abs() < askEvery {
+		return
+	}
+	q.passedAt = v.Self.Now
+	for _, w := range v.across {
+		if w.ID != v.Self.ID && !v.Port.Relays(w.Address) {
+			v.Pacer.Post(pacer.Notices, w.Address, &wire.Inquest{Subject: q.Pointer, Hops: hops + 1})
+		}
+	}
+	if v.hasEnds() {
+		for _, end := range v.ends {
+			v.Pacer.Post(pacer.Notices, end, &wire.Inquest{Subject: q.Pointer, Hops: inquestHops})
+		}
+	}
+	v.Self.RepairSoon()
+}
+
+// OnInquest takes in a question, or the answer of one whose own tries have all failed.
+func (v *Vetoes) OnInquest(from *session.Sender, m *wire.Inquest) {
+	q := v.openInquest(m.Subject)
+	switch {
+	case q == nil:
+	case m.Answer:
+		v.takeFindings(q, from.Address, v.transit(from.ID), m.Silent)
+	case !v.full():
+		q.askedAt = v.Self.Now
+		if v.passInquest(q, m.Hops); v.triedInVain(q) {
+			v.Pacer.Post(pacer.Notices, from.Address, &wire.Inquest{Subject: q.Pointer, Answer: true, Silent: v.silentWays(q)})
+		}
+	}
+}
+
+func (v *Vetoes) takeFindings(q *inquest, from netip.AddrPort, transit base.Time, silent []wire.Named) {
+	if i := slices.Index(v.ends[:], from); i >= 0 {
+		q.endsAt[i] = v.Self.Now - transit
+	}
+	for _, named := range silent {
+		if named.ID != v.Self.ID {
+			q.silent.Renew(named.ID, v.Self.Now-transit-named.Ago.Duration(), 2*maxWays)
+		}
+	}
+}
+
+// reviewInquests sends the tries that are due. One counts only if this gateway's link works, and has room.
+func (v *Vetoes) reviewInquests() {
+	now := v.Self.Now
+	v.inquests = slices.DeleteFunc(v.inquests, func(q inquest) bool { return (now - max(q.askedAt, q.passedAt)).Abs() > 2*safety.LongestVeto })
+	for i := range v.inquests {
+		q, gap := &v.inquests[i], safety.InquestGap
+		if q.tries > safety.InquestTries {
+			gap = roundGap
+		}
+		if q.askedAt == base.LongAgo || v.full() || !v.Pacer.MaySend(min(q.triedAt, now)+gap, pacer.Echoes) {
+			continue
+		}
+		if q.triedAt = now; v.Detector.Own.LinkWorkedSince(now - safety.LongestSilence) {
+			q.tries = min(q.tries, safety.InquestTries) + 1
+		} else if len(v.Table.Neighbors) > 0 {
+			v.Detector.Probe(v.Table.Quickest())
+		}
+		v.sendDirectly(q.Address, &wire.Query{To: q.Pointer, Subject: q.ID, Way: wire.Last})
+		v.Self.RepairBy(now + gap)
+	}
+}
+
+// EndInquest follows any word from a gateway.
+func (v *Vetoes) EndInquest(id skipplus.ID) {
+	v.inquests = slices.DeleteFunc(v.inquests, func(q inquest) bool { return q.ID == id })
+}
