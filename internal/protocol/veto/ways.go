@@ -47,6 +47,9 @@ func (v *Vetoes) noteEnds(near, far netip.AddrPort) {
 
 func (v *Vetoes) hasEnds() bool { return (v.Self.Now - v.endsAt).Abs() < 2*safety.TieRemembered }
 
+// ManyWays reports whether more reach across than are kept.
+func (v *Vetoes) ManyWays() bool { return len(v.across) >= maxWays }
+
 // Ways returns a few other gateways that reach across the ties that stand. It leaves out those known to be on the far side.
 func (v *Vetoes) Ways() (ways []wire.Pointer) {
 	if !v.Tied() {
