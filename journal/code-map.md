@@ -32,7 +32,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `merge` | Word of another fleet that has just been met |
 | `join` | Acknowledgement, the founding of a fleet, and word of silent seeds |
 | `tenure` | The rule for not-found, and the place that it starts from |
-| `veto` | Vetoes by name, on gateways that some hear and others do not |
+| `veto` | Vetoes by name, on gateways that some hear and others do not; ties, and their inquests |
 | `roster` | The fleet's ids: bulletins, gossip, pulls, and the outward build of a new fleet's |
 | `register` | Tables that every gateway has a copy of: the retirements |
 | `proof` | Signatures on what leaves the port, and messages that wait for one |

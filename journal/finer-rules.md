@@ -60,7 +60,11 @@ Vetoes rest on complaints, which end once repair has settled. A *tie* rests on w
 
 A single blocked gateway has the first two as well, so they count only where they meet a second gateway's. The word then spreads among bridges and those who lost a neighbor in that event, and rides on their Syncs. It holds for 5 s at first, and later for 15 s.
 
-While it stands, those losses are not denied, and no range grows. A gateway that has started since then, or has forgotten its losses, denies only those that it has held itself.
+While it stands, those losses are not denied, and no range grows. A gateway that has started since then, or has forgotten its losses, denies only those that it has held itself, and ids that the roster lacks.
+
+The word names the *ways* that carried the proof. A keeper asks them to search for a gateway that gives no answer, and after 10 s to hold an *inquest*. Each way tries the last address, and has two gateways on either side do so. The id may be denied while every way has just said that all those tries fail.
+
+Until there can be proof, several losses at once are held: for 1.5 s and two round trips of a slow gateway beside them, for 5 s after any word from across, and for 15 s beside a tie.
 
 Beside release 0.5.0, which knows no vetoes, a bridge also tells of a *wall*. That holds up all denials within three hops or more, until 10 s after the last word of it.
 

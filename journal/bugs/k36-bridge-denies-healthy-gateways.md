@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open. [Fresh runs](../large-searches.md) of `walls` rarely deny. A wall that grows can (101000451), and so can two saved cases. Behind a slow bridge, those that it does not hold are denied in most walls.
+Status: open. [Fresh runs](../large-searches.md) of `walls` rarely deny. Since [ties](r129-tied-district-is-denied.md), what is left is a block's first seconds, among poor links or small budgets: [the replays](../ties.md) have the rates.
 
 **Found by** a model checking the recorded history of real agents.
 

@@ -42,5 +42,7 @@ About four more probes for each lost try, which on a field link is one try in 50
 A longer wait for a suspect whose tries the judge has lately lost [gained little, and slowed every storm](../allowance.md#arp). A steady machine has no such failure at its own end, and speaks up after two lost tries.
 Samples beside gateways that lack CPU had a good link warn of loss.
 
+Nothing more has been tried since 0.6.0, for lack of time.
+
 ## Test
 `detector/onset_test.go`. `TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied` and `TestALinkThatLosesItsRouterSoonAfterLossBeganGetsNobodyDenied` are expected to fail.

@@ -16,6 +16,17 @@ In three simulated runs of 90 gateways, four died 12 s into a block. Of the six 
 Of the six beside it, four took 9.3 to 15.7 s, and two were not denied within 16 s. Before the bridge vouched for the untried, other runs took 3.1 to 9.3 s and 3.4 to 17.6 s. So that fix of a wrong answer has a cost here.
 Beside 0.5.0 it is all as before. These times are from before [pleas](../pleas.md), and were not measured again. A swamped bridge now vouches for up to 10 s of silence, so they have likely grown.
 
+**Inquests.** [Ties](r129-tied-district-is-denied.md) made the first row certain. So a keeper now asks every way across to have such a gateway tried on both sides, and denies it while all of them get no answer.
+Lookups of two that died as the block began, sent after its first 30 s, in simulated fleets of 36:
+
+| Refused | 0.6.0 | Ties alone | With inquests |
+|---|---|---|---|
+| One pair | 112 of about 600 | 591 of about 600 | 2 of about 165 |
+| One bridge inside | 56 of about 600 | 591 of about 600 | 11 of about 215 |
+
+An inquest begins 10 s after the loss, so that the ways across a second block are known, and takes 5 s. Requests of the first seconds still give up. A way on a full narrow link holds none.
+Asking the far side's tenure instead lost in a prototype, which denied the living 2,429 times at 300 gateways.
+
 **Not tried.** Shorter trials through a relay.
 
-**Test.** `TestAVetoHoldsUpOnlyTheGatewayThatItNames` and `TestABridgesVetoCoversTheHoleThatItReachesInto` cover what is fixed. The rest has none.
+**Test.** `TestThoseThatDiedAsABlockBeganAreDenied` and `TestNobodyInTwoTiedDistrictsIsDenied`. `TestADeathAsABlockBeginsIsDeniedInTime` is expected to fail.

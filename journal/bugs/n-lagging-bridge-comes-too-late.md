@@ -22,4 +22,7 @@ The last row was measured with any grave shortage counting, which put off verdic
 In two, the trial took its 4.3 s and no word came. The bridge sends 24 datagrams of repair in a turn, however long ago its last was, and about 30 gateways wait for it.
 Nobody lodges a veto where lag explains the silence, since vetoes would make more lag.
 
+**Since then.** A starved bridge lodges a veto at once for a neighbor that it hears while three prompt gateways accuse it, and the blocked gateway keeps asking for one. Of 44 runs, 11 deny in place of 16, with 647 denials in place of 1,490.
+Some of what is left lasts for 20 s, and was not traced.
+
 **Test.** `TestABridgeThatLagsGetsNobodyDenied` is expected to fail.

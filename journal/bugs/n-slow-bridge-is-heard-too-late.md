@@ -1,6 +1,6 @@
-# As a block begins, gateways behind a slow bridge are denied for seconds
+# As a block begins, gateways behind a slow bridge were denied for seconds
 
-Status: open.
+Status: fixed. A slow [pair](n-weak-pair-is-proved-too-late.md) is not.
 
 **Found by** a model's [independent check](../last-check-0.6.md) on real agents.
 
@@ -13,18 +13,15 @@ From 2.7 to 5.5 s after the block begins, each side denies running gateways of t
 | Real agents, 0.8 s | 0 of 10 |
 | The simulator, 1.5 s | 7 of 8, with 113 denials in 960 lookups |
 
-**Is it a breach of P8?** In those real runs, no denied gateway was a SKIP+ neighbor of the bridge. The lab's checker excuses that (`walledOff`), since no neighbor of the target reaches both it and the origin. So the searches for [K36](k36-bridge-denies-healthy-gateways.md) do not count it.
-But P8 says only "while one neighbor reaches it", and the target's neighbors in the district do. The fleet stays connected, and the same gateways are found a few seconds later. A reader of the promise would not expect the denial.
+**Cause.** The bridge's word needs two of its round trips, and the verdicts came after 2.3 s. 0.5.0 had every trial wait for any slow gateway within two hops (`Ways.Detour`). 0.6.0 kept that only beside 0.5.0, and in fleets with few neighbors. That was read, and not bisected.
 
-**Cause.** It has not been traced. A bridge [testifies](../pleas.md) only for its own neighbors, and on such a link a plea and its answer take most of the time of a verdict.
+**Fix.** A gateway that misses several, of which one has a slow neighbor, tells all who have lost somebody. Each of those losses is then held for 1.5 s and two such round trips from its own first missed try. Word from across that has yet to be proved holds them for 5 s.
+Single deaths do not pay, and nor does a plain storm on field links. [The lasting form](r129-tied-district-is-denied.md) had another cause.
 
-**It can last.** Two other shapes denied the living, with no mark, for half a minute or more. Neither has been traced, and the test below covers neither.
+With a bridge at 2 s, all of 22 simulated fleets denied, and now none of 11 does, nor at 3 s. Five fresh seeds on real agents denied nobody.
 
-| Shape | Denials in answers |
-|---|---|
-| 12 of 48 behind a bridge of 64 kbit/s in another district, blocked both ways | About 970, from the start of a block of 38 s to its end. No target was the bridge's neighbor |
-| 12 of 36, tied to the rest by one pair on healthy links, for 60 s | 200 and 264 on 75385b86, and 122 on 5aeb6939. One run of 0.5.0 had none, but gave up 285 requests against 119. Another seed had none on 5aeb6939 |
+**Cost.** Several deaths beside a round trip of 2 s are denied after 5.5 s at the earliest, and beside one of 3 s after 7.5 s.
 
-**Tried.** [Two cures](../large-searches.md) for the short form held answers about the dead for about 11 s. None was tried for the lasting form.
+**Tried in vain.** [Two earlier cures](../large-searches.md) held answers about the dead for about 11 s.
 
-**Test.** `TestNobodyBehindASlowBridgeIsDeniedAsTheBlockBegins` in protocol/search is expected to fail.
+**Test.** `TestNobodyBehindASlowBridgeIsDeniedAsTheBlockBegins` and `TestNobodyInATiedDistrictIsDenied`.

@@ -324,6 +324,11 @@ func TestP8HoldsWhileANeighborReachesABlockedGateway(t *testing.T) {
 		{"it is blocked from the origin", "P8", func(h *history) { h.block(5*sec, []int{16}, []int{20}); miss(h) }},
 		{"it is blocked from its neighbors", "P8", func(h *history) { h.block(5*sec, []int{16}, neighborsOf(16)); miss(h) }},
 		{"it is blocked from all but one neighbor", "P8", func(h *history) { h.block(5*sec, []int{16}, allBut(15, 16)); miss(h) }},
+		{"one pair of others ties its district", "P8", func(h *history) {
+			h.block(5*sec, span(13, 18), allBut(span(12, 18)...))
+			h.block(5*sec, []int{12}, allBut(span(11, 18)...))
+			miss(h)
+		}},
 		{"that neighbor was down when the block began", "", func(h *history) {
 			h.on(4*sec, scenario.OpStop, 15)
 			h.block(5*sec, []int{16}, allBut(15, 16))

@@ -1,0 +1,35 @@
+# A wide fade before a cut has the dead refused
+
+Status: open. The refusals no longer last, and the seeds that were played keep every promise. But 1 to 4% of a storm's requests still give up, against almost none with no fade.
+
+## Found by
+A model testing storms, in the simulator and on 400 real processes (row 148).
+
+## How it showed
+A district lost its power, a quarter of the feeders faded for 1.2 s, and a third of the districts was then cut off. At 1,000 gateways, 1,400 to 2,800 of 16,000 requests gave up, until the run ended.
+
+## Cause
+One hearing between the fade and the cut proved a block. Vetoes then lost their dates when they were lodged and while they were queued, and so renewed one another.
+
+## Fix
+A veto keeps its true age. A crossing opens holes only for 3 s beyond its last first-hand word, plus twice the time for which such word has come. A bridge says that it sees a wall only while it still hears the accused. A narrow gateway's silence strands nobody but its accuser.
+
+| Gave up, seeds 1 to 3 | |
+|---|---|
+| 0.6.0, by the tester's report | 2,818, 1,373, 2,604 |
+| True ages, by that report | 381, 279, 328 |
+| and ties, for which a stranded gateway's word counts | 1,169, 2,102, 1,112 |
+| **and the shorter proofs** | 262, 153, 565 |
+| and a gateway's own stranding ends as early | 249, 153, 351 |
+
+## Cost
+None was seen: see [the scoreboard](../ties.md).
+
+## Tried in vain
+The last row. It fails `TestWordFromAcrossACutHoldsLongerAsTheCutAges`, which guards against a denial behind a full bridge, so the right answer won.
+
+## What is left
+Swamped radios still testify on another's proof, so holes can stand for about 12 s, and one seed had a false tie.
+
+## Test
+`veto/age_test.go` and `veto/date_test.go`. `TestAFadeBeforeACutGetsNothingRefused` may fail for requests of the first 15 s.
