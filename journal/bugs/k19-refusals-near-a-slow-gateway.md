@@ -22,3 +22,6 @@ Status: open. Four causes are fixed.
 **Not tried.** The one acknowledged gateway could deny an id that its own roster lacks. But one roster may be behind, which is why a range needs two.
 
 **Test.** `TestNoCopiesOnABusyLossyLinkThatWasNeverMeasured`. `TestNothingIsRefusedForLongNearASlowGateway` is expected to fail.
+
+**A word that had come.** In seed 18 of `--vary links`, a range of one id ran out of time a second after that gateway had answered another request at the same origin. Such late words are now shared.
+That seed passes, but its script refuses as often as before, in 14 to 18 replays of 200, mostly lookups of absent ids.

@@ -29,7 +29,7 @@ None was seen: see [the scoreboard](../ties.md).
 The last row. It fails `TestWordFromAcrossACutHoldsLongerAsTheCutAges`, which guards against a denial behind a full bridge, so the right answer won.
 
 ## What is left
-Swamped radios still testify on another's proof, so holes can stand for about 12 s, and one seed had a false tie.
+Swamped radios still testify on another's proof, so holes can stand for about 12 s, and one seed had a false tie. A gateway that was falsely stranded refuses the dead for up to 25 s.
 
 ## Test
-`veto/age_test.go` and `veto/date_test.go`. `TestAFadeBeforeACutGetsNothingRefused` may fail for requests of the first 15 s.
+`veto/age_test.go` and `veto/date_test.go`. `TestAFadeBeforeACutGetsNothingRefused` may fail for requests of the first 30 s.

@@ -37,7 +37,8 @@ const (
 	// InquestAfter is how old its loss must be. By then the ways across any other block of the same moment are known too.
 	InquestAfter = 2 * VetoLasts
 	// InquestTries, InquestGap apart, outlast the longest round trip by more tries than 30% loss takes.
-	InquestTries, InquestGap = 24, 200 * time.Millisecond
+	InquestTries = 24
+	InquestGap   = 200 * time.Millisecond
 	// FindingLasts is how long their failure counts. A gateway that starts again takes longer to be acknowledged.
 	FindingLasts = repair
 )

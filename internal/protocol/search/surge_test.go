@@ -17,7 +17,7 @@ import (
 // A district loses its power, a quarter of the feeders fade, and two districts are then cut off.
 func TestAFadeBeforeACutGetsNothingRefused(t *testing.T) {
 	t.Parallel()
-	const size, feeder, district, vetoesEnd = 300, 10, 50, 15 * time.Second
+	const size, feeder, district, askedFor = 300, 10, 50, calmAfter + 5*time.Second
 	world, random := sim.NewWorld(sim.Settings{Seed: 1}), rand.New(rand.NewPCG(1, 0))
 	for i := range size {
 		profile := sim.FieldLink
@@ -40,7 +40,7 @@ func TestAFadeBeforeACutGetsNothingRefused(t *testing.T) {
 		n.PowerCut()
 	}
 	var calls []*sim.Call
-	for at := time.Duration(0); at < 2*vetoesEnd; at += 10 * time.Millisecond {
+	for at := time.Duration(0); at < askedFor; at += 10 * time.Millisecond {
 		target := nodes[random.IntN(size)]
 		call := sim.LookupCall(target.ID())
 		call.Timeout = 10 * time.Second
@@ -54,14 +54,14 @@ func TestAFadeBeforeACutGetsNothingRefused(t *testing.T) {
 	endFade()
 	world.RunFor(1100 * time.Millisecond)
 	world.Partition(nodes[3*district : 5*district])
-	world.RunTo(began + 3*vetoesEnd)
+	world.RunTo(began + askedFor + 11*time.Second)
 
 	var shown error
 	for _, call := range calls {
 		if call.Answer.Outcome == search.NotFound {
 			continue
 		}
-		if shown = fmt.Errorf("a lookup of the dead after %v is %v", call.Began-began, call.Answer.Outcome); call.Answer.Outcome != search.Retry || call.Began > began+vetoesEnd {
+		if shown = fmt.Errorf("a lookup of the dead after %v is %v", call.Began-began, call.Answer.Outcome); call.Answer.Outcome != search.Retry || call.Began > began+calmAfter {
 			t.Fatal(shown)
 		}
 	}
