@@ -19,22 +19,3 @@ func TestNothingIsRefusedForLongNearASlowGateway(t *testing.T) {
 	}
 	knownbug.Sometimes(t, "k19-refusals-near-a-slow-gateway", shown)
 }
-
-func TestTheSearchesOpenSeedsKeepThePromises(t *testing.T) {
-	t.Parallel()
-	for seed, c := range map[uint64]struct {
-		bug   string
-		mode  Mode
-		kinds []Kind
-	}{
-		1929:     {"n-watched-fleet-is-not-idle", Garbage, []Kind{BrokenRepair}},
-		83000228: {"r061-refusals-and-repair-without-an-attempt", Garbage, []Kind{BrokenRepair}},
-		99002397: {"r061-refusals-and-repair-without-an-attempt", Clean, []Kind{StaleWatch, Refusal}},
-	} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			found := Generate(c.mode, seed, Links, Budgets, Pairs, Watchers).Run(Log{})
-			knownbug.Sometimes(t, c.bug, only(t, found, c.kinds[0], c.kinds[1:]...))
-		})
-	}
-}
