@@ -34,12 +34,13 @@ func (g *Gateway) Records(ctx context.Context, r Range, limit int, tags ...strin
 		return true
 	})
 	for left := cmp.Or(limit, DefaultLimit); left > 0; left, ctx = left-DefaultLimit, goingOn {
-		next, err := l.page(ctx, r, min(left, DefaultLimit))
+		size := min(left, DefaultLimit)
+		next, err := l.page(ctx, r, size)
 		if reached := cmp.Or(l.firstUndescribed(), page.Next); reached != nil && errors.As(err, new(*RetryError)) {
 			next, left, err = reached, 0, nil
 		}
 		page.Next, page.Partitioned = next, l.caveats.Partitioned
-		if addRecords(&page, lines, tags, min(left, DefaultLimit)); next == nil {
+		if addRecords(&page, lines, tags, size); next == nil {
 			return page, err
 		}
 		r.From = *next

@@ -277,7 +277,10 @@ Some came from the fixes above, and were in no release.
 | [A gateway that returned and died beyond a cut kept its old date](r008-return-beyond-a-cut.md) | fixed |
 | [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | open |
 | [A new site that lacks its fleet can deny it with no mark](r023-site-without-its-fleet-is-unmarked.md) | open |
+| [A size that garbage had swelled outlasted a restart](r024-early-garbage-outlasts-a-restart.md) | fixed |
 | [A small fleet stayed marked for a day after a merge without its old tie](r024-merged-small-fleet-stays-marked.md) | fixed |
+| [`silent_ms` counted from the start of a block](r025-silence-counted-from-a-block.md) | fixed |
+| [A synced watch could miss a conflict](r026-synced-watch-misses-a-conflict.md) | fixed |
 | [The audit exited 0 over a dead gateway that a remark named](r032-audit-passes-a-mentioned-id.md) | fixed |
 | [With a fleet key, a member could retire a running gateway for good](r034-last-version-with-a-fleet-key.md) | fixed |
 | [Old copies and lost disks miss revocations](r040-old-copies-miss-revocations.md) | open |
@@ -289,6 +292,10 @@ Some came from the fixes above, and were in no release.
 | [Garbage among slow links and small budgets can outlast the bound on repair](r061-repair-misses-its-bound.md) | open |
 | [On a random mix of links, ranges are refused for over 10 s](r063-ranges-on-long-paths.md) | open |
 | [A watch can stay stale or marked after 30 calm seconds](r068-watch-stays-stale.md) | open |
+| [A blocked gateway is denied when its only way crashes](r078-only-way-crashes.md) | impossible |
+| [A spare from a bench with another key or authority brought its ids and retirements](r080-bench-with-another-key.md) | fixed |
+| [A gateway can be found at an address that works only at its own site](r083-address-that-works-only-at-its-site.md) | open |
+| [A lone gateway behind NAT is found at its router's address](r084-lone-gateway-behind-nat.md) | impossible |
 | [Strangers can crowd newcomers out of the key exchange](r092-strangers-crowd-out-newcomers.md) | open |
 | [The proofs of 60,000 gateways took up to 28 MB](r093-proofs-of-a-whole-fleet.md) | fixed |
 | [Of two decisions that crossed, the earlier stood, or neither](r104-decisions-that-cross.md) | fixed |
@@ -336,6 +343,7 @@ Some came from the fixes above, and were in no release.
 | [With certificates, unplugging a twin had the survivor's feeder refused for 27 s](n-dead-twin-holds-up-the-survivor.md) | fixed |
 | [Bits that decayed in an open history left its events wrong](n-decayed-history-is-never-restated.md) | fixed |
 | [A denial gave the address from before a move as the last](n-denial-gives-an-old-address.md) | fixed |
+| [A dual-stack gateway stayed at the address of an IP version that had failed](n-found-at-a-dead-ip-version.md) | fixed |
 | [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | open |
 | [A slow disk forgot every revocation](n-late-disk-forgets-revocations.md) | fixed |
 | [A start on slow disks forgot the dark for good](n-late-disk-forgets-the-dark.md) | fixed |
@@ -344,6 +352,7 @@ Some came from the fixes above, and were in no release.
 | [With a utility's own CA, a slow gateway jammed as it joined](n-long-chains-jam-a-slow-gateway.md) | fixed |
 | [One range with profiles crashed a feeder's agents on IPv6](n-long-profiles-crash-ipv6-agents.md) | fixed |
 | [A new watch of a dark feeder was synced without a gateway that had returned](n-new-watch-of-a-dark-feeder-asks-nobody.md) | fixed |
+| [With certificates, an old watch called clean stops silent](n-old-watch-calls-goodbyes-silent.md) | fixed |
 | [Traces and the bounds in replies named ids beyond a token's prefix](n-prefix-token-sees-other-ids.md) | fixed |
 | [Lists took no account of retirements that were still to be fetched](n-retired-list-before-the-fetch.md) | fixed |
 | [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | open |

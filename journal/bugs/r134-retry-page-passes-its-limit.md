@@ -18,7 +18,7 @@ The page counts its gateways.
 None.
 
 ## Tried in vain
-Nothing.
+The first form took the limit from a count that a page which ends early had just set to zero. Such pages were `complete` and empty, so `range --profile` on 64 kbit/s listed 3 of 72. A model testing this fix found that, and it was in no release.
 
 ## Test
-`TestARefusedPageOfRecordsKeepsToItsLimit`.
+`TestARefusedPageOfRecordsKeepsToItsLimit` and `TestPagesThatEndEarlyOnANarrowLinkLoseNobody`.
