@@ -263,7 +263,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway whose only way is a neighbor short of CPU is denied](n-lagging-bridge-comes-too-late.md) | open |
 | [A denial counted the silence from an earlier death](n-silence-counted-from-an-earlier-death.md) | fixed |
 | [Gateways that had missed a key were denied, or stayed out, after their return](n-return-after-a-missed-key.md) | fixed |
-| [As a block begins, gateways behind a slow bridge are denied for seconds](n-slow-bridge-is-heard-too-late.md) | open |
+| [As a block begins, gateways behind a slow bridge are denied for seconds](n-slow-bridge-is-heard-too-late.md) | fixed |
 
 ## Found in release 0.6.0
 
@@ -321,6 +321,7 @@ Some came from the fixes above, and were in no release.
 | [A rollback by the manual opened a guarded API, or left the gateway down](r126-rollback-opens-the-api.md) | fixed |
 | [With `--gateways`, private keys that all could read gave no warning](r127-sites-keys-give-no-warning.md) | fixed |
 | [A TLS chain that was cut short replaced the good one](r128-tls-chain-cut-short.md) | fixed |
+| [A district that one pair or one bridge ties to the fleet was denied for as long as the block lasted](r129-tied-district-is-denied.md) | fixed |
 | [With six or more sites heard one way, the fleet denied them with no mark](r130-many-heard-sites-denied-unmarked.md) | fixed |
 | [A watch, a full last page and the outage list left out a heard site with no mark](r131-heard-site-left-out-unmarked.md) | fixed |
 | [Two quick restarts at new addresses gave a false conflict](r132-two-quick-moves-give-a-conflict.md) | fixed |
@@ -333,6 +334,7 @@ Some came from the fixes above, and were in no release.
 | [`--gateways` repeated for each row what belongs to the agent](r145-site-repeats-what-is-the-agents.md) | fixed |
 | [`enroll` could not go on after a full disk, and asked for a flag that it lacked](r146-half-written-credentials.md) | fixed |
 | [A wide inventory took the agent to 88 MiB](r147-wide-inventory.md) | fixed |
+| [A wide fade before a cut has the dead refused](r148-fade-before-a-cut-feigns-a-bridge.md) | open |
 | [A crowd of new gateways jammed its seeds](r149-crowd-jams-the-key-exchange.md) | fixed |
 | [After a missed key, a heal waited for further knocks](r151-heal-waits-after-a-missed-key.md) | fixed |
 | [Revocations in a row keep the stolen group key in use](r152-revocations-in-a-row-keep-the-key.md) | open |
@@ -355,4 +357,6 @@ Some came from the fixes above, and were in no release.
 | [With certificates, an old watch called clean stops silent](n-old-watch-calls-goodbyes-silent.md) | fixed |
 | [Traces and the bounds in replies named ids beyond a token's prefix](n-prefix-token-sees-other-ids.md) | fixed |
 | [Lists took no account of retirements that were still to be fetched](n-retired-list-before-the-fetch.md) | fixed |
+| [After a rollout beside a tie, a dead gateway is refused](n-rollout-beside-a-tie-refuses-the-dead.md) | open |
 | [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | open |
+| [As a block begins, gateways behind a slow or narrow pair are denied for seconds](n-weak-pair-is-proved-too-late.md) | open |
