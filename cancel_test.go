@@ -48,3 +48,27 @@ func TestARequestThatIsCanceledLeavesNothingUnderWay(t *testing.T) {
 		})
 	}
 }
+
+func TestAStartedLookupIsAnsweredUnlessItIsCanceled(t *testing.T) {
+	t.Parallel()
+	type answer struct {
+		id  fernmoor.ID
+		err error
+	}
+	answers := make(chan answer, 1)
+	done := func(found fernmoor.Found, err error) { answers <- answer{found.Gateway.ID, err} }
+	member := (*fernmoor.Gateway)(nodetest.Fleet(t, 2, node.Config{})[1])
+	member.StartLookup(0x10, time.Minute, done)
+	if got := <-answers; got.id != 0x10 || got.err != nil {
+		t.Errorf("a member got %+v", got)
+	}
+	alone := start(t, fernmoor.Config{ID: 1})
+	alone.StartLookup(7, time.Millisecond, done)
+	if got := <-answers; !errors.As(got.err, new(*fernmoor.RetryError)) {
+		t.Errorf("a lone gateway got %+v", got)
+	}
+	alone.StartLookup(7, time.Minute, done)()
+	if err := alone.Close(); err != nil || len(answers) > 0 {
+		t.Errorf("a canceled lookup got %d answers, %v", len(answers), err)
+	}
+}

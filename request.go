@@ -30,6 +30,16 @@ func (g *Gateway) Lookup(ctx context.Context, id ID) (Found, error) { return g.l
 // Trace is like [Gateway.Lookup], and also fills in [Found.Path].
 func (g *Gateway) Trace(ctx context.Context, id ID) (Found, error) { return g.lookup(ctx, id, true) }
 
+// StartLookup is [Gateway.Lookup] with no goroutine that waits. A timeout of zero is [DefaultTimeout]. It calls done once,
+// perhaps before it returns, unless cancel has returned first. Done must be quick, and must call neither the gateway nor cancel.
+func (g *Gateway) StartLookup(id ID, timeout time.Duration, done func(Found, error)) (cancel func()) {
+	tag := g.node().Lookup(search.LookupRequest{ID: id, Timeout: withMargin(cmp.Or(timeout, DefaultTimeout))}, func(answer search.Answer) {
+		found := foundOf(answer)
+		done(found, cmp.Or(errorOf(answer), found.Contested()))
+	})
+	return func() { g.node().Cancel(tag) }
+}
+
 func (g *Gateway) lookup(ctx context.Context, id ID, trace bool) (Found, error) {
 	answer, err := g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
 		return g.node().Lookup(search.LookupRequest{ID: id, Timeout: timeout, Trace: trace}, done)
@@ -142,6 +152,10 @@ func timeoutOf(ctx context.Context) time.Duration {
 	if !ok {
 		return DefaultTimeout
 	}
-	left := max(time.Until(end), time.Microsecond)
+	return withMargin(time.Until(end))
+}
+
+func withMargin(left time.Duration) time.Duration {
+	left = max(left, time.Microsecond)
 	return min(left-min(answerMargin, left/10), MaxTimeout)
 }

@@ -54,6 +54,8 @@ func ForAbsent(typed ...string) Advice {
 // Event is an event of a watch, with any advice.
 type Event struct {
 	fernmoor.Event
+	// Witnessed comes with a down, and is false if that has After.
+	Witnessed *bool `json:"witnessed,omitempty"`
 	Advice
 }
 
@@ -65,6 +67,9 @@ func Advised(typed ...[]string) func(fernmoor.Event) Event {
 	}
 	return func(event fernmoor.Event) Event {
 		advised := Event{Event: event}
+		if event.Kind == fernmoor.EventDown {
+			advised.Witnessed = new(event.After.IsZero())
+		}
 		if event.Kind == fernmoor.EventSynced {
 			advised.Advice = advice
 		}
