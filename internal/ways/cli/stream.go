@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -13,9 +14,16 @@ import (
 
 // stream prints each line as it comes, and then the verdict.
 func (f *rangeFlags) stream(cmd *cobra.Command, agent *client.Client, typed []string, r fernmoor.Range) (err error) {
+	ctx := cmd.Context()
+	// The default is too short for a whole fleet, so it bounds only a time with no progress.
+	if cmd.Flags().Changed("timeout") {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+	}
 	var line fernmoor.Line
 	empty := true
-	for line, err = range agent.Stream(cmd.Context(), fernmoor.StreamRequest{Range: r, Profiles: f.profiles, Tags: f.tags}) {
+	for line, err = range agent.Stream(ctx, fernmoor.StreamRequest{Range: r, Profiles: f.profiles, Tags: f.tags}) {
 		if err != nil || line.State == fernmoor.StateComplete {
 			break
 		}

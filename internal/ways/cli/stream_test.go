@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/api"
@@ -28,5 +32,25 @@ func TestAStreamEndsWithItsVerdict(t *testing.T) {
 		if code, output := askAgent(t, server.URL, "range --stream "+test.command); code != test.code || !strings.Contains(output, test.want) || strings.Count(output, "10.0.0.3") > 1 {
 			t.Errorf("%s: got %d, %s", test.command, code, output)
 		}
+	}
+}
+
+func TestAGivenTimeoutCoversAWholeStream(t *testing.T) {
+	const steps, stepTakes = 20, 100 * time.Millisecond
+	var taken atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(stepTakes)
+		id := taken.Add(1)
+		w.Header().Set("Content-Type", "application/x-ndjson")
+		fmt.Fprintf(w, `{"state":"up","gateway":{"id":"%016x","address":"10.0.0.1:7470"}}`+"\n", id)
+		if id < steps {
+			fmt.Fprintf(w, `{"status":"retry","reason":"slow","next":"%016x"}`+"\n", id+1)
+		} else {
+			fmt.Fprintln(w, `{"status":"complete"}`)
+		}
+	}))
+	defer server.Close()
+	if code, output := askAgent(t, server.URL, "range --stream 0/0 --timeout 500ms"); code != exitRetry || taken.Load() >= steps {
+		t.Errorf("after %d steps got %d, %s", taken.Load(), code, output)
 	}
 }
