@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// ErrCursorGone says that a history cannot go on from a cursor without skipping events: the cursor is too old, from
-// before a restore, or of another agent. The reader must forget what it has added up, and start again with no cursor.
+// ErrCursorGone says that a history cannot go on from a cursor without skipping events: the cursor is too old, was
+// lost in a restore, or is another agent's. The reader must forget what it has added up, and start again with no cursor.
 var ErrCursorGone = errors.New("the history cannot go on from this cursor")
 
 // The kinds that only a history has. It also has [EventDown] and [EventUp].

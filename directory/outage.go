@@ -2,7 +2,8 @@ package directory
 
 import "time"
 
-// NoticeWithin is how long a watch may go on vouching for the dead, after its own link has failed, or before it knows that it is cut off.
+// NoticeWithin is the margin that dates allow for a watch to notice a death, or that it is cut off together with others.
+// A watch whose own link fails turns stale within 4 s.
 const NoticeWithin = 30 * time.Second
 
 // Outage is what the watches of a gateway have seen go dark. It outlives them and, with a data folder, a restart.

@@ -49,7 +49,7 @@ type Neighbor struct {
 }
 
 // Reach counts the gateways that one can reach, itself included. Beyond a few dozen the
-// figures are estimates, mostly within a quarter. Under half of Before is the warning partitioned.
+// figures are estimates, mostly within a fifth. Under half of Before is the warning partitioned.
 type Reach struct {
 	Now int `json:"now"`
 	// Before is the most that it has reached in its last day of running, or the size that it was told to expect.

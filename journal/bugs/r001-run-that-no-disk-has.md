@@ -10,6 +10,8 @@ The timeline's author.
 
 In simulation. A gateway is retired while it runs behind a cut. It then loses power together with all that have seen it, and only they return.
 
+The manual of 0.6.0 also said that one power cut is enough if the gateway died within 10 s of the retirement. That form has no test, and was not tried again.
+
 ## Cause
 
 Sightings are saved after a change of neighbors, and not while all is steady.

@@ -70,6 +70,9 @@ func TestOnlyTheSmallSideOfASplitIsWarned(t *testing.T) {
 	if low < len(nodes)*3/4 || high > len(nodes)*5/4 {
 		t.Errorf("estimates of %d run from %d to %d", len(nodes), low, high)
 	}
+	if usual := counts[len(counts)/10 : len(counts)*9/10]; usual[0] < len(nodes)*4/5 || slices.Max(usual) > len(nodes)*6/5 {
+		t.Errorf("the usual estimates of %d run from %d to %d", len(nodes), usual[0], slices.Max(usual))
+	}
 
 	third, rest := nodes[:len(nodes)/3], nodes[len(nodes)/3:]
 	heal := world.Partition(third)

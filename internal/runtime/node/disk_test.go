@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -84,4 +86,16 @@ func TestARosterThatHasOnlyAgedIsSavedDailyAndAtAStop(t *testing.T) {
 			t.Errorf("%s: saved is %v", name, got)
 		}
 	}
+}
+
+func TestAStarvedNodeSavesANewFleetSizeWithinASecond(t *testing.T) {
+	n := &Node{disk: &disk{timer: time.NewTimer(time.Hour)}}
+	defer n.disk.timer.Stop()
+	n.disk.fleet.Store(&gateway.FleetMemory{Size: 50})
+	n.lag.until = time.Hour
+	var shown error
+	if n.putOffSave() {
+		shown = errors.New("the save was put off by a second or more")
+	}
+	knownbug.Always(t, "n-starved-agent-saves-late", shown)
 }

@@ -158,3 +158,14 @@ func FuzzParsePeers(f *testing.F) {
 		}
 	})
 }
+
+func TestASaveNeverWritesIntoTheOldFileOfPeers(t *testing.T) {
+	dir := t.TempDir()
+	folder, old := openFolder(t, dir), filepath.Join(dir, "old")
+	if err := errors.Join(folder.Save(somePeers), os.Link(filepath.Join(dir, peersName), old), folder.Save(somePeers[:1])); err != nil {
+		t.Fatal(err)
+	}
+	if content, err := os.ReadFile(old); err != nil || !slices.Equal(content, formatPeers(somePeers)) {
+		t.Errorf("the old file has %q, %v", content, err)
+	}
+}

@@ -174,8 +174,14 @@ func TestOtherSitesCannotUseALoopbackAPI(t *testing.T) {
 		{"Sec-Fetch-Site", "same-site", 403},
 		{"Sec-Fetch-Site", "cross-site", 403},
 	} {
-		if w := call(h, "GET /v1/status", "", c.header, c.value); w.Code != c.code {
+		w := call(h, "GET /v1/status", "", c.header, c.value)
+		if w.Code != c.code {
 			t.Errorf("%s: %s gave %d", c.header, c.value, w.Code)
+		}
+		for name := range w.Header() {
+			if strings.HasPrefix(name, "Access-Control-") {
+				t.Errorf("%s: %s got the CORS header %s", c.header, c.value, name)
+			}
 		}
 	}
 }

@@ -186,3 +186,11 @@ func TestTwinsAreNeverAPlainAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestEachCommandThatAsksTakesJSON(t *testing.T) {
+	for _, name := range []string{"lookup", "lookups", "range", "watch", "status", "outage", "audit", "revoke"} {
+		if code, help := askAgent(t, "127.0.0.1:0", name+" --json --help"); code != exitOK || !strings.Contains(help, "--json print JSON") {
+			t.Errorf("%s: got %d, %s", name, code, help)
+		}
+	}
+}
