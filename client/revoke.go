@@ -16,7 +16,7 @@ import (
 )
 
 // revokeTakes is the longest that an agent needs to ask its fleet before and after storing revocations.
-const revokeTakes = 2 * time.Minute
+const revokeTakes = 3 * time.Minute
 
 // Revoke is like [fernmoor.example/fernmoor.Gateway.Revoke]. It tells every agent, and fails unless each confirms.
 // The error is [directory.ErrInvalid] only if none has taken any.

@@ -29,11 +29,11 @@ By reading, two things remain during step 5 if some revocations were not renewed
 
 ## Cost
 
-A roll call, of up to 80 s among 60,000, once for each authority. `--renew` changes the group key, is refused during a move from a key, and adds an entry to `/v1/revocations`.
+A roll call, of up to 80 s among 60,000, once for each authority. `--renew` changes the group key, is refused during a move from a key, and adds an entry to `/v1/revocations`. Renewing 49,000 takes over 90 s, since each 1,024 are confirmed.
 
 ## Tried in vain
 
-At first the handover itself set those revocations aside. A model testing the fix showed that this split a fleet with 0.6.0 at once, and let a newcomer hand the key to a thief. It also showed that a roll call of 10 s ended too soon on slow links, so that now has 50 s or more.
+At first the handover itself set those revocations aside. A model testing the fix showed that this split a fleet with 0.6.0 at once, and let a newcomer hand the key to a thief. It also showed that a roll call of 10 s ended too soon on slow links, and 50 s did too. So a renewal now exits 3 if the roll call does not finish, while a revocation goes ahead.
 
 On paper only: admitting entries that cannot be checked lets any member fill the register. Giving the key to a gateway that cannot check a revocation lets it pass the key to the thief.
 Keeping whatever the disk holds, as the prototype did, shuts out every empty disk and cures no stolen authority.

@@ -114,9 +114,8 @@ func (n *Node) checkRevocations(entries []register.Entry) error {
 		}
 		forced := after.Get(skipplus.ID(signer.Handover())).Version == credential.ForcedHandoverVersion
 		if trust.Changing() && !forced && !n.inUse(signer, held.Revocations) {
-			if id, found := n.distruster(signer, entries); found {
-				return invalid.Errorf("nothing is revoked: %v does not trust this authority, and would be shut out with any others like it. "+
-					"Give every gateway the new ca.crt first, or add --force", id)
+			if err := n.callRoll(signer, entries, adds); err != nil {
+				return err
 			}
 		}
 	}
@@ -133,14 +132,27 @@ func (n *Node) inUse(signer credential.Signer, held register.Table) bool {
 	return n.credentials.Issuer == signer
 }
 
-// distruster calls the roll for a running gateway that does not trust a signer, and that some revocations are not about.
-func (n *Node) distruster(signer credential.Signer, entries []register.Entry) (skipplus.ID, bool) {
+// callRoll comes before a signer's first revocations. Only a renewal, which shuts nobody out, waits for all of the fleet to be listed.
+func (n *Node) callRoll(signer credential.Signer, entries []register.Entry, urgent bool) error {
 	limit := min(rollCallTakes+time.Duration(n.Status().RosterIDs)*rollCallTakesEach, rollCallTakesAtMost)
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	roll := n.Survey(ctx, skipplus.WholeLine, func(int) {})
+	if id, found := n.objector(roll.Distrusting(signer.Tag()), entries); found {
+		return invalid.Errorf("nothing is revoked: %v does not trust this authority, and would be shut out with any others like it. "+
+			"Give every gateway the new ca.crt first, or add --force", id)
+	}
+	if len(roll.Unlisted) > 0 && !urgent {
+		const reason = "nothing has changed: not every gateway could be asked whether it trusts this authority. Try again, or add --force"
+		return &directory.RetryError{Reason: reason, After: directory.RetryAfter}
+	}
+	return nil
+}
+
+// objector returns one of some gateways that runs, and that some revocations are not about.
+func (n *Node) objector(ids []skipplus.ID, entries []register.Entry) (skipplus.ID, bool) {
 	answers, began := make(chan search.Answer, 1), time.Now()
-	for _, id := range roll.Distrusting(signer.Tag()) {
+	for _, id := range ids {
 		if time.Since(began) > objectorsTake {
 			return id, true
 		}

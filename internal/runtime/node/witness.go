@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -16,6 +18,8 @@ const (
 	askWitnessesEvery = 400 * time.Millisecond
 	// All witnesses are awaited for allWitnessesTake, in which a fresh cut shows. After that most are enough, until witnessesTake.
 	allWitnessesTake, witnessesTake = 6 * time.Second, 20 * time.Second
+	// While any is silent, both are longer by cutShowsIn round trips, which its trial and the count of the fleet take.
+	cutShowsIn = 20
 	// witnessAnswers outlasts the longest round trip that is supported.
 	witnessAnswers = 4 * time.Second
 	// maxWitnesses leaves room for other inquiries.
@@ -37,7 +41,7 @@ type hearing struct {
 
 type witness struct {
 	wire.Pointer
-	asked, stored bool
+	asked, heard, stored bool
 }
 
 // confirmRevocations returns nil once the gateway has reached its fleet, and others have stored all revocations that it holds now.
@@ -47,7 +51,8 @@ func (n *Node) confirmRevocations() error {
 	began, rounds := time.Now(), time.NewTicker(askWitnessesEvery)
 	defer rounds.Stop()
 	for due := true; ; {
-		status, waited := n.Status(), time.Since(began)
+		status := n.Status()
+		waited := time.Since(began) - h.silenceTakes(status.Neighbors)
 		switch {
 		case !n.turn(h.noteCopy):
 			return ErrStopping
@@ -68,6 +73,15 @@ func (n *Node) confirmRevocations() error {
 			due = true
 		}
 	}
+}
+
+// silenceTakes is how much longer than on quick links a cut would take to show, unless all witnesses have answered.
+func (h *hearing) silenceTakes(neighbors []gateway.Neighbor) time.Duration {
+	if len(neighbors) == 0 || !slices.ContainsFunc(h.witnesses, func(w *witness) bool { return !w.heard }) {
+		return 0
+	}
+	slices.SortFunc(neighbors, func(a, b gateway.Neighbor) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
+	return cutShowsIn * min(neighbors[len(neighbors)/2].RoundTrip, safety.LongestRoundTrip)
 }
 
 func cutOff(status gateway.Status) bool {
@@ -96,6 +110,7 @@ func (h *hearing) ask(neighbors []gateway.Neighbor) {
 		}
 		w.asked = true
 		h.core.Inquire(gateway.InquiryRequest{Gateway: w.Pointer, Timeout: witnessAnswers}, func(answer search.Answer) {
+			w.heard = w.heard || answer.Outcome == search.Found
 			if w.asked, w.stored = false, answer.Outcome == search.Found && h.bearsOut(answer.Condition); w.stored {
 				h.stored++
 			}
