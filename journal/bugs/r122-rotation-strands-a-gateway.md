@@ -1,6 +1,6 @@
 # A rotation of the fleet key stranded gateways that have only credentials
 
-Status: fixed.
+Status: open. Nobody is stranded any more, but a thief can keep the old key in use among those gateways.
 
 ## Found by
 
@@ -21,12 +21,12 @@ A gateway with no file takes over all the keys of any that signs that it has one
 ## Cost
 
 A greeting or two every 8 s during a rotation.
-By reading, a gateway with a certificate and the old file still keeps that key in use among borrowers if it runs throughout the rotation, or if they restart. `revoke --fleet-key` ends that.
+A gateway with a certificate and the old file still keeps that key in use among borrowers if it runs throughout the rotation, or if they restart. `revoke --fleet-key` ends that.
 
 ## Tried in vain
 
-At first any file counted. A model testing the fix showed that one gateway which returned with the old file brought the retired key back. The last retired key is now refused.
+At first any file counted. A model testing the fix showed that one gateway which returned with the old file brought the retired key back. The last retired key is now refused, until a second gateway shows it. Without that exception, a thief could capture a borrower for good.
 
 ## Test
 
-`TestGatewaysWithNoKeyFileFollowItsRotation` and `TestAKeyFileIsKnownFarFromItsGateway` in lab/run/sim.
+`TestGatewaysWithNoKeyFileFollowItsRotation` and `TestAKeyFileIsKnownFarFromItsGateway` in lab/run/sim. Expected to fail: `TestARotationDuringAMoveEndsTheKeyOfAThiefThatRuns`.

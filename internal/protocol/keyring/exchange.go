@@ -182,6 +182,7 @@ func (k *Keyring) onSigned(from netip.AddrPort, m *wire.Keying) {
 		k.noteFiler(from, m)
 		k.onHandout(from, m)
 	default:
+		k.noteHoldout(m)
 		k.onHello(from, m)
 	}
 	if err == nil && m.Step != wire.Handout {

@@ -41,7 +41,7 @@ func (k *Keyring) seeksFilers() bool { return k.filers[1].Number == 0 && k.borro
 
 // noteFiler takes in a handout whose signature has been checked.
 func (k *Keyring) noteFiler(from netip.AddrPort, m *wire.Keying) {
-	if !m.Lenient || k.retired(m.Key.ID) {
+	if k.noteHoldout(m); !m.Lenient || k.retired(m.Key.ID) {
 		return
 	}
 	k.lender = from
@@ -61,6 +61,16 @@ func (k *Keyring) isLender(m *wire.Keying) bool {
 // retired reports whether a rotation has taken a key out, and the fleet has gone on without it.
 func (k *Keyring) retired(id uint64) bool {
 	return id == k.outdated && k.inFleet() && !slices.ContainsFunc(k.ring.all(), func(t timed) bool { return t.ID == id })
+}
+
+// noteHoldout takes in a step whose signature has been checked. If two gateways have the retired key, this one may have followed the wrong file.
+func (k *Keyring) noteHoldout(m *wire.Keying) {
+	if number := credential.Number(m.Number); m.Lenient && k.retired(m.Key.ID) {
+		if k.holdout != 0 && k.holdout != number {
+			k.outdated, number = 0, 0
+		}
+		k.holdout = number
+	}
 }
 
 func (k *Keyring) isOtherFile(m *wire.Keying) bool {

@@ -57,6 +57,8 @@ type Keyring struct {
 	// lender is where one of them runs, and outdated the id of a key that its file has replaced.
 	lender   netip.AddrPort
 	outdated uint64
+	// holdout is the last certificate whose file still had that key once it was retired here.
+	holdout credential.Number
 
 	revocations, aside register.Register
 	asideSummary       register.Summary

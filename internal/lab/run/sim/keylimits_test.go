@@ -93,3 +93,26 @@ func TestStrangersCannotKeepANewcomerFromItsSeed(t *testing.T) {
 	knownbug.Sometimes(t, "r092-strangers-crowd-out-newcomers", shown)
 	f.mustJoin(newcomer)
 }
+
+func TestARotationDuringAMoveEndsTheKeyOfAThiefThatRuns(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 12)
+	filers, borrowers, key := nodes[:7], nodes[7:], wire.Key{2}
+	for _, n := range filers {
+		n.Config.Keys = []wire.Key{FleetKey}
+		n.Start(borrowers[0].Address())
+	}
+	f.RunFor(repairLimit)
+	for _, keys := range [][]wire.Key{{FleetKey, key}, {key, FleetKey}, {key}} {
+		for _, n := range filers[:6] {
+			n.SetKeys(keys...)
+		}
+		f.RunFor(time.Minute)
+	}
+	var shown error
+	if slices.ContainsFunc(borrowers, func(n *Node) bool { return slices.Contains(keysOf(n), FleetKey) }) {
+		shown = errors.New("a gateway with no key file still accepts the retired key")
+	}
+	knownbug.Sometimes(t, "r122-rotation-strands-a-gateway", shown)
+	f.mustAll(borrowers, f.Now(), 0, "it accepts the new key", func(n *Node) bool { return slices.Contains(keysOf(n), key) })
+	f.mustNeverGet(search.NotFound, f.finish(f.load(allBut(nodes, filers[6]), time.Minute)))
+}
