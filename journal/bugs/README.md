@@ -314,7 +314,7 @@ Some came from the fixes above, and were in no release.
 | [A confirmed revocation never reached the fleet](r118-confirmed-revocation-is-lost.md) | fixed |
 | [`revoke` exited 0 while the gateway stayed in](r120-revoke-misses-a-certificate.md) | fixed |
 | [A revocation while the authority is being replaced splits the fleet](r121-authority-change-splits-the-fleet.md) | open |
-| [A rotation of the fleet key stranded gateways that have only credentials](r122-rotation-strands-a-gateway.md) | fixed |
+| [A rotation of the fleet key stranded gateways that have only credentials](r122-rotation-strands-a-gateway.md) | open |
 | [A bad line of the callers file kept a withdrawn token working](r123-bad-line-keeps-a-withdrawn-token.md) | fixed |
 | [An empty `--prefix` or `--expires` made a token with no limit](r124-empty-limits.md) | fixed |
 | [`token` damaged a callers file in UTF-16](r125-token-damages-utf16.md) | fixed |
@@ -345,6 +345,7 @@ Some came from the fixes above, and were in no release.
 | [With certificates, unplugging a twin had the survivor's feeder refused for 27 s](n-dead-twin-holds-up-the-survivor.md) | fixed |
 | [Bits that decayed in an open history left its events wrong](n-decayed-history-is-never-restated.md) | fixed |
 | [A denial gave the address from before a move as the last](n-denial-gives-an-old-address.md) | fixed |
+| [Two names that the documents gave did not exist](n-documented-names-are-missing.md) | fixed |
 | [A dual-stack gateway stayed at the address of an IP version that had failed](n-found-at-a-dead-ip-version.md) | fixed |
 | [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | open |
 | [A slow disk forgot every revocation](n-late-disk-forgets-revocations.md) | fixed |
@@ -358,5 +359,8 @@ Some came from the fixes above, and were in no release.
 | [Traces and the bounds in replies named ids beyond a token's prefix](n-prefix-token-sees-other-ids.md) | fixed |
 | [Lists took no account of retirements that were still to be fetched](n-retired-list-before-the-fetch.md) | fixed |
 | [After a rollout beside a tie, a dead gateway is refused](n-rollout-beside-a-tie-refuses-the-dead.md) | open |
+| [An agent that is short of CPU saves the fleet's size and new neighbors late](n-starved-agent-saves-late.md) | open |
+| [A streamed range outlasted its --timeout](n-stream-outlasts-its-timeout.md) | fixed |
 | [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | open |
 | [As a block begins, gateways behind a slow or narrow pair are denied for seconds](n-weak-pair-is-proved-too-late.md) | open |
+| [A whole fleet can mark its answers `partitioned`](n-whole-fleet-is-marked.md) | open |

@@ -2,6 +2,11 @@
 
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
+- With a utility's own CA, a stolen revoker's entries may not lapse when it is replaced. Revocations that are set aside may not change the group key. A new authority's `revoke` at a cut-off agent may pass its roll call.
+- A bulk revocation through a slow agent kept the key changing for three minutes, with 1 to 11% retries.
+- An undoing at a center on 0.5.0, trims under a rollback, and damage to a history line that holds a shared profile have not been tried from outside. Nor have clocks that step.
+- `TestAFleetWithCertificatesRecoversFromJunk` had one seed that never settled on a draft, and none of 158 afterwards.
+- With 40 of 96 tied by one pair, 49 of 52 ranges across the block were refused after 30 s, in one run on a busy machine. Rejoins beside a bridge took up to 35 s, against 24 on 0.6.0.
 - With half of the fleet on 0.5.0, `walls` 70782472 denies; it fails on 0.5.0 alone too.
 - `fades` 707827 gives up 422 requests at 1,000 gateways. The case `bridge-relays-stale-handshakes` missed its repair in 2 replays of 10. At 60,000, `loops` and `garbage` had a table wrong for a moment, 26 and 37 s after the fault.
 - With [fewer timers](../cpu-floor.md), which should change only their luck, `TestJunkPassesForWordOfASilentSeedOnlyForAMoment` and `TestTheSmallestBudgetIsRepairedAfterItsNeighborsDieAndMove` fail.
