@@ -26,6 +26,7 @@ A disk remembers the revokers that it has trusted, and keeps their revocations w
 
 The roll call misses gateways that are dark, cut off or on 0.6.0. If step 2 has not reached one, it stays out until it has.
 By reading, two things remain during step 5 if some revocations were not renewed. Release 0.6.0 sets nothing aside, so it parts from newer gateways. And a newcomer that still trusts the old authority gets the key before it has fetched those, and could hand it on.
+The word that step 5 has begun is not signed, so anybody who can send a datagram can bring both forward to step 3. It also spares the wait for revocations that junk has taken. Neither has a test.
 
 ## Cost
 
