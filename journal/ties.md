@@ -1,18 +1,35 @@
 # What ties cost
 
 [Ties](bugs/r129-tied-district-is-denied.md), [the wait for a slow bridge](bugs/n-slow-bridge-is-heard-too-late.md) and [the true age of vetoes](bugs/r148-fade-before-a-cut-feigns-a-bridge.md) were measured together, in the simulator.
+The build is 24af9dee, which has other fixes to the core too.
 
 ## Storms
 
-These are means of seeds 1 and 2 at 1,000 gateways, as 0.6.0 > bd5498c8. No run had a false denial.
+These are means of seeds 1 and 2 at 1,000 gateways, as 0.6.0 > now. No run had a false denial.
 
-| Storm | Gave up | Violations | Storm p99, s | Dead p99, s |
-|---|---|---|---|---|
-| `storm` | 0 | 0 | 2.4 | 2.8 |
-| `cuts` | 1 > 0 | 0 | 3.8 > 3.5 | 5.7 > 5.5 |
-| `sites` | 15 > 8 | 0 | 5.5 > 3.8 | 5.3 > 2.7 |
-| `fades` | 12 > **42** | 0 | 5.9 > 6.7 | 7.9 > 7.5 |
-| `storm-weather` | 108 > 110 | 0 | 9.4 | 10.0 > 9.4 |
-| `mixed-storm` | 66 > 53 | 1 > 0 | 8.7 > 8.6 | 8.8 > **10.0** |
+| Storm | Gave up | Violations | Storm p99, s | Dead p99, s | Repair, s |
+|---|---|---|---|---|---|
+| `storm` | 0 | 0 | 2.4 | 2.8 | 3.5 |
+| `cuts` | 1 > 2 | 0 | 3.8 > 4.3 | 5.7 > 6.2 | 3.3 > 4.1 |
+| `sites` | 15 > 8 | 0 | 5.5 > 3.6 | 5.3 > 2.7 | 8.3 > **15.1** |
+| `fades` | 12 > **56** | 0 | 5.9 > **7.9** | 7.9 > 7.8 | 12.1 > 11.4 |
+| `mixed-storm` | 66 > 60 | 1 > **1.5** | 8.7 > 8.6 | 8.8 > 9.6 | 1.3 > 1.6 |
+| `storm-weather`, on bd5498c8 | 108 > 110 | 0 | 9.4 | 10.0 > 9.4 | 0.6 |
 
-In `fades`, nearly all are ranges of damaged feeders, and no tie stood. Narrowing either wait gave 43 and 6, and 43 and 19, against 33 and 29 as it is. So the cause was not found.
+In two traces of `fades`, nearly all that gave up were ranges of damaged feeders, and no tie stood. A draft without the waits for several losses gave up 8, so those are the first suspect.
+Narrowing one wait at a time gave 43 and 6, and 43 and 19, against 33 and 29. That settles nothing.
+
+## Denials, by the strict checker
+
+Each of the 31 cases in `walled` and `rare` was replayed 10 times, and 51 others 40 times, with `--answers-only`. These denied the living:
+
+| Case | Replays |
+|---|---|
+| `one-of-two-seeds-is-deaf`, `pair-merged-and-looked-up`, `pair-merged-as-it-is-listed` and `tie-joins-slowly`, which are known to | All |
+| `narrow-bridge-among-poor-links` | 6 of 10; on 0.6.0, 11 of 11 |
+| `bridge-omits-from-its-own-ranges` | 2 of 10; on 0.6.0, 2 of 5 |
+| `all-who-lodge-die-as-the-way-fades` | 2 of 10 |
+| `both-fleets-list-one-gateway` | 4 of 120, as on 0.6.0 |
+
+The third and fifth rows are plain tests that pass on their first seeds, so a change of luck can make them fail.
+Of 66 runs of `--shapes ties`, seeds 19 and 31 denied, both among poor links, and 15 had a refusal. 100 wide runs with certificates, from seed 7700000, denied nobody. There was no time for larger searches.

@@ -1,6 +1,6 @@
 # A wide fade before a cut has the dead refused
 
-Status: open. The refusals no longer last, and the seeds that were played keep every promise. But 1 to 4% of a storm's requests still give up, against almost none with no fade.
+Status: open. The refusals no longer last, and the seeds that were played keep every promise. But 1 to 7% of a storm's requests still give up, against almost none with no fade.
 
 ## Found by
 A model testing storms, in the simulator and on 400 real processes (row 148).
@@ -22,8 +22,16 @@ A veto keeps its true age. A crossing opens holes only for 3 s beyond its last f
 | **and the shorter proofs** | 262, 153, 565 |
 | and a gateway's own stranding ends as early | 249, 153, 351 |
 
+Those seeds guided the work, and five fresh ones (2986, 6584, 8767, 9255 and 9868) show less gain from the shorter proofs. Real processes were not played.
+
+| | Gave up | Runs that broke a promise |
+|---|---|---|
+| 0.6.0 | 2,800, 3,402, 2,677, 1,116, 1,952 | 4 |
+| True ages | 1,184, 804, 1,039, 867, 566 | 0 |
+| Now | 800, 615, 602, 1,207, 664 | 0 |
+
 ## Cost
-None was seen: see [the scoreboard](../ties.md).
+It was measured only [together with ties](../ties.md).
 
 ## Tried in vain
 The last row. It fails `TestWordFromAcrossACutHoldsLongerAsTheCutAges`, which guards against a denial behind a full bridge, so the right answer won.
