@@ -27,6 +27,8 @@ Lookups of two that died as the block began, sent after its first 30 s, in simul
 An inquest begins 10 s after the loss, so that the ways across a second block are known, and takes 5 s. Requests of the first seconds still give up. A way on a full narrow link holds none.
 Asking the far side's tenure instead lost in a prototype, which denied the living 2,429 times at 300 gateways.
 
+**Later deaths.** On real agents, three of a district died 20 s into a block with one healthy bridge. Over 30 s later, 13 of 985 requests were still refused on one seed, against 26 before inquests and none on 0.6.0. That is not traced.
+
 **Not tried.** Shorter trials through a relay.
 
 **Test.** `TestThoseThatDiedAsABlockBeganAreDenied` and `TestNobodyInTwoTiedDistrictsIsDenied`. `TestADeathAsABlockBeginsIsDeniedInTime` is expected to fail.

@@ -1,6 +1,6 @@
 # A district that one pair or one bridge ties to the fleet was denied for as long as the block lasted
 
-Status: fixed. What is left has its own pages: [the first seconds behind a weak pair](n-weak-pair-is-proved-too-late.md), [deaths near the block](n-deaths-near-a-wall-are-refused.md), and [a rollout beside it](n-rollout-beside-a-tie-refuses-the-dead.md).
+Status: fixed. What is left has its own pages: [one that joins behind the block](n-joiner-behind-a-tie-is-denied.md), [the first seconds behind a weak pair](n-weak-pair-is-proved-too-late.md), [deaths near the block](n-deaths-near-a-wall-are-refused.md), and [a rollout beside it](n-rollout-beside-a-tie-refuses-the-dead.md).
 
 ## Found by
 A model testing bridges on real agents (rows 129, 11 and 14).
