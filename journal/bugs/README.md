@@ -348,6 +348,7 @@ Some came from the fixes above, and were in no release.
 | [Two names that the documents gave did not exist](n-documented-names-are-missing.md) | fixed |
 | [A dual-stack gateway stayed at the address of an IP version that had failed](n-found-at-a-dead-ip-version.md) | fixed |
 | [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | open |
+| [A gateway that returns or joins behind a tie is denied](n-joiner-behind-a-tie-is-denied.md) | open |
 | [A slow disk forgot every revocation](n-late-disk-forgets-revocations.md) | fixed |
 | [A start on slow disks forgot the dark for good](n-late-disk-forgets-the-dark.md) | fixed |
 | [A link-local address for clients on a missing interface ended the agent](n-link-local-address-for-clients.md) | fixed |
