@@ -79,7 +79,12 @@ build_tools() {
 	cp "$old"/examples/isolate/main.go isolate/
 	cp "$old/example_test.go" .
 	{
-		printf 'package main\nimport ("context"; "errors"; "fmt"; "log"; "fernmoor.example/fernmoor"; "fernmoor.example/fernmoor/client")\n'
+		printf 'package main\nimport ("context"; "errors"; "fmt"; "log"; "fernmoor.example/fernmoor/client")\n'
+		if block asking.md go | grep 'directory\.' >/dev/null; then
+			printf 'import "fernmoor.example/fernmoor/directory"\n'
+		else
+			printf 'import "fernmoor.example/fernmoor"\n'
+		fi
 		printf 'func main() { if err := ask(context.Background()); err != nil { log.Fatal(err) } }\nfunc ask(ctx context.Context) error {\n'
 		block asking.md go
 		printf 'return nil\n}\n'

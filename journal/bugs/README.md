@@ -358,6 +358,7 @@ Some came from the fixes above, and were in no release.
 | [A new watch of a dark feeder was synced without a gateway that had returned](n-new-watch-of-a-dark-feeder-asks-nobody.md) | fixed |
 | [With certificates, an old watch called clean stops silent](n-old-watch-calls-goodbyes-silent.md) | fixed |
 | [Traces and the bounds in replies named ids beyond a token's prefix](n-prefix-token-sees-other-ids.md) | fixed |
+| [What is left of several fixed bugs, with no test yet](n-rests-that-have-no-test.md) | untested |
 | [Lists took no account of retirements that were still to be fetched](n-retired-list-before-the-fetch.md) | fixed |
 | [After a rollout beside a tie, a dead gateway is refused](n-rollout-beside-a-tie-refuses-the-dead.md) | open |
 | [An agent that is short of CPU saves the fleet's size and new neighbors late](n-starved-agent-saves-late.md) | open |

@@ -167,3 +167,16 @@ A model that wrote none of these read each change to an existing test, fixture, 
 | A feigned key file, proofs across a bridge, verdicts in stalls, a bridge with no neighbor behind the wall, a deadline in a long line | Stricter. `bridges` 100003 stays an expected failure, under another bug's name |
 | A member's undoing | As strict. The undoing is still an expected failure, and the highest version has a plain test |
 | The detector's other scripts, the scrambler, the layers, moved tests, one excluded rule of style | As strict |
+
+## Since 0.6.0
+
+A model that wrote none of them read the changes to tests and checkers from 81d6e32f to 355256a9. **Later commits have had no such reading.** It found these, and the rest as strict or stricter:
+
+| Test | Change | State |
+|---|---|---|
+| `mustAgree` in the register's tests | It accepts an undoing of any higher version, since a later decision is now given one | Looser, and not restored |
+| `chaos.ShapeOf` | One default seed in 25 now plays a tie, in place of its old run | Kept |
+| `TestSparesThatStartBeforeTheirBackhaulHaveTheirBenchListedByAll` and `TestAnOldRosterWithUnderThreeQuartersOfTheFleetKeepsItsIDs` | They demanded a bug, and now carry its mark | They assert the same |
+| `TestNoAgeOverrulesTheTimeline` | It has lost the wait that is described above | Strict again |
+
+Three new tests of the key exchange were relaxed by their author after they failed, and nobody has checked that. The crowd's demands no denial, and not every answer. The heal's waits five minutes for the first knock. The densest stream of revocations is marked to fail.

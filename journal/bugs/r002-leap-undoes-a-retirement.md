@@ -1,6 +1,6 @@
 # A leap of the timeline could undo a retirement
 
-Status: fixed. An echo that a queue has just delayed can still undo one that is made within that delay of the death, which lists the gateway as dark.
+Status: fixed. [One form is left](n-rests-that-have-no-test.md). An echo that a queue has just delayed can still undo one that is made within that delay of the death, which lists the gateway as dark.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # An upgrade lost a retirement, or brought an ended one back
 
-Status: fixed. Where release 0.5.0 left no date, the gateway is dark, with a notice.
+Status: fixed. [One form is left](n-rests-that-have-no-test.md). Where release 0.5.0 left no date, the gateway is dark, with a notice.
 
 ## Found by
 
