@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"fernmoor.example/fernmoor/directory"
@@ -96,6 +97,11 @@ func (a *agent) sendWith(ctx context.Context, c call, token string) (*http.Respo
 	reply, err := a.http.Do(request)
 	if err != nil {
 		return nil, a.failure(ctx, "cannot reach", errors.Unwrap(err))
+	}
+	unavailable := reply.StatusCode == http.StatusServiceUnavailable || reply.StatusCode == http.StatusGatewayTimeout
+	turnedAway := unavailable && !strings.Contains(reply.Header.Get("Content-Type"), "json")
+	if a.pulse.turnedAway.Store(turnedAway); turnedAway {
+		return reply, nil
 	}
 	a.pulse.heard()
 	reply.Body = pulsingBody{reply.Body, &a.pulse}

@@ -40,8 +40,9 @@ func (a *agent) follow(ctx context.Context, s stream) error {
 	sending, sent := context.WithCancel(ctx)
 	// Only an agent that has asked for a large body gets the time that it may take to arrive.
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() {
-		watchdog.Reset(s.opening + time.Duration(len(s.body))*time.Second/leastBytesPerSecond)
-		a.pulse.uploading(sending)
+		takes := time.Duration(len(s.body)) * time.Second / leastBytesPerSecond
+		watchdog.Reset(s.opening + takes)
+		go a.pulse.uploading(sending, takes+longestRoundTrip)
 	}})
 	reply, err := a.send(ctx, s.call)
 	if sent(); err != nil {

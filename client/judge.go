@@ -127,8 +127,9 @@ func (r *roll) lastRan(m *member) time.Time {
 
 // tellDown takes an event with no time for a death that no agent has dated.
 func (r *roll) tellDown(m *member, event directory.Event) {
-	if event.Time.IsZero() {
-		event.After = r.lastRan(m)
+	// One agent's date does not hold if another has had the gateway up since.
+	if ran := r.lastRan(m); event.Time.IsZero() || len(r.views) > 1 && event.Time.Before(ran.Add(mayLag)) {
+		event.Time, event.After = time.Time{}, ran
 	}
 	// A goodbye tells nothing of another run.
 	if event.Reason = "silent"; m.goodbye != nil && (m.goodbye.Gateway.Boot == m.told.Gateway.Boot || m.told.Gateway.Boot == 0) {

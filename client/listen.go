@@ -51,10 +51,11 @@ func (p *pulse) isResolving() bool {
 	return p.resolving != nil && p.resolving.Load()
 }
 
-// uploading says that probes wait behind a large body until the context ends.
-func (p *pulse) uploading(ctx context.Context) {
+// uploading says that probes wait behind a large body, until the context ends or that must have arrived.
+func (p *pulse) uploading(ctx context.Context, longest time.Duration) {
 	p.uploads.Add(1)
-	context.AfterFunc(ctx, func() { p.uploads.Add(-1) })
+	defer p.uploads.Add(-1)
+	sleep(ctx, longest)
 }
 
 func (p *pulse) probeTrace() *httptrace.ClientTrace {

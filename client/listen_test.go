@@ -37,7 +37,11 @@ func TestAnAgentThatCouldNotBeAskedIsNotSilent(t *testing.T) {
 	for _, kind := range []string{"lookup", "range", "batch"} {
 		synctest.Test(t, func(t *testing.T) {
 			limited := newSite(t, 2)
-			limited.before = func(w http.ResponseWriter, _ *http.Request) bool {
+			var probes atomic.Int32
+			limited.before = func(w http.ResponseWriter, r *http.Request) bool {
+				if r.URL.Path == "/v1/status" && probes.Add(1)%20 == 0 {
+					return false
+				}
 				w.WriteHeader(http.StatusServiceUnavailable)
 				return true
 			}
@@ -61,6 +65,24 @@ func TestAnAgentThatCouldNotBeAskedIsNotSilent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnAgentThatIsOffIsRuledOutBehindAProxyOrASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		proxied, far := newSite(t), newSite(t)
+		proxied.before = func(w http.ResponseWriter, _ *http.Request) bool {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return true
+		}
+		far.frozen.Store(true)
+		slow := besideDistant(t, far, nil)
+		slow.agents[1].pulse.roundTrip, slow.agents[1].pulse.connecting, slow.timeout = longestRoundTrip, longestRoundTrip, 8*time.Second
+		for _, client := range []*Client{besideDistant(t, proxied, nil), slow} {
+			if _, err := client.Lookup(t.Context(), absent); !errors.Is(err, fernmoor.ErrNotFound) {
+				t.Error(err)
+			}
+		}
+	})
 }
 
 func TestTheClientsOwnPauseIsNoSilence(t *testing.T) {

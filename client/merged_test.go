@@ -60,6 +60,23 @@ func TestADeathBeforeTheFirstListWasCompleteIsNotWitnessed(t *testing.T) {
 	(&viewer{t: t, last: r.events[len(r.events)-2]}).expectDeathAt(seen)
 }
 
+func TestADeathIsNotDatedByAnAgentThatLostItEarlier(t *testing.T) {
+	r, died := newRoll(make([]*agent, 2), nil, time.Minute, nil), stamp()
+	m := r.member(0)
+	m.told = &fernmoor.Event{Kind: fernmoor.EventUp, Time: died}
+	m.hear(1, m.told)
+	r.tellDown(m, fernmoor.Event{Time: died.Add(-time.Minute)})
+	(&viewer{t: t, last: r.events[0]}).expectDeathAt(died)
+}
+
+func TestARetirementNamesNoIDThatWasNotSettled(t *testing.T) {
+	dark := make([]fernmoor.Dark, 2)
+	dark[1].Gateway.ID = 2
+	if got := sparing(dark, func(fernmoor.ID) bool { return false }); !slices.Equal(got, []fernmoor.Range{{}, {From: 2, To: 2}}) {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestARetryKeepsTheMarksOfItsStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		only := newSite(t)

@@ -14,6 +14,8 @@ import (
 const (
 	firstBackoff = 100 * time.Millisecond
 	maxBackoff   = time.Second
+	// longestRetrial bounds what each request gives an agent that was silent already, so that short attempts still get an answer.
+	longestRetrial = 2 * time.Second
 	// reviewEvery is how often a request that waits for an agent looks whether it still should.
 	reviewEvery = 25 * time.Millisecond
 )
@@ -137,8 +139,8 @@ func (p *panel[News]) excused(i int, cutOff bool) bool {
 	// An isolated agent still finds itself, and may find gateways that were never its neighbors.
 	// A silent one's link may be back while the probe still hangs, which only this request's own attempt shows.
 	_, patience := p.agents[i].pulse.ownGateway()
-	tried := time.Since(p.began) > patience
-	return health == silent && (tried || !p.agents[i].pulse.isFar()) || health == adrift && !cutOff && tried
+	waited := time.Since(p.began)
+	return health == silent && (waited > min(patience, longestRetrial) || !p.agents[i].pulse.isFar()) || health == adrift && !cutOff && waited > patience
 }
 
 func (s seat) barred() bool { return s.stage != trying && isBarred(s.err) }

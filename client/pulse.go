@@ -19,6 +19,8 @@ const (
 	grace = 700 * time.Millisecond
 	// longestRoundTrip is that of the slowest supported link. Until it has passed, a distant agent looks like a frozen one.
 	longestRoundTrip = 3 * time.Second
+	// proxyGrace is how long a proxy must let nothing through before its agent counts as silent. It fits into the default timeout.
+	proxyGrace = 7 * time.Second
 	// joinGrace outlasts the join after a restart.
 	joinGrace = 5 * time.Second
 	// probeEvery and grace together stay under a second.
@@ -72,6 +74,8 @@ type pulse struct {
 	listenedAt time.Time
 	resolving  *atomic.Bool
 	uploads    atomic.Int32
+	// turnedAway: the latest response was a proxy's, which had none from the agent.
+	turnedAway atomic.Bool
 }
 
 // health also returns when a probe was last answered.
@@ -99,6 +103,9 @@ func (p *pulse) health() (health, time.Time) {
 func (p *pulse) allowance() time.Duration {
 	if p.probing != nil {
 		p.probing, p.tunneled = nil, handedOn(p.probing)
+	}
+	if p.turnedAway.Load() {
+		return proxyGrace
 	}
 	if p.distant || p.tunneled {
 		return max(grace+longestRoundTrip+p.connecting, 2*p.roundTrip)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 
 	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/loopback"
@@ -29,25 +28,22 @@ func (c *Client) Retire(ctx context.Context, r directory.Range) (int, error) {
 		ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
 		defer cancel()
 		own, err := a.outage(ctx, []directory.Range{r})
-		return sparing(r, own.Dark, func(id directory.ID) bool {
+		return sparing(own.Dark, func(id directory.ID) bool {
 			_, dark := search(id, outage.Dark, idOfDark)
 			return !dark || has(unsure, id)
 		}), err
 	})
 }
 
-// sparing returns the parts of a range that hold an agent's dark, but none that is spared.
-func sparing(r directory.Range, dark []directory.Dark, spared func(directory.ID) bool) (parts []directory.Range) {
-	if !slices.ContainsFunc(dark, func(d directory.Dark) bool { return spared(d.Gateway.ID) }) {
-		return []directory.Range{r}
-	}
-	for i, d := range dark {
+// sparing returns ranges that hold just those of an agent's dark that are not spared. Any other id might turn dark there before the change is made.
+func sparing(dark []directory.Dark, spared func(directory.ID) bool) (parts []directory.Range) {
+	for _, d := range dark {
 		switch id := d.Gateway.ID; {
 		case spared(id):
-		case i == 0 || spared(dark[i-1].Gateway.ID):
-			parts = append(parts, directory.Range{From: id, To: id})
-		default:
+		case len(parts) > 0 && parts[len(parts)-1].To == id-1:
 			parts[len(parts)-1].To = id
+		default:
+			parts = append(parts, directory.Range{From: id, To: id})
 		}
 	}
 	return parts

@@ -64,13 +64,13 @@ func isBarred(err error) bool {
 }
 
 // stranger is the error for a response that is no agent's. A proxy's may say that the agent behind it is gone, or silent.
-// Its 503 may be only a limit on the rate.
+// Its 503 may be that, or only a limit on the rate.
 func (a *agent) stranger(code int, detail string) error {
 	err := fmt.Errorf("%s did not answer as an agent does: HTTP %d%s", a.base.Host, code, detail)
 	switch code {
 	case http.StatusBadGateway:
 		return goneError{err}
-	case http.StatusGatewayTimeout:
+	case http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		return err
 	}
 	return barredError{err}

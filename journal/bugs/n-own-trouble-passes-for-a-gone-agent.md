@@ -15,7 +15,7 @@ Any error of a dial excused the agent.
 A shortage on the client's machine, or a name lookup that fails other than with "no such host", makes a negative answer a retry that names the agent.
 
 ## Cost
-While the resolver fails, an agent that is given by name holds every negative answer. A resolver that hangs still counts as the agent's silence.
+While the resolver fails, an agent that is given by name holds every negative answer. A resolver that hangs was [fixed later](r028-own-delay-passes-for-silence.md).
 
 ## Test
 `TestAnAgentThatCouldNotBeTriedIsNotGone`.
