@@ -281,6 +281,9 @@ Some came from the fixes above, and were in no release.
 | [A small fleet stayed marked for a day after a merge without its old tie](r024-merged-small-fleet-stays-marked.md) | fixed |
 | [`silent_ms` counted from the start of a block](r025-silence-counted-from-a-block.md) | fixed |
 | [A synced watch could miss a conflict](r026-synced-watch-misses-a-conflict.md) | fixed |
+| [A client denies what an isolated agent would find over a slow link](r027-isolated-agent-finds-slowly.md) | impossible |
+| [A client took its own delays for an agent's silence](r028-own-delay-passes-for-silence.md) | fixed |
+| [Held downs came out for a crowd that had returned during a fade](r029-crowd-of-held-downs.md) | fixed |
 | [The audit exited 0 over a dead gateway that a remark named](r032-audit-passes-a-mentioned-id.md) | fixed |
 | [With a fleet key, a member could retire a running gateway for good](r034-last-version-with-a-fleet-key.md) | fixed |
 | [Old copies and lost disks miss revocations](r040-old-copies-miss-revocations.md) | open |
@@ -327,6 +330,13 @@ Some came from the fixes above, and were in no release.
 | [Two quick restarts at new addresses gave a false conflict](r132-two-quick-moves-give-a-conflict.md) | fixed |
 | [An agent of several gateways that lost its link reported the fleet as down](r133-site-without-its-link-reports-all-down.md) | fixed |
 | [A refused page with profiles passed its limit](r134-retry-page-passes-its-limit.md) | fixed |
+| [The forwarder took elapsed time for proof that a broker had kept a message](r135-time-passes-for-proof.md) | fixed |
+| [A reset could not be resumed or repaired](r136-reset-cannot-be-repaired.md) | fixed |
+| [A broker's refusal passed for a broken connection](r137-refusal-passes-for-a-break.md) | fixed |
+| [A client's watch gave an unseen death as witnessed](r138-merged-down-loses-its-span.md) | fixed |
+| [A stream's verdict lost its mark, and an example stayed synced with no watch](r139-verdict-loses-its-mark.md) | fixed |
+| [A token for one prefix could not list or audit it](r140-prefix-token-cannot-audit.md) | fixed |
+| [The page retired a gateway that died while its dialog was open](r141-page-retires-the-unnamed.md) | fixed |
 | [The manual's backup of a linked data folder held nothing](r142-backup-of-a-linked-folder.md) | fixed |
 | [A rollback by the manual ended a center's watch](r143-rollback-ends-the-watch.md) | fixed |
 | [Monitoring by the manual raised no alert for the field, and two counters were false](r144-no-alert-for-the-field.md) | fixed |
@@ -354,7 +364,9 @@ Some came from the fixes above, and were in no release.
 | [A link-local address for clients on a missing interface ended the agent](n-link-local-address-for-clients.md) | fixed |
 | [With a utility's own CA, one blocked pair had lookups refused for 10 to over 33 s](n-long-chain-refused-across-a-blocked-pair.md) | fixed |
 | [With a utility's own CA, a slow gateway jammed as it joined](n-long-chains-jam-a-slow-gateway.md) | fixed |
+| [A listing never crossed a narrow link](n-long-page-never-crosses-a-narrow-link.md) | fixed |
 | [One range with profiles crashed a feeder's agents on IPv6](n-long-profiles-crash-ipv6-agents.md) | fixed |
+| [Outage lists, batches and retirements went by one agent of several](n-merged-lists-pass-over-an-agent.md) | fixed |
 | [A new watch of a dark feeder was synced without a gateway that had returned](n-new-watch-of-a-dark-feeder-asks-nobody.md) | fixed |
 | [With certificates, an old watch called clean stops silent](n-old-watch-calls-goodbyes-silent.md) | fixed |
 | [Traces and the bounds in replies named ids beyond a token's prefix](n-prefix-token-sees-other-ids.md) | fixed |
@@ -363,6 +375,7 @@ Some came from the fixes above, and were in no release.
 | [After a rollout beside a tie, a dead gateway is refused](n-rollout-beside-a-tie-refuses-the-dead.md) | open |
 | [An agent that is short of CPU saves the fleet's size and new neighbors late](n-starved-agent-saves-late.md) | open |
 | [A streamed range outlasted its --timeout](n-stream-outlasts-its-timeout.md) | fixed |
+| [A first lookup misses the twin at a distant agent that is cut off](n-twin-at-a-distant-agent.md) | impossible |
 | [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | open |
 | [As a block begins, gateways behind a slow or narrow pair are denied for seconds](n-weak-pair-is-proved-too-late.md) | open |
 | [A whole fleet can mark its answers `partitioned`](n-whole-fleet-is-marked.md) | open |

@@ -1,6 +1,6 @@
 # A spare from a bench with another key or authority brought its ids and retirements
 
-Status: fixed. A bench with the fleet's own key [cannot be told](n-spares-spread-their-bench.md).
+Status: fixed. [It has caused new bugs](n-rests-that-have-no-test.md). A bench with the fleet's own key [cannot be told](n-spares-spread-their-bench.md).
 
 ## Found by
 A model that checked the stated limits on real agents.
