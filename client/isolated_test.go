@@ -213,8 +213,9 @@ func TestALookupIsNoDenialWhileAnIsolatedAgentIsTooBusyToFindItself(t *testing.T
 		}
 		b.busyWith = "this gateway has no neighbors"
 		for _, kind := range []string{"lookup", "batch"} {
-			if _, err := endings[kind](t.Context(), client); !isRetry(err) || !strings.Contains(err.Error(), "no address") {
-				t.Errorf("a %s, once it does not find itself: got %v", kind, err)
+			began := time.Now()
+			if _, err := endings[kind](t.Context(), client); !isRetry(err) || !strings.Contains(err.Error(), "no address") || time.Since(began) > 2*time.Second {
+				t.Errorf("a %s, once it does not find itself: got %v after %v", kind, err, time.Since(began))
 			}
 		}
 		// It holds up no list.

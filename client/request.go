@@ -128,7 +128,7 @@ func askIsolated[Value any](ctx context.Context, agents []*agent, replies []repl
 	return parts
 }
 
-// pressIsolated asks again after a retry, for as long as a whole attempt fits in.
+// pressIsolated asks again after a retry, for as long as a whole attempt fits in. An agent with no address would only say so again.
 func (q question[Value]) pressIsolated(ctx context.Context, a *agent) reply[Value] {
 	deadline, _ := ctx.Deadline()
 	for {
@@ -136,7 +136,7 @@ func (q question[Value]) pressIsolated(ctx context.Context, a *agent) reply[Valu
 		attempt, cancel := context.WithTimeout(ctx, patience)
 		part := q.ofIsolated(attempt, a, own)
 		cancel()
-		if !isRetry(part.err) || time.Until(deadline) < maxBackoff+patience || !sleep(ctx, maxBackoff) {
+		if !isRetry(part.err) || isUnreached(part.err) || time.Until(deadline) < maxBackoff+patience || !sleep(ctx, maxBackoff) {
 			return part
 		}
 	}

@@ -15,7 +15,16 @@ The manual promises a denial within a second beside such an agent. In that secon
 None that keeps that promise. A longer wait was not built.
 
 ## Cost
-None.
+**`make failover` fails since the other form was fixed.** When its first agent loses all UDP, a lookup and a batch get a retry for that agent's own gateway, where 0.6.0 denied it. Why that agent has no address is not traced. These are single runs of that step:
+
+| Client | The watch is true after | Faults |
+|---|---|---|
+| 0.6.0 | 5.6 s | 0 |
+| The retry, repeated until the deadline | Over 30 s | 4 |
+| **The retry, given at once** | 10.9 s | 2 |
+| The denial again, by dropping that retry in `aboutGateway` | 6.9 s | 0 |
+
+The third is kept, since the fourth denies a running gateway.
 
 ## Test
 `TestWhatAnIsolatedAgentFindsSlowlyIsNotDenied`, expected to fail.
