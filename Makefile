@@ -65,7 +65,7 @@ failover: build ## A client with two agents follows 200 processes through a stor
 verify: build ## Check the promises from outside, with code that shares nothing with the rest
 	go build -o bin/verify ./verify
 	bin/verify --gateways $(GATEWAYS) --seed $(SEED); keyed=$$?; \
-	bin/verify --gateways $(GATEWAYS) --seed $(SEED) --certificates --only partition,theft,merge && exit $$keyed
+	bin/verify --gateways $(GATEWAYS) --seed $(SEED) --certificates --only partition,site,theft,merge && exit $$keyed
 
 mutations: ## Take each safeguard against a false denial out in turn, and demand that its test fails
 	go run ./scripts/mutate

@@ -36,6 +36,8 @@ var acts = []act{
 	{phase: phase{Name: "center", Merges: true}, deal: (*schedule).cutCenterOff, stream: 12},
 	{phase: phase{Name: "district"}, deal: (*schedule).blockDistrict, stream: 18},
 	{phase: phase{Name: "history"}, deal: (*schedule).history, stream: 15},
+	{phase: phase{Name: "forwarder"}, deal: (*schedule).forward, stream: 19},
+	{phase: phase{Name: "site"}, deal: (*schedule).site, stream: 20},
 	{phase: phase{Name: "register", Merges: true}, deal: (*schedule).register, stream: 16},
 	{phase: phase{Name: "theft"}, deal: (*schedule).theft, stream: 17, needsCertificates: true},
 	{phase: phase{Name: "merge", Merges: true, Junk: true}, deal: (*schedule).merge, afterRepair: (*schedule).stayMerged, stream: 13},

@@ -102,7 +102,6 @@ func (f *fleet) programOf(i id) string {
 func (f *fleet) start(i id, slot int, disk string, seedSlots ...int) {
 	f.must(f.prepareDisk(i, disk))
 	a := f.newLife(i, slot, disk)
-	a.api = fmt.Sprintf("127.1.%d.%d:7471", a.index>>8, a.index&0xff)
 	program, role := f.programOf(i), []string(nil)
 	f.locked(func() {
 		if slices.Contains(f.centers, i) {
@@ -115,18 +114,22 @@ func (f *fleet) start(i id, slot int, disk string, seedSlots ...int) {
 	for _, seed := range seedSlots {
 		a.cmd.Args = append(a.cmd.Args, "--seed", slotAddress(seed))
 	}
-	log, err := os.OpenFile(filepath.Join(f.dir, "logs", i.String()), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
-	if err != nil {
-		f.fail(err)
-		return
-	}
-	defer log.Close()
-	a.cmd.Stderr = log
-	if err := a.cmd.Start(); err != nil {
+	if err := f.launch(a.cmd, i.String()); err != nil {
 		f.fail(err)
 		return
 	}
 	f.admit(a)
+}
+
+// launch starts a process with a log of that name.
+func (f *fleet) launch(cmd *exec.Cmd, name string) error {
+	log, err := os.OpenFile(filepath.Join(f.dir, "logs", name), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd.Stderr = log
+	return cmd.Start()
 }
 
 func (f *fleet) newLife(i id, slot int, disk string) *agent {
@@ -135,6 +138,7 @@ func (f *fleet) newLife(i id, slot int, disk string) *agent {
 	}}
 	f.locked(func() {
 		a.index = len(f.agents)
+		a.api = fmt.Sprintf("127.1.%d.%d:7471", a.index>>8, a.index&0xff)
 		f.agents, f.rec.Lives = append(f.agents, a), append(f.rec.Lives, a.life)
 	})
 	return a
@@ -173,10 +177,10 @@ const (
 	gaspPause = 5 * time.Second
 )
 
+// dismiss records that an agent is about to get a signal.
 func (f *fleet) dismiss(i id, signal syscall.Signal) *agent {
 	a, goodbye := f.agent(i), map[syscall.Signal]string{syscall.SIGTERM: left, syscall.SIGPWR: power}[signal]
 	f.locked(func() { a.Serves.To, a.Goodbye = f.now(), goodbye; delete(f.running, i) })
-	f.must(a.cmd.Process.Signal(signal))
 	return a
 }
 
@@ -184,6 +188,7 @@ func (f *fleet) dismiss(i id, signal syscall.Signal) *agent {
 func (f *fleet) outliveGasp(i id) {
 	f.count("last gasp, but no power cut", i)
 	before := f.dismiss(i, syscall.SIGPWR)
+	f.must(before.cmd.Process.Signal(syscall.SIGPWR))
 	time.Sleep(gaspPause - gaspTime)
 	f.locked(func() { before.Exists.To = f.now() })
 	a := f.newLife(i, before.slot, keptDisk)
@@ -191,22 +196,27 @@ func (f *fleet) outliveGasp(i id) {
 	f.admit(a)
 }
 
-// stop ends an agent with SIGKILL or SIGTERM, or with SIGPWR and then SIGKILL.
 func (f *fleet) stop(i id, signal syscall.Signal) {
 	a := f.dismiss(i, signal)
+	f.end(a.cmd, i.String(), signal)
+	f.locked(func() { a.Exists.To = f.now() })
+}
+
+// end ends a process with SIGKILL or SIGTERM, or with SIGPWR and then SIGKILL.
+func (f *fleet) end(cmd *exec.Cmd, name string, signal syscall.Signal) {
+	f.must(cmd.Process.Signal(signal))
 	if signal == syscall.SIGPWR {
 		time.Sleep(gaspTime)
 		signal = syscall.SIGKILL
-		_ = a.cmd.Process.Kill() // If it has ended by itself, that shows below.
+		_ = cmd.Process.Kill() // If it has ended by itself, that shows below.
 	}
-	hung := time.AfterFunc(10*time.Second, func() { _ = a.cmd.Process.Kill() }) // It may have ended meanwhile.
-	err := a.cmd.Wait()
+	hung := time.AfterFunc(10*time.Second, func() { _ = cmd.Process.Kill() }) // It may have ended meanwhile.
+	err := cmd.Wait()
 	hung.Stop()
-	f.locked(func() { a.Exists.To = f.now() })
 
 	exit, failed := errors.AsType[*exec.ExitError](err)
 	if killed := failed && exit.Sys().(syscall.WaitStatus).Signal() == syscall.SIGKILL; killed != (signal == syscall.SIGKILL) || failed && !killed {
-		f.saw("API", "%v was sent the signal %q, but ended with: %v", i, signal, a.cmd.ProcessState)
+		f.saw("API", "%s was sent the signal %q, but ended with: %v", name, signal, cmd.ProcessState)
 	}
 }
 

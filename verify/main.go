@@ -39,7 +39,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.program, "fernmoor", "bin/fernmoor", "the program to check")
 	flag.StringVar(&o.other, "other", "", "another build, which half of the agents run")
-	flag.StringVar(&o.only, "only", "", "play only the cold start and these phases, with commas between: any of cold start, partition, garbage, stalls, center, district, history, register, theft, merge and mixed links")
+	flag.StringVar(&o.only, "only", "", "play only the cold start and these phases, with commas between: any of cold start, partition, garbage, stalls, center, district, history, forwarder, site, register, theft, merge and mixed links")
 	flag.StringVar(&o.out, "out", "out/verify", "where each run gets a folder for its record and logs")
 	flag.IntVar(&o.gateways, "gateways", 1000, "agent processes")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides the ids, the faults and the load")
