@@ -8,7 +8,7 @@ set -euo pipefail
 run() {
 	local code=0
 	echo "\$ $1"
-	timeout "$([[ $1 =~ watch( |\?) ]] && echo 3 || echo 60)" bash -c "$1" 2>&1 || code=$?
+	timeout "$([[ $1 =~ watch( |\?)|follow=true ]] && echo 3 || echo 60)" bash -c "$1" 2>&1 || code=$?
 	echo "exit $code"
 }
 
@@ -19,13 +19,18 @@ fields() { run "curl -s '$1' | grep -o '\"[a-z_]*\":' | sort -u"; }
 block() { awk -v fence="\`\`\`$2" '$0 == fence { inside = 1; next } inside && /^```/ { exit } inside' "$old/docs/$1"; }
 
 start_fleet() {
-	local id host=1
-	(umask 077 && "$agent" keygen >fleet.key)
+	local id identity host=1
+	sed -En 's/^    (.*fernmoor (keygen|authority|enroll) .*)/\1/p' "$old/README.md" | PATH=$(dirname "$agent"):$PATH bash -e >log
 	# shellcheck disable=SC2046 # These are the README's own arguments.
-	FERNMOOR_LISTEN=10.0.0.1:7470 FERNMOOR_DNS=127.0.0.1:7453 "$agent" $(sed -n 's/^    fernmoor \(agent .*\)/\1/p' "$old/README.md") 2>log &
+	FERNMOOR_LISTEN=10.0.0.1:7470 FERNMOOR_DNS=127.0.0.1:7453 FERNMOOR_PICTURE=0/0 "$agent" $(sed -n 's/^    fernmoor \(agent .*\)/\1/p' "$old/README.md") 2>log &
 	for id in 0101000000000001 0101000000000002 0101000000000003 0101000000000005 0101000000000007 0102000000000003; do
 		host=$((host + 1))
-		"$agent" agent --id $id --name "Bay ${id: -1}" --port dnp3=20000 --tag recloser --key-file fleet.key --data $id \
+		identity=(--id "$id" --key-file fleet.key)
+		if [ -d ca ]; then
+			"$agent" enroll --authority ca --id $id --out credentials-$id >>log
+			identity=(--credentials "credentials-$id")
+		fi
+		"$agent" agent "${identity[@]}" --name "Bay ${id: -1}" --port dnp3=20000 --tag recloser --data $id \
 			--listen 10.0.0.$host:7470 --api 127.0.0.$host:7471 --seed 10.0.0.1:7470 2>>log &
 		[ $id != 0101000000000005 ] || victim=$!
 	done
@@ -99,7 +104,7 @@ build_tools() {
 # steady takes out what differs from run to run.
 steady() {
 	sed -E 's/[0-9]{4}[-/][0-9]{2}[-/][0-9]{2}[ T][0-9:.]+Z?/TIME/g; s/(hops"?:? *)[0-9]+/\1N/; s/[0-9]+\.[0-9]+\.[0-9]+(\+[^ ]*)?( |$)/VERSION\2/
-		s/\b[0-9a-f]{8}\b/KEY/; s/[0-9]+ stable/N stable/; s/ +/ /g' "$1" |
+		s/\b[0-9a-f]{8}\b/KEY/g; s/[0-9]+ stable/N stable/; s/ +/ /g' "$1" |
 		awk '/^\$ / { command = $0 } { print command " => " $0 }' | LC_ALL=C sort -u
 }
 
