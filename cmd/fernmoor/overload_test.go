@@ -5,8 +5,11 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,5 +82,47 @@ func TestAHealthyAgentThatIsAskedTooMuchSaysSoEveryWay(t *testing.T) {
 			answer := ask()
 			return strings.Contains(answer, "is overloaded") && strings.Contains(answer, "--budget")
 		})
+	}
+}
+
+// The alert FernmoorLookupsUndecided adds up these counters.
+var refusalCounters = regexp.MustCompile(`(?m)^fernmoor_(?:requests_total\{outcome="retry"\}|api_refused_total) (\d+)$`)
+
+func TestEachQueryThatAnOverloadedAgentRefusesIsCountedOnce(t *testing.T) {
+	t.Parallel()
+	const clients, queriesEach = 600, 3
+	fleet := nodetest.Fleet(t, 24, node.Config{})
+	p := newProcess(t, nodetest.Key(t)).start(t, 1, nil, "--budget", "8", "--dns", "127.0.0.1:0", "--seed", fleet[0].Address().String())
+	var served struct{ Address string }
+	must(t, json.Unmarshal([]byte(p.awaitLog(t, "serving DNS")), &served))
+	p.await(t, "GET /readyz", "", "ready")
+
+	var load sync.WaitGroup
+	var refused, unanswered atomic.Int64
+	for i := range clients {
+		time.Sleep(time.Millisecond) // A burst would overflow the socket.
+		load.Go(func() {
+			for n := range queriesEach {
+				name := fmt.Sprintf("%v.fernmoor.internal.", fernmoor.ID(0x1000+i*queriesEach+n))
+				reply, _, err := (&dns.Client{Timeout: 15 * time.Second}).Exchange(new(dns.Msg).SetQuestion(name, dns.TypeA), served.Address)
+				if err != nil {
+					unanswered.Add(1)
+				} else if reply.Rcode == dns.RcodeServerFailure {
+					refused.Add(1)
+				}
+			}
+		})
+	}
+	load.Wait()
+
+	var counted int64
+	_, metrics := send(plainClient, p.request(t, "GET /metrics", ""))
+	for _, match := range refusalCounters.FindAllStringSubmatch(metrics, -1) {
+		count, err := strconv.ParseInt(match[1], 10, 64)
+		must(t, err)
+		counted += count
+	}
+	if refused.Load() < clients || counted < refused.Load() || counted > refused.Load()+unanswered.Load() {
+		t.Errorf("%d queries were refused and %d got no answer, and %d were counted", refused.Load(), unanswered.Load(), counted)
 	}
 }
