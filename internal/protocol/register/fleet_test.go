@@ -72,15 +72,15 @@ func reverse(at *sim.Node, ids ...skipplus.ID) (entries []register.Entry) {
 	return entries
 }
 
-// mustAgree waits until all that run have the same copy, which must have these entries. An undoing with no note stands for any by a witness.
+// mustAgree waits until all that run have the same copy, which must have these entries. A return may have any date and moment.
 func (f fleet) mustAgree(what string, within time.Duration, entries ...register.Entry) {
 	f.t.Helper()
 	up, began, sent := f.Up(), f.Now(), f.Meter().PacketBytes
 	differs := func(n *sim.Node) bool { return n.Retirements().Summary() != up[0].Retirements().Summary() }
 	lacks := func(e register.Entry) bool {
 		held := up[0].Retirements().Get(e.Key)
-		if e.Note == "" && !register.IsRetired(e.Version) {
-			return held.Version < e.Version || register.IsRetired(held.Version)
+		if register.IsReturn(e) && register.IsReturn(held) {
+			e.Note = held.Note
 		}
 		return held != e
 	}
@@ -218,7 +218,7 @@ func TestAGatewayThatRunsHoweverBrieflyIsNoLongerRetired(t *testing.T) {
 		gone.Start()
 		f.RunFor(time.Second)
 		gone.PowerCut()
-		f.mustAgree("after a second's run", spreadsWithin, register.Entry{Key: gone.ID(), Version: register.Reversed(retired.Version)})
+		f.mustAgree("after a second's run", spreadsWithin, undone(retired))
 	})
 }
 

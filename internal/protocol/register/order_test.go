@@ -97,7 +97,7 @@ func TestAnUndoingWithNoDateOverrulesOnlyARetirementThatIsNewToTheFleet(t *testi
 		off.Start(f.any().Address())
 		f.any().WriteRetirements(retirement(firstAbsent + 1))
 		f.RunFor(healsWithin)
-		f.mustAgree("in the end", 0, retirement(firstAbsent), undoing(firstAbsent+1))
+		f.mustAgree("in the end", 0, retirement(firstAbsent), register.Entry{Key: firstAbsent + 1, Version: rank + 22})
 	})
 }
 

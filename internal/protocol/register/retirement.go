@@ -93,6 +93,9 @@ func RankDate(version uint64) int64 {
 
 // withMoment adds its moment to a decision that is being made.
 func withMoment(e Entry, m Moment) Entry {
+	if IsReturn(e) {
+		m.Seconds = ^m.Seconds
+	}
 	e.Note += wire.Note(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, m.Timeline), m.Seconds))
 	return e
 }
@@ -102,7 +105,10 @@ func momentOf(e Entry) (m Moment, known bool) {
 		return m, false
 	}
 	both := binary.BigEndian.Uint64([]byte(e.Note[dateBytes:]))
-	return Moment{uint32(both >> 32), uint32(both)}, true
+	if m = (Moment{uint32(both >> 32), uint32(both)}); IsReturn(e) {
+		m.Seconds = ^m.Seconds
+	}
+	return m, true
 }
 
 // DateOf returns the date that [Retirement] was given, or zero.
@@ -110,15 +116,19 @@ func DateOf(e Entry) (date int64) {
 	for _, next := range []byte(e.Note[:min(len(e.Note), dateBytes)]) {
 		date = date<<8 | int64(next)
 	}
-	return date &^ byRunBit
+	if date&byRunBit != 0 {
+		return lastDate - date
+	}
+	return date
 }
 
-// byRunBit is the top one of an undoing's date, which release 0.6.0 does not read.
-const byRunBit = 1 << (8*dateBytes - 1)
+// A return has the complements of its date and seconds, which release 0.6.0 does not read. That sets byRunBit.
+// And since the lower note stands, the latest of its witnesses' entries then needs no higher version.
+const byRunBit, lastDate = 1 << (8*dateBytes - 1), 1<<(8*dateBytes) - 1
 
 // Return is [Retirement] for an undoing that no operator has made: the gateway has run.
 func Return(id skipplus.ID, version uint64, date int64) Entry {
-	return Retirement(id, version, max(date, 0)|byRunBit)
+	return Retirement(id, version, lastDate-max(date, 0))
 }
 
 // IsReturn reports whether an entry has come from [Return].

@@ -48,7 +48,7 @@ func (f fleet) restart(nodes ...*sim.Node) {
 }
 
 func undone(retired register.Entry) register.Entry {
-	return register.Entry{Key: retired.Key, Version: register.Reversed(retired.Version)}
+	return register.Return(retired.Key, register.Reversed(retired.Version), 0)
 }
 
 func TestARunBehindACutEndsARetirement(t *testing.T) {
