@@ -1,6 +1,6 @@
 # A spare from a bench with another key or authority brought its ids and retirements
 
-Status: fixed. [It has caused new bugs](n-rests-that-have-no-test.md). A bench with the fleet's own key [cannot be told](n-spares-spread-their-bench.md).
+Status: fixed. [The bugs that it caused](n-doubted-folders-hide-the-dark.md) are fixed too. A bench with the fleet's own key [cannot be told](n-spares-spread-their-bench.md).
 
 ## Found by
 A model that checked the stated limits on real agents.
@@ -13,7 +13,7 @@ A folder named only its network. A start with another key cannot tell a bench fr
 
 ## Fix
 The file `lineage` names the last 40 keys and authorities that the gateway has had in its fleet, and a gateway tells those to any that inquires. A folder that has none of the present ones is *in doubt*.
-Its gateway joins with an empty roster and register. Its own lists go by the folder and are not complete, and it saves none of the fleet's ids or retirements. It asks up to 8 neighbors, and 8 that both rosters have.
+Its gateway joins with an empty roster and register. Its own lists go by the folder and are not complete, and it saves the fleet's ids apart. It asks up to 8 neighbors, and 8 that both rosters have.
 
 | What it finds | Verdict |
 |---|---|

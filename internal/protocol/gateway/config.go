@@ -83,6 +83,8 @@ type Config struct {
 	Troubles func() []base.Warning
 	// Lineage, if set, returns the tags of a [wire.Heritage], and whether the disk may have come from another place. Nor may it call the gateway.
 	Lineage func() (tags []uint32, displaced bool)
+	// Withholds, if set, reports whether the driver holds the disk back until Gateway.AdoptRoster. Nor may it call the gateway.
+	Withholds func() bool
 	// Commissioned, if set, takes requests for findings, to be answered by Gateway.Fulfill. Nor may it call the gateway.
 	Commissioned func(Commission)
 	// Repeated, if set, is shown each datagram that opens, and reports whether to drop it as a replay. Nor may it call the gateway.

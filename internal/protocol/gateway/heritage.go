@@ -6,7 +6,11 @@ import (
 )
 
 // MayLackFleet reports whether the fleet that this gateway was told to join may lie behind seeds that have not answered.
+// One that has been told the fleet's size goes by that instead.
 func (g *Gateway) MayLackFleet() bool {
+	if g.config.ExpectGateways > 0 {
+		return false
+	}
 	seeds := &g.contacts.Knocks
 	return seeds.MostSeedsSilent() || seeds.AnySeedSilent() && g.Roster().Known.Len() <= safety.SiteSize
 }
@@ -17,3 +21,6 @@ func (g *Gateway) AdoptRoster(now base.Time, stored Roster) {
 	g.roster.Adopt(stored)
 	g.self.RepairSoon()
 }
+
+// FolderWithheld reports whether this gateway or a neighbor has ids and retirements on its disk that may yet turn out to be the fleet's.
+func (g *Gateway) FolderWithheld() bool { return g.roster.Withheld() }

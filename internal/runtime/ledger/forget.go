@@ -1,6 +1,20 @@
 package ledger
 
-import "fernmoor.example/fernmoor/internal/protocol/register"
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// DropStrangers drops the gateways that this process has seen run, unless they are of the record's own fleet.
+func (l *Ledger) DropStrangers(own func(skipplus.ID) bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.members = slices.DeleteFunc(l.members, func(m *member) bool { return m.sighted && !own(m.ID) })
+	l.epoch++
+	l.file.renew()
+}
 
 // Forget drops all that the ledger has read and seen, and keeps its settings. No watch may be open.
 func (l *Ledger) Forget() {

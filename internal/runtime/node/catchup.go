@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
@@ -54,9 +55,11 @@ func (n *Node) beginCanvass(c *canvass) {
 	}
 }
 
-// retirementsLag reports whether the register has been known to lack something for longer than news takes.
+// retirementsLag reports whether the register has been known to lack something for longer than news takes, or a folder in doubt may have more.
 func (n *Node) retirementsLag() bool {
-	if !n.core.RetirementsFetching() {
+	if n.core.FolderWithheld() {
+		n.memory.levelAt = base.LongAgo
+	} else if !n.core.RetirementsFetching() {
 		n.memory.levelAt = n.now
 	}
 	return n.now-n.memory.levelAt > briefFetch

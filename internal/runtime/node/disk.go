@@ -91,6 +91,8 @@ type disk struct {
 	savedRoster  gateway.Roster
 	savedRate    int
 	savedLineage store.Lineage
+	// savedInterim: savedRoster is the interim one.
+	savedInterim bool
 }
 
 // keepsake is what a core leaves for the next run.
@@ -105,13 +107,15 @@ type keepsake struct {
 	last bool
 	// early: the core has yet to take in what the folder holds, which may be more.
 	early bool
+	// interim: the folder is in doubt, so its roster and lineage stay as they are.
+	interim bool
 }
 
 // keepsake is called under the node's mutex.
 func (n *Node) keepsake() keepsake {
 	k := keepsake{peers: n.core.Remembered(), roster: n.core.Roster(), rate: n.core.OwnLink().MeasuredRate, last: n.closing || n.rejoin != nil}
 	_, lineage, doubt := n.heritage.read()
-	if k.lineage, k.early = lineage, n.Recalling() || doubt != nil; k.last {
+	if k.lineage, k.early, k.interim = lineage, n.Recalling(), doubt != nil; k.last {
 		k.witnessed = n.core.Witnessed()
 	}
 	return k
@@ -248,19 +252,19 @@ func (d *disk) save(network string, k keepsake) error {
 		if len(k.peers) == 0 || k.early {
 			return failures
 		}
-		sameLineage := k.lineage.Seeds == d.savedLineage.Seeds && slices.Equal(k.lineage.Tags, d.savedLineage.Tags)
-		if try(lineageFile, !sameLineage, func() error { return folder.SaveLineage(k.lineage) }) {
-			d.savedLineage = k.lineage
-		}
 		saved := false
 		if try(peersFile, !slices.Equal(k.peers, d.saved), func() error { return folder.Save(k.peers) }) {
 			d.saved, saved = k.peers, true
 		}
-		if fleet := d.fleetMemory(); try(fleetFile, fleet != d.savedFleet, func() error { return folder.SaveFleet(fleet) }) {
+		if fleet := d.fleetMemory(); try(fleetFile, k.replaces(d.savedFleet, fleet), func() error { return folder.SaveFleet(fleet) }) {
 			d.savedFleet, saved = fleet, true
 		}
-		if try(rosterFile, k.outdates(d.savedRoster), func() error { return folder.SaveRoster(network, k.roster) }) {
-			d.savedRoster, saved = k.roster, true
+		if try(rosterFile, k.outdates(d.savedRoster) || k.interim != d.savedInterim, func() error { return k.saveRoster(folder, network) }) {
+			d.savedRoster, d.savedInterim, saved = k.roster, k.interim, true
+		}
+		sameLineage := k.lineage.Seeds == d.savedLineage.Seeds && slices.Equal(k.lineage.Tags, d.savedLineage.Tags)
+		if !k.interim && try(lineageFile, !sameLineage, func() error { return folder.SaveLineage(k.lineage) }) {
+			d.savedLineage = k.lineage
 		}
 		if try(linkFile, k.rate != d.savedRate, func() error { return folder.SaveRate(k.rate) }) {
 			d.savedRate, saved = k.rate, true
@@ -271,6 +275,18 @@ func (d *disk) save(network string, k keepsake) error {
 		}
 		return failures
 	})
+}
+
+// replaces lets no bench shrink the size that a folder in doubt is judged by.
+func (k keepsake) replaces(saved, fleet gateway.FleetMemory) bool {
+	return fleet != saved && (!k.interim || fleet.Size >= saved.Size)
+}
+
+func (k keepsake) saveRoster(folder *store.Folder, network string) error {
+	if k.interim {
+		return folder.SaveInterimRoster(network, k.lineage, k.roster)
+	}
+	return folder.SaveRoster(network, k.roster)
 }
 
 // note takes in how the write of a file went, and returns its error.

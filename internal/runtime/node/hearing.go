@@ -50,6 +50,14 @@ type referee struct {
 	companion bool
 }
 
+// fleetTags name the keys and authorities that the referees have had.
+func (e evidence) fleetTags() (tags []uint32) {
+	for _, w := range e.referees {
+		tags = append(tags, w.Tags...)
+	}
+	return tags
+}
+
 // judge accepts a folder wherever nobody can tell, since a false dark gateway can be retired, and a lost one is never seen.
 func (d *doubt) judge(e evidence) verdict {
 	some := func(is func(referee) bool) bool { return slices.ContainsFunc(e.referees, is) }
@@ -61,7 +69,8 @@ func (d *doubt) judge(e evidence) verdict {
 	case 2*e.shared > e.listed, // All have been given a new key at once.
 		some(func(w referee) bool { return w.companion && len(w.Tags) == 0 }),
 		!some(func(w referee) bool { return len(w.Tags) > 0 }):
-		if e.overdue || !e.lacksFleet && !some(func(w referee) bool { return w.Unsure }) {
+		// A few that visit a bench may outnumber it, though it is far smaller than their fleet.
+		if e.overdue || !e.lacksFleet && 2*e.listed >= d.size && !some(func(w referee) bool { return w.Unsure }) {
 			return ownFolder
 		}
 	case some(func(w referee) bool { return !w.companion && !w.Unsure && len(w.Tags) > 0 }):
@@ -79,7 +88,8 @@ func (n *Node) hear() {
 			return
 		}
 		found, pause := undecided, hearingPause
-		if e, ready := n.gatherEvidence(d); ready {
+		e, ready := n.gatherEvidence(d)
+		if ready {
 			e.overdue = Clock()-began > hearingLasts
 			if found = d.judge(e); found == undecided {
 				pause = openHearingPause
@@ -90,9 +100,10 @@ func (n *Node) hear() {
 		}
 		switch rounds++; {
 		case d.lineage.Has(present.Tags), found == ownFolder && rounds >= verdictRounds:
+			n.log.Info("the data folder is this fleet's, though the key or authority has changed")
 			n.acceptFolder()
 		case found == foreignFolder && rounds >= verdictRounds:
-			if err := n.rejectFolder(); err != nil {
+			if err := n.rejectFolder(e.fleetTags()); err != nil {
 				n.log.Warn("cannot set another fleet's files aside", "error", err)
 				pause = failedSavePause
 			}

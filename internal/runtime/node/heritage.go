@@ -27,6 +27,8 @@ type heritage struct {
 type doubt struct {
 	lineage store.Lineage
 	roster  gateway.Roster
+	// size is its fleet's, or zero if that was never counted.
+	size int
 	// stayed: it had counted a fleet, with the seeds that the gateway still has.
 	stayed bool
 	// retirements are under the heritage's mutex.
@@ -73,9 +75,8 @@ func (n *Node) describeHeritage() (tags []uint32, displaced bool) {
 }
 
 // takeBackFiles has the disk's turn.
-func (n *Node) takeBackFiles() {
-	present, _, _ := n.heritage.read()
-	if err := n.disk.folder.TakeBack(present.Tags); err != nil {
+func (n *Node) takeBackFiles(tags []uint32) {
+	if err := n.disk.folder.TakeBack(tags); err != nil {
 		n.log.Warn("cannot take back the files that were set aside for this fleet", "error", err)
 	}
 }
@@ -90,9 +91,9 @@ func (n *Node) recallLineage(l *legacy) {
 		h.lineage = stored.Then(h.present)
 		return
 	}
-	h.lineage, h.doubt = h.present, &doubt{lineage: stored, roster: l.roster, stayed: l.fleet.Size > 0 && stored.Seeds == h.present.Seeds}
+	h.lineage, h.doubt = h.present, &doubt{lineage: stored, roster: l.roster, size: l.fleet.Size, stayed: l.fleet.Size > 0 && stored.Seeds == h.present.Seeds}
 	// Its own id tells the core that it has been in a fleet.
-	if l.roster = (gateway.Roster{}); h.doubt.roster.Known.Has(n.id) {
+	if l.roster = n.disk.folder.LoadInterimRoster(n.network, h.present); l.roster.Known.Len() == 0 && h.doubt.roster.Known.Has(n.id) {
 		l.roster.Known, _ = l.roster.Known.With(n.id)
 		l.roster.Renewed = l.roster.Known
 	}
@@ -129,7 +130,6 @@ func (n *Node) acceptFolder() {
 		d := h.doubt
 		h.lineage, h.doubt = d.lineage.Then(h.present), nil
 		h.mu.Unlock()
-		n.log.Info("the data folder is this fleet's, though the key or authority has changed")
 		n.core.AdoptRoster(n.now, d.roster)
 		n.core.WriteRetirements(n.now, slices.Collect(d.retirements.All())...)
 		n.memory.compared = rosterMark{}
@@ -138,22 +138,30 @@ func (n *Node) acceptFolder() {
 	})
 }
 
-// rejectFolder ends the doubt, and begins a new record. All watches end, since they are entered in the old one.
-func (n *Node) rejectFolder() error {
+// rejectFolder puts the files aside, and goes on with any that were put aside under one of the fleet's tags, or else with none.
+// All watches end, since they are entered in the old record.
+func (n *Node) rejectFolder(fleetTags []uint32) error {
 	d, m, h := n.disk, &n.memory, &n.heritage
 	return d.write(func(folder *store.Folder) (err error) {
+		m.scribe.flush()
+		if !m.ledger.Empty() {
+			m.ledger.DropStrangers(h.doubted().roster.Known.Has)
+			_ = d.record.Save(n.setClock(), true) // At worst they are dark once the files are taken back.
+		}
 		if err = folder.PutAside(h.doubted().lineage); err != nil {
 			return err
 		}
 		n.log.Warn("the data folder was kept in another fleet, as on a test bench: its roster, record and retirements are set aside as former-*")
+		n.takeBackFiles(fleetTags)
+		next := &doubt{lineage: folder.LoadLineage()}
+		next.roster, _ = folder.LoadRoster(n.network) // The fleet's is at hand.
 		d.savedFleet, d.savedRoster, d.savedLineage = gateway.FleetMemory{}, gateway.Roster{}, store.Lineage{}
 		forget := func() {
 			n.closeFeeds()
 			m.scribe.post(m.ledger.Forget)
-			m.compared = rosterMark{}
 			h.mu.Lock()
 			defer h.mu.Unlock()
-			h.lineage, h.doubt = h.present, nil
+			h.doubt = next
 		}
 		if !n.call(forget) {
 			n.mu.Lock() // The last save is still to come.
@@ -161,15 +169,12 @@ func (n *Node) rejectFolder() error {
 			n.mu.Unlock()
 		}
 		m.scribe.flush()
-		n.recall()
+		h.holdBack(slices.Collect(n.recall().All())...)
 		if d.historyGrown != nil {
 			close(d.historyGrown)
 			d.historyGrown = nil
 		}
-		n.call(func() {
-			n.planTending()
-			n.saveSoon()
-		})
+		n.acceptFolder()
 		return nil
 	})
 }

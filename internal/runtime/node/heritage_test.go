@@ -153,3 +153,53 @@ func TestASiteThatWasOffThroughARotationBringsItsRecord(t *testing.T) {
 		t.Errorf("set aside: %v", aside)
 	}
 }
+
+// silentSeed keeps a small fleet in doubt, as the real one may lie behind it.
+const silentSeed = "127.0.0.1:9"
+
+func TestAFleetInDoubtHidesNoDarkGatewayAndForgetsNoNewcomer(t *testing.T) {
+	t.Parallel()
+	f := startKeyedFleet(t, oldKey, 1, 6)
+	dark, retired := f.loseTwo()
+	restart := func(seeds ...string) {
+		f.stop(0, 1, 2, 3)
+		for i := range 4 {
+			f.start(i, newKey, slices.Concat(nodetest.Seeds(f.nodes[:i]...), seeds)...)
+		}
+	}
+	restart(silentSeed)
+	center := nodetest.Start(t, node.Config{ID: 0x99, Keys: []wire.Key{newKey}, Seeds: nodetest.Seeds(f.nodes[0]), Picture: f.configs[0].Picture, ExpectGateways: 5})
+	nodetest.Eventually(t, "the center has a roster", func() bool { return center.Status().RosterTrusted })
+	for range 30 {
+		if outage := (*fernmoor.Gateway)(center).Outage(); outage.Complete && !slices.Equal(idsOf(outage.Dark), dark) {
+			t.Errorf("a complete list has %v, want %v", idsOf(outage.Dark), dark)
+			break
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	must(t, center.Close())
+	restart()
+	other := nodetest.Start(t, node.Config{ID: 0x98, Keys: []wire.Key{newKey}, Seeds: nodetest.Seeds(f.nodes[0]), Picture: f.configs[0].Picture})
+	mustShow(t, []*node.Node{other}, append(dark, 0x99), retired)
+}
+
+func TestACenterThatWasOnABenchThroughARotationTakesItsRecordBack(t *testing.T) {
+	t.Parallel()
+	benchKey := wire.Key{3}
+	fleet, bench := startKeyedFleet(t, oldKey, 1, 5), startKeyedFleet(t, benchKey, 0x10, 4)
+	dark, retired := fleet.loseTwo()
+	fleet.stop(0)
+	bench.settle()
+	mustShow(t, []*node.Node{fleet.start(0, benchKey, nodetest.Seeds(bench.nodes[0])...)}, nil, nil)
+	fleet.stop(0)
+	for _, keys := range [][]wire.Key{{oldKey, newKey}, {newKey, oldKey}, {newKey}} {
+		for _, n := range fleet.nodes[1:3] {
+			must(t, n.SetKeys(keys))
+		}
+	}
+	center := fleet.start(0, newKey, nodetest.Seeds(fleet.nodes[1])...)
+	mustShow(t, fleet.nodes[:3], dark, retired)
+	if got := (*fernmoor.Gateway)(center).Outage().Dark[0]; !got.Gateway.Address.IsValid() {
+		t.Errorf("the center has forgotten what it saw of %+v", got)
+	}
+}

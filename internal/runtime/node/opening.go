@@ -90,7 +90,8 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 	l.keyring = n.recallKeyring()
 	progress <- l
 
-	n.takeBackFiles()
+	present, _, _ := n.heritage.read()
+	n.takeBackFiles(present.Tags)
 	if l.fleet, err = d.folder.LoadFleet(); err != nil {
 		n.log.Warn("the fleet's size is lost: going by the seeds until it has been counted again", "error", err)
 	}
@@ -125,6 +126,7 @@ func (n *Node) inherit(core *gateway.Config, l legacy) {
 	}
 	core.Remembered, core.Fleet, core.Roster, core.MeasuredRate = l.peers, l.fleet, l.roster, l.rate
 	core.Retirements, core.Witnessed, core.Keyring = l.retirements, l.witnessed, l.keyring
+	core.Withholds = func() bool { return n.heritage.doubted() != nil }
 	n.disk.fleet.Store(new(l.fleet))
 	n.disk.newcomers.stored = l.roster
 	n.remembers = len(l.peers) > 0 || !l.read

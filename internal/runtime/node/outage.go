@@ -120,9 +120,9 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 	m, now, roster, retirements := &n.memory, steadyNow(), n.core.Roster(), n.retirements()
 	n.dateRegister()
 	// With an old or empty disk, it would list some who are retired, or leave out some who no longer are.
-	trusted := n.retirementsCaughtUp(!tick) && !m.recalling.Load() && (m.inventoried || n.core.RosterTrusted())
+	trusted := n.retirementsCaughtUp(!tick) && !m.recalling.Load() && !n.core.FolderWithheld() && (m.inventoried || n.core.RosterTrusted())
 	if d := n.heritage.doubted(); d != nil {
-		roster, trusted = d.roster, false
+		roster = d.roster
 	}
 	var unsearched []*Feed
 	for f := range n.feeds.open {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 // The lineage file is one sealed line: the sum of the seeds, and then the tags, all in hex.
@@ -14,7 +16,9 @@ import (
 const (
 	lineageName   = "lineage"
 	lineageHeader = "fernmoor lineage 1"
-	formerPrefix  = "former-"
+	// interimName is that of the roster of the present fleet, while it is in doubt whether the other files are of that too.
+	interimName  = "interim-roster"
+	formerPrefix = "former-"
 	// maxTags keeps a lineage within an answer to an inquiry. It is over three years of monthly rotations.
 	maxTags = 40
 )
@@ -64,6 +68,24 @@ func (f *Folder) SaveLineage(l Lineage) error {
 		line = fmt.Appendf(line, " %08x", tag)
 	}
 	return f.replace(lineageName, seal(string(line)+"\n"))
+}
+
+// interimFleet stands in for the network's name in an interim roster, which a bench may share.
+func interimFleet(network string, tag uint32) string { return fmt.Sprintf("%s %08x", network, tag) }
+
+// LoadInterimRoster returns nothing unless a sound one was saved under a tag of this lineage.
+func (f *Folder) LoadInterimRoster(network string, present Lineage) gateway.Roster {
+	for _, tag := range present.Tags {
+		if roster, err := f.readRoster(interimName, interimFleet(network, tag)); err == nil {
+			return roster
+		}
+	}
+	return gateway.Roster{}
+}
+
+// SaveInterimRoster replaces it, atomically and durably. The lineage must have tags.
+func (f *Folder) SaveInterimRoster(network string, present Lineage, roster gateway.Roster) error {
+	return f.replace(interimName, formatRoster(interimFleet(network, present.Tags[len(present.Tags)-1]), roster))
 }
 
 // PutAside renames the files that are of a lineage, which must have tags. Nothing is deleted.
