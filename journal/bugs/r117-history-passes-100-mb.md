@@ -16,12 +16,11 @@ Each event had the whole profile, in hex.
 
 ## Fix
 
-A profile of over 88 bytes is stored once, and later events have its hash. A file of 95 MB is trimmed early.
+A file of 95 MB is trimmed early. If too few events could go, each profile of over 88 bytes is then left once, and other events have its hash. [At first that was always done](n-long-profiles-lost-from-the-history.md).
 
 ## Cost
 
 Reading such an event takes a second read. Damage to the one line takes the name from that gateway's later events, until it has another. After a rollback, 0.6.0 serves them with no name, ports or tags, and a trim there can lose those for good. No form that it reads fits in 100 MB.
-The bound was 48 bytes, until a model testing the fix showed an ordinary profile above that.
 By arithmetic, over about 100,000 different profiles of the greatest length still pass 100 MB.
 
 ## Test

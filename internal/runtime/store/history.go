@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -34,7 +33,7 @@ const (
 
 	// KeptEntries is how many of the newest are always kept. The file is trimmed to that when it has half as many again.
 	KeptEntries = 1 << 18
-	// mostBytes have it trimmed sooner, as long as that drops one entry in leastTrim.
+	// mostBytes have it trimmed sooner. If that would drop under one entry in leastTrim, long profiles give way to their keys.
 	mostBytes, leastTrim = 95_000_000, 16
 	// untilEvery spares the flash. After a crash, the gap begins up to that much early.
 	untilEvery = 10 * time.Minute
@@ -55,8 +54,11 @@ type History struct {
 	folder *Folder
 	ledger *ledger.Ledger
 	path   string
-	// kept is KeptEntries, but for tests.
+	// kept is KeptEntries and room is mostBytes, but for tests.
 	kept uint64
+	room int64
+	// trimmedSize is the file's after this run's last trimming.
+	trimmedSize int64
 
 	// opened: the file has been read. Known is how it was then, or at the last write, or nil if there was none.
 	opened bool
@@ -76,7 +78,7 @@ type History struct {
 
 // History has read nothing yet.
 func (f *Folder) History(network string, l *ledger.Ledger) *History {
-	return &History{folder: f, ledger: l, path: filepath.Join(f.dir, fmt.Sprintf("%s%08x", historyName, ledger.NetworkTag(network))), kept: KeptEntries}
+	return &History{folder: f, ledger: l, path: filepath.Join(f.dir, fmt.Sprintf("%s%08x", historyName, ledger.NetworkTag(network))), kept: KeptEntries, room: mostBytes}
 }
 
 // Last returns the cursor of the newest entry that is stored.
@@ -148,13 +150,13 @@ func (h *History) flush(lapses []ledger.Lapse, until time.Time) error {
 	if err := h.create(); err != nil {
 		return err
 	}
-	starts, events := make([]int64, len(h.unsaved)), newEventWriter(h.profiles)
+	starts, events := make([]int64, len(h.unsaved)), eventWriter{}
 	err := h.add(func(write func([]byte) (start int64)) {
 		if h.torn {
 			write([]byte{'\n'})
 		}
 		for i, e := range h.unsaved {
-			starts[i] = events.write(Event{Cursor{h.last.Number + 1 + uint64(i), h.tag}, e}, write)
+			starts[i] = write(events.line(Event{Cursor{h.last.Number + 1 + uint64(i), h.tag}, e}))
 		}
 		if changed {
 			write(formatLapses(lapses))
@@ -168,10 +170,10 @@ func (h *History) flush(lapses []ledger.Lapse, until time.Time) error {
 	}
 	for i, start := range starts {
 		h.note(Cursor{h.last.Number + 1, h.tag}, start)
+		h.profiles.note(h.unsaved[i].Profile, start)
 		h.until = h.unsaved[i].Noted
 	}
 	h.until = cmp.Or(until, h.until)
-	maps.Copy(h.profiles, events.added)
 	h.unsaved, h.torn, h.lapses = nil, false, lapses
 	return nil
 }
@@ -180,7 +182,7 @@ func (h *History) create() error {
 	if err := h.folder.claim(); err != nil || h.known != nil {
 		return err
 	}
-	return h.replace(Cursor{}, 0, func(*bufio.Writer) error { return nil })
+	return h.replace(func(out io.Writer) error { return writeHeader(out, Cursor{}, 0) })
 }
 
 // add leaves the file as it was if it fails. If it cannot even do that, the file is read again.
@@ -211,11 +213,15 @@ func (h *History) add(lines func(write func([]byte) (start int64))) error {
 	})
 }
 
-// replace writes a file that has a first line, and then some others.
-func (h *History) replace(trimmed Cursor, headEnd uint64, lines func(*bufio.Writer) error) error {
+func writeHeader(out io.Writer, trimmed Cursor, headEnd uint64) error {
+	_, err := out.Write(endLine(fmt.Appendf(nil, historyHeader, trimmed.Number, trimmed.Tag, headEnd)))
+	return err
+}
+
+// replace writes a new file. The lines need not heed the errors of their writer.
+func (h *History) replace(lines func(io.Writer) error) error {
 	err := replaceFile(h.path, func(file *os.File) error {
 		out := bufio.NewWriterSize(file, bufferBytes)
-		_, _ = out.Write(endLine(fmt.Appendf(nil, historyHeader, trimmed.Number, trimmed.Tag, headEnd))) // Flush has the error.
 		err := cmp.Or(lines(out), out.Flush())
 		if found, statErr := h.stat(); err == nil && (statErr != nil || !unchanged(h.known, found)) {
 			return cmp.Or(statErr, errHistoryChanged)

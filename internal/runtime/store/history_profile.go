@@ -11,9 +11,9 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
-// A long profile is stored with the first entry that has it. Each later one has only its key.
+// Each entry is stored with its profile. Only where they do not fit so, a trimming leaves a long one with the first that has it, and its key with the rest.
 const (
-	// shortProfile is the longest that is stored each time. Release 0.6.0 reads no key, so it is as long as mostBytes allow.
+	// shortProfile is the longest that never gives way. Release 0.6.0 reads no key, so it is as long as mostBytes allow.
 	shortProfile = 88
 	// keyField follows the cursor's two, and the entry's.
 	keyField = 2 + ledger.EntryFields
@@ -35,27 +35,24 @@ func (p profiles) note(profile []byte, start int64) {
 	}
 }
 
-// eventWriter knows which profiles a file had, and which it has added.
+// eventWriter makes the lines of a file. Written has the keys of its long profiles, or is nil if each event is to have its own.
 type eventWriter struct {
-	had, added profiles
-	text       []byte
+	written map[uint64]bool
+	text    []byte
 }
 
-func newEventWriter(had profiles) *eventWriter { return &eventWriter{had: had, added: profiles{}} }
-
-func (w *eventWriter) write(e Event, write func([]byte) (start int64)) (start int64) {
+// line is valid until the next call.
+func (w *eventWriter) line(e Event) []byte {
 	reference := ""
-	if len(e.Profile) > shortProfile {
+	if w.written != nil && len(e.Profile) > shortProfile {
 		key := keyOf(e.Profile)
-		_, had := w.had[key]
-		if _, added := w.added[key]; had || added {
+		if w.written[key] {
 			e.Profile, reference = nil, " "+strconv.FormatUint(key, 16)
 		}
+		w.written[key] = true
 	}
 	w.text = endLine(append(e.Append(fmt.Appendf(w.text[:0], "%d %08x", e.Cursor.Number, e.Cursor.Tag)), reference...))
-	start = write(w.text)
-	w.added.note(e.Profile, start)
-	return start
+	return w.text
 }
 
 // wholeEvent is parseEvent with the profile that a key stands for. If damage has taken that, the event has none.

@@ -27,11 +27,13 @@ type index struct {
 	// headEnd is the number of the last entry that has been trimmed, or stands in for such.
 	headEnd  uint64
 	profiles profiles
+	// keyed: some entries have only the key of their profile.
+	keyed bool
 	// lapses are the ranges that were not being recorded at its end.
 	lapses []ledger.Lapse
 	marks  []mark
 	told   ledger.Told
-	// until is the time of the last sound line.
+	// until is the time of the last sound line, before any damage at the end.
 	until time.Time
 	// torn: it ends with a line that is not sound, and may lack its newline.
 	torn bool
@@ -65,16 +67,18 @@ var errLaterHistory = errors.New("the history's file is of a later release")
 
 // read passes over what is damaged or out of order, which then shows as missing numbers.
 func (x *index) read(content io.Reader) (failure error) {
+	damaged := false // since the last event, where no missing number would show it
 	err := readLines(content, 0, func(l line) bool {
 		x.torn = l.fields == nil
+		damaged = damaged || x.torn
 		switch e, sound := parseEvent(l.fields); {
 		case sound && e.Cursor.Number > x.last.Number:
 			x.inferLapses(&e)
 			x.note(e.Cursor, l.start)
 			x.profiles.note(e.Profile, l.start)
 			x.told.Add(&e.Entry)
-			x.until = e.Noted
-		case len(l.fields) == 2 && l.fields[0] == untilWord:
+			x.until, x.keyed, damaged = e.Noted, x.keyed || len(l.fields) > keyField, false
+		case len(l.fields) == 2 && l.fields[0] == untilWord && !damaged:
 			x.until = parseTime(l.fields[1])
 		case len(l.fields) > 0 && l.fields[0] == lapsedWord:
 			x.lapses = parseLapses(l.fields[1:])

@@ -1,8 +1,9 @@
 package store
 
 import (
-	"bufio"
+	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -59,50 +60,95 @@ func (h *head) restate(e *Event, start int64) bool {
 	return known && o.start == start
 }
 
+// count leaves out the head.
+func (h *History) count() uint64 { return h.last.Number - min(h.headEnd, h.last.Number) }
+
 func (h *History) outgrown() bool {
-	count := h.last.Number - min(h.headEnd, h.last.Number)
-	return count >= h.kept+h.kept/2 || count >= h.kept+h.kept/leastTrim && h.known.Size() >= mostBytes
+	return h.count() >= h.kept+h.kept/2 || h.known != nil && h.known.Size() >= max(h.room, h.trimmedSize+h.room/(2*leastTrim))
 }
 
 // trim replaces the oldest entries with a head.
-func (h *History) trim() error {
+func (h *History) trim() error { return h.trimBy(h.replace) }
+
+// trimBy is trim, with a given way to write the new file.
+func (h *History) trimBy(replace func(lines func(io.Writer) error) error) error {
 	file, err := os.Open(h.path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	first, sum := h.marks[h.markOf(h.last.Number-h.kept)], head{open: map[skipplus.ID]openOutage{}}
+	first, events := h.marks[h.markOf(h.last.Number-min(h.kept, h.last.Number))], eventWriter{}
 	if first.previous.Number <= h.headEnd {
-		return nil
+		first = mark{}
 	}
-	if err = h.eachEvent(file, first.offset, sum.add); err != nil {
-		return err
+	if h.keyed || h.count() < h.kept+h.kept/leastTrim {
+		events.written = map[uint64]bool{}
 	}
-	next := Cursor{first.previous.Number - uint64(len(sum.open)), rand.Uint32()}
-	err = h.replace(Cursor{next.Number - 1, next.Tag}, first.previous.Number, func(out *bufio.Writer) error {
-		write := func(text []byte) int64 {
-			_, _ = out.Write(text) // Flush has the error.
-			return 0
-		}
-		events := newEventWriter(nil)
-		events.write(Event{next, unrecorded(skipplus.WholeLine, time.Time{}, sum.noted)}, write)
-		defer write(formatLapses(h.lapses))
-		return h.eachEvent(file, h.known.Size(), func(e *Event, start int64) {
+	err = replace(func(out io.Writer) error {
+		err := cmp.Or(h.writeHead(out, &events, file, first), h.eachEvent(file, h.known.Size(), func(e *Event, start int64) {
 			if start >= first.offset {
-				events.write(*e, write)
-			} else if sum.restate(e, start) {
-				next.Number++
-				events.write(Event{next, e.Entry}, write)
+				_, _ = out.Write(events.line(*e))
 			}
-		})
+		}))
+		_, _ = out.Write(formatLapses(h.lapses))
+		return err
 	})
+	// Keys may stand for profiles in the part that would go.
+	if isFull(err) && !h.keyed {
+		err = h.trimInPlace(first, err)
+	}
 	if err != nil {
 		return err
 	}
 	if err = h.scan(h.known); err != nil {
 		h.opened = false
 	}
-	h.check = true // Entries may have decayed since they were added up.
+	h.check, h.trimmedSize = true, h.known.Size() // Entries may have decayed since they were added up.
+	return err
+}
+
+// writeHead writes all that is to come before the first entry that is kept. With the zero mark, all are.
+func (h *History) writeHead(out io.Writer, events *eventWriter, file *os.File, first mark) error {
+	if first == (mark{}) {
+		return writeHeader(out, h.trimmed, h.headEnd)
+	}
+	sum := head{open: map[skipplus.ID]openOutage{}}
+	if err := h.eachEvent(file, first.offset, sum.add); err != nil {
+		return err
+	}
+	next := Cursor{first.previous.Number - uint64(len(sum.open)), rand.Uint32()}
+	err := writeHeader(out, Cursor{next.Number - 1, next.Tag}, first.previous.Number)
+	_, _ = out.Write(events.line(Event{next, unrecorded(skipplus.WholeLine, time.Time{}, sum.noted)}))
+	return cmp.Or(err, h.eachEvent(file, first.offset, func(e *Event, start int64) {
+		if sum.restate(e, start) {
+			next.Number++
+			_, _ = out.Write(events.line(Event{next, e.Entry}))
+		}
+	}))
+}
+
+// trimInPlace is for a disk with no room for a copy. It writes the head over the oldest entries, and frees the room of the others.
+// Any that a crash leaves behind the head are out of order, and so passed over. It returns full if the head does not fit.
+func (h *History) trimInPlace(first mark, full error) error {
+	file, err := os.OpenFile(h.path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var text bytes.Buffer
+	if err = h.writeHead(&text, &eventWriter{}, file, first); err != nil || int64(text.Len()) >= first.offset-1 {
+		return cmp.Or(err, full)
+	}
+	if opened, err := file.Stat(); err != nil || !unchanged(h.known, opened) {
+		return cmp.Or(err, errHistoryChanged)
+	}
+	_, err = file.WriteAt(text.Bytes(), 0)
+	if err = cmp.Or(err, file.Sync()); err == nil {
+		err = errors.Join(free(file, int64(text.Len()), first.offset-1), file.Sync()) // The last newline stays.
+	}
+	if err == nil {
+		h.known, err = file.Stat()
+	}
 	return err
 }
 

@@ -1,0 +1,24 @@
+# A history with no room for a copy was not trimmed
+
+Status: fixed.
+
+## Found by
+A model trying the history's fixes.
+
+## How it showed
+The file grew past its limit, and only the log said so.
+
+## Cause
+A trimming wrote a new file.
+
+## Fix
+If that fails for want of room, the head is written over the oldest entries, and a hole is punched where the rest of them were.
+
+## Cost
+The file's length stays, until a later trimming has room for a copy. It takes Linux, a file system with holes, and a file that has not been [packed](n-long-profiles-lost-from-the-history.md). Elsewhere a trimming still needs the room that the manual asks for.
+
+## Tried in vain
+Nothing.
+
+## Test
+`TestAHistoryWithNoRoomForACopyIsTrimmedInPlace` in runtime/store.
