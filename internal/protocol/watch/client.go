@@ -157,7 +157,7 @@ func (w *Watcher) vouch(c *client, unsettled memberList, lapsed idSet) {
 		// A list made while a cut heals is about to be made again.
 		if !c.synced && !w.Healing() && !has(func(m *member) bool { return m.provedAt < c.since }) && c.last.done(w, c.ranges) {
 			c.synced, c.stale, c.last = true, false, lastCall{}
-			c.emit(Event{Kind: Synced, Partitioned: w.partitioned || c.apart})
+			c.emit(Event{Kind: Synced, Partitioned: w.partitioned || c.apart, Apart: c.apart && !w.partitioned})
 		}
 		return
 	}

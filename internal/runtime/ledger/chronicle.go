@@ -59,7 +59,7 @@ func (l *Ledger) entryOf(kind Kind, m *member, now instant) Entry {
 	h := l.clock.history(m)
 	return Entry{
 		Kind: kind, Noted: l.clock.time(now), IDs: skipplus.Only(m.ID), Address: m.Address, Run: m.run, Profile: m.profile.Bytes(),
-		Reason: h.Reason, Date: h.Date, RetiredAt: h.RetiredAt, Partitioned: l.cutAt != 0,
+		Reason: h.Reason, Date: h.Date, RetiredAt: h.RetiredAt, Partitioned: l.marks(skipplus.Only(m.ID)),
 	}
 }
 

@@ -86,6 +86,9 @@ func (l *Ledger) widenAcrossHeals(now instant) {
 		return
 	}
 	vouched, cuts := l.vouched(), l.cutsShown(now)
+	for _, cut := range cuts {
+		l.widenReturns(cut)
+	}
 	var unseen hull
 	for _, m := range l.members {
 		for len(cuts) > 0 && cuts[0].ids.To < m.ID {
@@ -108,7 +111,17 @@ func (l *Ledger) widenAcrossHeals(now instant) {
 	l.heals = slices.DeleteFunc(l.heals, func(h heal) bool { return now >= h.until })
 }
 
-// widen is that for one member. The cut is one that it lay beyond, or zero.
+// widenReturns is for those that have restarted beyond a cut, at any time of it. An entry that is stored already has only the cut's gap to say so.
+func (l *Ledger) widenReturns(cut cutOff) {
+	for i := range l.chronicle.unsaved {
+		e := &l.chronicle.unsaved[i]
+		if id := e.IDs.From; e.Kind == KindUp && e.Witnessed && cut.ids.Contains(id) && l.survivors[id] == (gap{}) && e.Time.After(l.clock.time(cut.from)) {
+			e.Witnessed, e.After = false, l.clock.time(cut.from.lessNotice())
+		}
+	}
+}
+
+// widen is widenAcrossHeals for one member. The cut is one that it lay beyond, or zero.
 func (l *Ledger) widen(m *member, cut gap, unseen *hull, now instant) {
 	unsettle := func(from, until instant) {
 		// The watch has a gap of its own where this gateway was on the small side.

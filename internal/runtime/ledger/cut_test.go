@@ -43,3 +43,22 @@ func TestAnEarlierOutageLosesItsDateOnlyToACutThatMayHaveHiddenAReturn(t *testin
 		}
 	}
 }
+
+func TestAReturnBeyondACutIsNotWitnessed(t *testing.T) {
+	for _, cut := range []bool{true, false} {
+		b := newBench(t, 1, 2, 3, 4, 5)
+		b.Chronicle([]skipplus.Range{all})
+		b.run(60)
+		b.note(watch.Down, 2, 3, 4)
+		b.run(60)
+		if b.runs[3]++; !cut {
+			b.runs[2], b.runs[4] = 1, 1
+		}
+		b.note(watch.Up, 3, 2, 4)
+		b.run(1)
+		entries, _ := b.TakeEntries(Told{}, false, b.now)
+		if e := entries[3]; e.Kind != KindUp || e.Witnessed == cut || e.After.IsZero() == cut {
+			t.Errorf("there was a cut: %t, and the return is %+v", cut, e)
+		}
+	}
+}

@@ -109,7 +109,7 @@ func (l *Ledger) Lapses(covered time.Time) (lapses []Lapse) {
 		lapses = []Lapse{{all.ids, l.clock.time(all.from)}}
 	}
 	for _, r := range l.chronicle.ranges {
-		if s := cmp.Or(l.spans[r], &span{}); s.vouching == 0 || l.cutAt != 0 {
+		if s := cmp.Or(l.spans[r], &span{}); !l.seesAll(s) {
 			lapses = append(lapses, Lapse{r, slices.MaxFunc([]time.Time{l.clock.time(s.until), covered}, time.Time.Compare)})
 		}
 	}
@@ -124,5 +124,5 @@ func (l *Ledger) KeepLapse(lapse Lapse) bool {
 }
 
 func (l *Ledger) gapOf(reason string, r skipplus.Range, from, now instant) Entry {
-	return Entry{Kind: KindGap, Noted: l.clock.time(now), IDs: r, Reason: reason, Date: l.clock.between(from, now), Partitioned: l.cutAt != 0}
+	return Entry{Kind: KindGap, Noted: l.clock.time(now), IDs: r, Reason: reason, Date: l.clock.between(from, now), Partitioned: l.marks(r)}
 }

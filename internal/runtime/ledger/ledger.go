@@ -204,14 +204,12 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 	l.touch(m)
 	l.enter(KindDown, m, now)
 	l.passOver(m.ID, m.aliveAt)
-	if l.applyVersion(m, now); !l.shows(m) {
-		l.epoch++
-	}
+	l.applyVersion(m, now)
 	// The file learns that the range was still watched, or after a crash this death would seem to lie in a gap.
 	for r, s := range l.spans {
 		if witnessed && s.vouching > 0 && r.Contains(m.ID) {
 			s.savedAt = 0
-			if l.cutAt == 0 {
+			if l.seesAll(s) {
 				s.until = max(s.until, now)
 			}
 		}

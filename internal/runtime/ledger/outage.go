@@ -48,15 +48,15 @@ func (l *Ledger) Trust(ranges []skipplus.Range, now time.Time) Trust {
 	defer l.mu.Unlock()
 	var least Trust
 	var gaps []Gap
-	searched := true
+	searched, marked := true, l.cutAt != 0
 	for i, r := range ranges {
 		t := l.trust(r, instantOf(now))
 		if searched = searched && t.Searched; i == 0 || t.Since.IsZero() || !least.Since.IsZero() && t.Since.After(least.Since) {
 			least = t
 		}
-		gaps = append(gaps, t.Gaps...)
+		gaps, marked = append(gaps, t.Gaps...), marked || t.Partitioned
 	}
-	least.Gaps, least.Searched, least.Partitioned, least.Lost = joinGaps(gaps), searched, l.cutAt != 0, l.lately(instantOf(now))
+	least.Gaps, least.Searched, least.Partitioned, least.Lost = joinGaps(gaps), searched, marked, l.lately(instantOf(now))
 	return least
 }
 
@@ -78,7 +78,7 @@ func joinGaps(gaps []Gap) (joined []Gap) {
 }
 
 func (l *Ledger) trust(ids skipplus.Range, now instant) Trust {
-	t := Trust{Partitioned: l.cutAt != 0, Lost: l.lately(now)}
+	t := Trust{Partitioned: l.marks(ids), Lost: l.lately(now)}
 	latest := &span{}
 	for r, s := range l.spans {
 		if !Covers(r, ids) {

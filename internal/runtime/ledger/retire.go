@@ -123,6 +123,9 @@ func (l *Ledger) applyVersion(m *member, now instant) {
 		m.phase = dark
 		l.enter(KindUnretired, m, now)
 	}
+	if !l.shows(m) {
+		l.epoch++ // No list of changes can say that it has left the picture.
+	}
 }
 
 // follow takes in a gateway's entry in the register, if that is news.

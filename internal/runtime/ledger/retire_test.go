@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
@@ -50,5 +51,16 @@ func TestAWatchTestifiesToARunUntilShortlyBeforeItsEnd(t *testing.T) {
 	b.Follow(table, b.now)
 	if runs := b.RunsOfRetired(); len(runs) != 1 || b.now.Sub(runs[0].At) != deathShowsWithin {
 		t.Errorf("got %v", runs)
+	}
+}
+
+func TestACursorLearnsOfAnUndoingThatTheInventoryHides(t *testing.T) {
+	b := newBench(t, 1, 2)
+	b.note(watch.Down, 2)
+	_, _ = b.Retire(all, b.now) // The count shows a failure.
+	b.SetInventory([]skipplus.ID{1})
+	before := b.picture(Request{})
+	if b.Unretire(all, b.now); before.Retired != 1 || !b.picture(Request{Cursor: before.Cursor}).Whole {
+		t.Error("a follower keeps it as retired")
 	}
 }

@@ -21,8 +21,8 @@ const (
 
 // span is a range that is, or was, watched.
 type span struct {
-	// watches counts the open ones, and vouching those of them that are synced.
-	watches, vouching int
+	// watches counts the open ones, vouching those of them that are synced, and apart those of these that lack another fleet.
+	watches, vouching, apart int
 	// It was vouched for without a break from since to until. Gaps are the breaks before that, oldest first.
 	since, until instant
 	gaps         []gap
@@ -36,6 +36,21 @@ type span struct {
 
 // gap is a time in which a range was not vouched for. Its start is zero if no earlier watching is known of.
 type gap struct{ from, to instant }
+
+// seesAll reports whether a watch vouches for a span with no mark.
+func (l *Ledger) seesAll(s *span) bool { return s.vouching > s.apart && l.cutAt == 0 }
+
+// marks reports whether gateways of a range may be running out of reach.
+func (l *Ledger) marks(ids skipplus.Range) (marked bool) {
+	for r, s := range l.spans {
+		if s.vouching > 0 && Covers(r, ids) {
+			if marked = !l.seesAll(s); !marked {
+				break
+			}
+		}
+	}
+	return marked || l.cutAt != 0
+}
 
 // resume notes the end of a break.
 func (l *Ledger) resume(r skipplus.Range, s *span, now instant) {
@@ -82,7 +97,7 @@ func (l *Ledger) advance(t time.Time) instant {
 	}
 	c.now = now
 	for _, s := range l.spans {
-		if s.vouching > 0 && !c.justWoke() && l.cutAt == 0 {
+		if l.seesAll(s) && !c.justWoke() {
 			s.until = now
 		}
 	}

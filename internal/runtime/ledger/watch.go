@@ -15,8 +15,8 @@ type Watch struct {
 	spanned []skipplus.Range
 	// opened is the ledger's serial at the time.
 	opened uint64
-	// marked: its last list was of the small side of a cut.
-	synced, marked bool
+	// marked: its last list was of the small side of a cut. apart: it lacks a fleet that is heard, and has not merged.
+	synced, marked, apart bool
 	// cause is why it is stale. It is empty while the first list fills.
 	cause string
 	// alarmAt is when it went stale, if that was only since a mark came.
@@ -71,10 +71,14 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 		}
 		w.setSynced(false, now)
 	case watch.Synced:
-		if w.cause, w.marked = "", event.Partitioned; event.Partitioned {
+		if w.cause, w.marked = "", event.Partitioned && !event.Apart; w.marked {
 			l.noteCut(now)
 		} else {
 			l.noteReach(w.brieflyAlarmed(now), now)
+		}
+		if w.apart != event.Apart {
+			w.setSynced(false, now)
+			w.apart = event.Apart
 		}
 		w.catchUp(now)
 		w.setSynced(true, now)
@@ -108,19 +112,19 @@ func (w *Watch) setSynced(synced bool, now instant) {
 	if w.synced == synced {
 		return
 	}
-	w.synced = synced
+	step := -1
+	if w.synced = synced; synced {
+		step = 1
+	}
 	for _, r := range w.spanned {
 		s := w.ledger.spans[r]
-		switch {
-		case !synced:
-			s.vouching--
-		case s.vouching == 0:
-			s.vouching = 1
-			if w.ledger.resume(r, s, now); w.ledger.cutAt == 0 {
+		if s.vouching += step; w.apart {
+			s.apart += step
+		}
+		if synced && s.vouching == 1 {
+			if w.ledger.resume(r, s, now); w.ledger.seesAll(s) {
 				s.until = now
 			}
-		default:
-			s.vouching++
 		}
 		if s.vouching == 0 {
 			s.savedAt, s.searched = 0, false

@@ -182,6 +182,7 @@ func (r *Report) Finish(synced fernmoor.StoredEvent, since time.Time) {
 		r.Gaps = append(r.Gaps, Gap{From: synced.After, To: synced.Noted, Ranges: synced.Ranges, Reason: "unwatched"})
 	}
 	for _, o := range r.Outages {
+		o.doubtReturn(r.Gaps[o.endGap:])
 		end := o.End
 		if o.EndedBy == "" {
 			end, o.endGap = fernmoor.Date{Time: synced.Noted, Witnessed: r.Complete}, len(r.Gaps)
@@ -194,6 +195,19 @@ func (r *Report) Finish(synced fernmoor.StoredEvent, since time.Time) {
 		return o.EndedBy != "" && o.End.Time.Before(since) || o.overBeforeItWasSeen() || o.wasOnlyAReturn()
 	})
 	r.Gaps = slices.DeleteFunc(r.Gaps, func(g Gap) bool { return g.To.Before(since) })
+}
+
+// doubtReturn takes the gaps that were entered after the outage. That of a cut comes only once the survivors show it, which may be just after a return beyond it.
+func (o *Outage) doubtReturn(later []Gap) {
+	for _, g := range later {
+		if o.EndedBy != fernmoor.EventUp || o.KeptRunning || !o.End.Witnessed || g.To.Sub(o.End.Time) > directory.NoticeWithin {
+			return
+		}
+		// A gap begins early, for the sake of deaths.
+		if o.liesIn(g) && g.Reason == "unwatched" && o.End.Time.Sub(g.From) > directory.NoticeWithin+clockStep {
+			o.End.Witnessed, o.End.After = false, slices.MaxFunc([]time.Time{g.From, earliest(o.Start)}, time.Time.Compare)
+		}
+	}
 }
 
 func (o *Outage) liesIn(g Gap) bool {

@@ -105,3 +105,18 @@ func lengths(r *Report) (words []string) {
 	}
 	return words
 }
+
+func TestAReturnIsNotExactIfACutThatHeldItComesToLight(t *testing.T) {
+	died := time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)
+	at := func(seconds time.Duration) time.Time { return died.Add(seconds * time.Second) }
+	for cutAt, exact := range map[time.Duration]bool{10: false, 101: true} {
+		r := NewReport(fernmoor.StoredEvent{Kind: fernmoor.EventGap, Noted: died})
+		r.Add(fernmoor.StoredEvent{Kind: fernmoor.EventDown, Date: fernmoor.Date{Time: died, Witnessed: true}})
+		r.Add(fernmoor.StoredEvent{Kind: fernmoor.EventUp, Date: fernmoor.Date{Time: at(100), Witnessed: true}, Gateway: fernmoor.Member{Boot: 2}})
+		r.Add(fernmoor.StoredEvent{Kind: fernmoor.EventGap, Reason: "unwatched", Date: fernmoor.Date{After: at(cutAt - 30), Time: at(110)}, Ranges: []fernmoor.Span{{}}})
+		r.Finish(fernmoor.StoredEvent{Noted: at(200), Complete: true}, time.Time{})
+		if o := r.Outages[0]; o.Exact != exact || o.End.Witnessed != exact {
+			t.Errorf("with a cut after %d s, got %+v", cutAt, o)
+		}
+	}
+}
