@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +19,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
@@ -45,6 +49,47 @@ func TestClientsCannotSwellAnAgentThatKnowsAWholeFleetOfLongNames(t *testing.T) 
 	p.write(t, "data/outage", wholeFleetsRecord(t, 60000, 190))
 	p.useEveryLimit(t)
 	p.checkPeakMemory(t)
+}
+
+// withBallast has an agent hold as much as the core's list of a watch of 60,000, which no test can run.
+const withBallast = "TEST_BALLAST"
+
+var ballast [][]*byte
+
+func init() {
+	const members, wordsEach = 60000, 30
+	for len(ballast) < members && os.Getenv(withBallast) != "" {
+		ballast = append(ballast, slices.Repeat([]*byte{new(byte)}, wordsEach))
+	}
+}
+
+func TestAFullBatchJustAsAWholeFleetGoesDarkFitsTheMemory(t *testing.T) {
+	const gateways = 60000
+	fleet, p := nodetest.Fleet(t, 2, node.Config{}), newProcess(t, nodetest.Key(t))
+	must(t, os.Mkdir(p.path("data"), 0o700))
+	p.write(t, "data/outage", wholeFleetsRecord(t, gateways, 0))
+	p.start(t, 1, []string{withBallast + "=1"}, "--seed", fleet[0].Address().String(), "--picture", "0/0")
+	ids := make([]fernmoor.ID, fernmoor.MaxBatch)
+	for i := range ids {
+		ids[i] = fernmoor.ID(0x100 + i)
+	}
+	batch, err := json.Marshal(map[string]any{"ids": ids})
+	must(t, err)
+	nodetest.Eventually(t, "the batch is taken", func() bool {
+		reply, err := plainClient.Do(p.request(t, "POST /v1/lookups", string(batch)))
+		if err != nil {
+			return false
+		}
+		t.Cleanup(func() { _ = reply.Body.Close() })
+		return reply.StatusCode == http.StatusOK
+	})
+	p.awaitDark(t, fmt.Sprint(gateways))
+	time.Sleep(3 * time.Second) // for the record to be saved
+	var excess error
+	if peak := p.peakMiB(t); peak > limitMiB {
+		excess = fmt.Errorf("it peaked at %.1f MiB", peak)
+	}
+	knownbug.Sometimes(t, "k61-clients-pass-64-mib", excess)
 }
 
 func (p *process) useEveryLimit(t *testing.T) {

@@ -77,7 +77,6 @@ With 13 MiB of ballast and names of 230 bytes, three runs peaked at 61.0, 61.4 a
 ## What is left
 - With the ballast and the longest names, if those have nothing in common, 45 MiB are live before any client comes. The program takes 11 more, and Go's runtime about 12. Only smaller entries in the watcher and the ledger, or profiles on disk, can mend that.
 - With the ballast and short names, a full batch just as all 60,000 go dark peaked at 67 to 68, and at 67 without the fix. Refusing that batch is the other choice.
-- A new watch of a range that is watched already is queued whole, at about 200 bytes a gateway by calculation, before the agent can look.
 
 ## Cost
 A reader takes the node's mutex for every 8 events. Clients whose idle connections are closed must connect again. When 1,450 did so every second or two, 39% of their health checks got 503.
@@ -113,6 +112,9 @@ With no record, the last 6 MiB come with the DNS clients, which are charged to n
 
 ## Later findings
 [DNS is now charged](r045-dns-clients-are-not-charged.md). With certificates, [the proofs of a whole fleet](r093-proofs-of-a-whole-fleet.md) add 9 MB to all the figures above.
-Long unlike profiles, a full batch in a blackout, and a whole list that waits for its reader were not worked on. `TestAWholeFleetThatWaitsForItsReaderLeavesClientsTheirMemory` is expected to fail for the last.
+A whole list that waits for its reader took 22 MiB with the ledger, where 20 are left for them. Each waiting event now takes 80 bytes in place of 144, and a down no longer keeps a second copy. `TestAWholeFleetThatWaitsForItsReaderLeavesClientsTheirMemory` passes.
+
+A full batch just as all go dark still peaks at 66.7 to 67.9 MiB in the test binary (four runs). `TestAFullBatchJustAsAWholeFleetGoesDarkFitsTheMemory` is expected to fail. A heap profile shows 38 MiB live: 14 of ballast, 11 of ledger, 6 of events that wait for the disk, and only 2.3 for the batch.
+So refusing the batch would not be enough, and it would break the promise of one full batch. The waiting events are next: each holds four `time.Time` and its own copy of the profile. That was not tried, nor was anything for long unlike profiles.
 
 Readers of the history do not hang the agent. With 340,000 events, one `outage --history` took 1.8 s, four took 22 s, and 24 took 155 s, as readers in a crowd rest three times as long as they work. Six more got `retry` for the limit of 24. The slowest lookup meanwhile took 64 ms, and the agent peaked at 30 MiB.

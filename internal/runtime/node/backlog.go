@@ -1,9 +1,14 @@
 package node
 
 import (
+	"net/netip"
+	"unique"
+
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // backlog is the events that wait for all readers together. Many watches are told the same, so each
@@ -15,11 +20,27 @@ type backlog struct {
 	latest *moment
 }
 
-// news is what an event says. That never changes.
+// news is what an event says, in half the room, as a whole fleet's may wait. That never changes.
 type news struct {
-	watch.Event
+	gateway wire.Pointer
+	profile alike.Text
+	gist    unique.Handle[gist]
+	run     uint32
 	// holders counts the queues that have it.
-	holders int
+	holders int32
+}
+
+// gist is the part that most events have in common.
+type gist struct {
+	kind        watch.Kind
+	twin        netip.AddrPort
+	reason      string
+	partitioned bool
+}
+
+func (n *news) event() watch.Event {
+	g := n.gist.Value()
+	return watch.Event{Kind: g.kind, Gateway: n.gateway, Run: n.run, Profile: n.profile, Twin: g.twin, Reason: g.reason, Partitioned: g.partitioned}
 }
 
 // moment is when an event came. Its fields are as in Event.
@@ -38,10 +59,13 @@ type queued struct {
 
 // newsOf returns the copy that waits already, if there is one.
 func (b *backlog) newsOf(event watch.Event) *news {
-	if known := b.newest[event.Gateway.ID]; known != nil && sameEvent(&known.Event, &event) {
+	if known := b.newest[event.Gateway.ID]; known != nil && sameEvent(new(known.event()), &event) {
 		return known
 	}
-	return &news{Event: event}
+	return &news{
+		gateway: event.Gateway, profile: event.Profile, run: event.Run,
+		gist: unique.Make(gist{event.Kind, event.Twin, event.Reason, event.Partitioned}),
+	}
 }
 
 func sameEvent(a, b *watch.Event) bool {
@@ -59,15 +83,15 @@ func (b *backlog) hold(said *news, at moment) queued {
 	}
 	b.count++
 	said.holders++
-	b.newest[said.Gateway.ID] = said
+	b.newest[said.gateway.ID] = said
 	return queued{said, b.latest}
 }
 
 // release also clears the events, so that the queue that they were cut from does not keep them.
 func (b *backlog) release(events []queued) {
 	for _, e := range events {
-		if e.holders--; e.holders == 0 && b.newest[e.Gateway.ID] == e.news {
-			delete(b.newest, e.Gateway.ID)
+		if e.holders--; e.holders == 0 && b.newest[e.gateway.ID] == e.news {
+			delete(b.newest, e.gateway.ID)
 		}
 	}
 	clear(events)

@@ -46,7 +46,7 @@ func (s *scribe) note(f *Feed, event *watch.Event, at time.Time) *entry {
 			return last
 		}
 	}
-	e := &entry{feed: f, event: event, at: at}
+	e := &entry{feed: f, event: new(*event), at: at}
 	s.enqueue(e)
 	return e
 }
@@ -85,6 +85,7 @@ func (s *scribe) flush() {
 			e.work()
 		} else {
 			e.after = e.feed.notes.Note(*e.event, e.at)
+			e.event = nil // A down's entry waits with it for the reader.
 		}
 	}
 }

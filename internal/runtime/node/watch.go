@@ -105,7 +105,7 @@ func (f *Feed) add(event watch.Event) {
 	}
 	all, now := &f.node.feeds, steadyNow()
 	said, at := all.backlog.newsOf(event), moment{time: f.node.memory.ledger.TimeOfDay(now).UnixMilli(), queuedAt: f.node.now}
-	switch noted := f.node.memory.scribe.note(f, &said.Event, now); event.Kind {
+	switch noted := f.node.memory.scribe.note(f, &event, now); event.Kind {
 	case watch.Down:
 		at.dating = noted
 	case watch.Stale, watch.Synced:
@@ -183,7 +183,7 @@ func (f *Feed) Take() (events []Event, err error) {
 	}
 	events = make([]Event, len(taken))
 	for i, e := range taken {
-		events[i] = Event{Event: e.Event, Time: e.time, queuedAt: e.queuedAt}
+		events[i] = Event{Event: e.event(), Time: e.time, queuedAt: e.queuedAt}
 		if e.dating != nil && !e.dating.after.IsZero() {
 			events[i].After = e.dating.after.UnixMilli()
 		}

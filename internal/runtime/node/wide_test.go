@@ -59,9 +59,12 @@ func TestAFleetOfLongProfilesLeavesClientsTheirMemory(t *testing.T) {
 }
 
 func TestAWholeFleetThatWaitsForItsReaderLeavesClientsTheirMemory(t *testing.T) {
-	knownbug.Always(t, "k61-clients-pass-64-mib", leavesClientsTheirMemory(true, func(id int) []byte {
+	err := leavesClientsTheirMemory(true, func(id int) []byte {
 		return fmt.Appendf(nil, "Coldwater substation, feeder %d, bay %d", id/35, id%35)
-	}))
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func TestTheOldestWatchesMakeWayForMemory(t *testing.T) {
