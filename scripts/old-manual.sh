@@ -38,6 +38,10 @@ start_fleet() {
 		curl -sf --retry 60 --retry-delay 1 --retry-all-errors -o ready 127.0.0.$host:7471/readyz
 	done
 	sleep 10 # Rosters become trusted.
+	for _ in {1..120}; do # Founders with certificates may each have made a key.
+		"$agent" status 0/0 | grep -E '7 +keys [0-9a-f]{8}$' >/dev/null && break
+		sleep 1
+	done
 }
 
 # play AGENT TOOLS runs in a network namespace of its own, where the manual's addresses and ports are free.

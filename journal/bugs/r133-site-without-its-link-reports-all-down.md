@@ -1,6 +1,6 @@
 # An agent of several gateways that lost its link reported the fleet as down
 
-Status: fixed. [One form is left](n-rests-that-have-no-test.md).
+Status: fixed. [Two more forms](n-mute-site-reports-all-down.md) were fixed later.
 
 ## Found by
 A model testing the agent's ways in.

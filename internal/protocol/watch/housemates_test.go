@@ -2,6 +2,7 @@ package watch_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,6 +47,39 @@ func TestAProcessOfSeveralGatewaysThatLosesItsLinkReportsNobodyDown(t *testing.T
 					if v.count(watch.Down) > 0 {
 						t.Errorf("%d gateways were reported down", v.count(watch.Down))
 					}
+				}
+			})
+		}
+	}
+}
+
+func TestAProcessOfSeveralGatewaysTakesNoVerdictThatItsOwnLinkExplains(t *testing.T) {
+	for name, fault := range map[string]func(f *fleet, site, rest []*sim.Node) (heal func()){
+		"it cannot send":    func(f *fleet, site, rest []*sim.Node) func() { return f.Block(site, rest) },
+		"it cannot receive": func(f *fleet, site, rest []*sim.Node) func() { return f.Block(rest, site) },
+		"a search is under way": func(f *fleet, site, _ []*sim.Node) func() {
+			defer f.Partition(f.feeder(1)[15:])()
+			f.RunFor(1400 * time.Millisecond)
+			return f.Partition(site)
+		},
+	} {
+		for seed := range uint64(6) {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				f := newSeededFleet(t, 4, seed)
+				site := f.feeder(2)[:2+seed]
+				f.house(site)
+				v := f.watch(site[0], skipplus.WholeLine)
+				f.mustBeTrueIn(5*time.Second, v)
+				f.RunFor(time.Duration(seed) * 300 * time.Millisecond)
+				heal := fault(f, site, slices.DeleteFunc(slices.Clone(f.nodes), func(n *sim.Node) bool { return slices.Contains(site, n) }))
+				f.RunFor(4500 * time.Millisecond)
+				if v.synced {
+					t.Error("it is still synced")
+				}
+				f.RunFor(time.Minute)
+				heal()
+				if f.mustBeTrueIn(time.Minute, v); v.count(watch.Down) > 0 {
+					t.Errorf("%d gateways were reported down", v.count(watch.Down))
 				}
 			})
 		}

@@ -39,6 +39,8 @@ type listing struct {
 	// narrow and capacity are its word on its link, and on calling others. They fill a gap here.
 	narrow   bool
 	capacity uint8
+	// denied: a search has left it out since its last answer.
+	denied bool
 	// provedAt is when the last question that it has answered was first asked.
 	provedAt base.Time
 }

@@ -58,10 +58,29 @@ func (l *ownLink) witness() *overlay.Neighbor {
 	return l.Table.Quickest()
 }
 
+// workedAt is when a gateway beyond this process last showed that it hears this one.
+func (l *ownLink) workedAt() base.Time {
+	latest := l.answeredAt
+	for _, n := range l.Table.Neighbors {
+		if n.EchoedAt() > latest && l.carries(n.ID) {
+			latest = n.EchoedAt()
+		}
+	}
+	return latest
+}
+
+// workedSince reports whether the link has carried a try or a question that was sent after a time.
+func (l *ownLink) workedSince(triedAt base.Time) bool {
+	return l.answeredAt >= triedAt || l.Detector.Own.LinkWorkedSince(triedAt) && (!l.shared() || l.workedAt() >= triedAt)
+}
+
 // bearsOut reports whether the link has worked since the members came into doubt, and tests it if not.
 // Housemates would otherwise bear out each other's verdicts on the whole fleet.
 func (l *ownLink) bearsOut(members memberList) bool {
-	if !l.shared() || !slices.ContainsFunc(members, func(m *member) bool { return m.doubted() && m.doubtedAt > l.heardAt }) {
+	if !l.shared() {
+		return true
+	}
+	if workedAt := l.workedAt(); !slices.ContainsFunc(members, func(m *member) bool { return m.doubted() && m.doubtedAt > workedAt }) {
 		return true
 	}
 	if l.testedAt <= l.heardAt {
@@ -79,7 +98,7 @@ func (l *ownLink) whyCutOff() string {
 		return string(search.ReasonNotJoined)
 	case l.Self.Now >= l.deafAt():
 		return ReasonDeaf
-	case l.Self.Now >= l.muteAt():
+	case l.Self.Now >= l.muteAt(), l.shared() && l.outsider() == nil && l.CutOff():
 		return ReasonUnheard
 	}
 	return ""
@@ -100,7 +119,7 @@ func (l *ownLink) longestSilence() base.Time {
 func (l *ownLink) muteAt() base.Time {
 	since := base.Never
 	for _, n := range l.Table.Neighbors {
-		if triedAt := n.Challenge().FirstAt; n.Doubted() && n.Probing() && l.answeredAt < triedAt && !l.Detector.Own.LinkWorkedSince(triedAt) {
+		if triedAt := n.Challenge().FirstAt; n.Doubted() && n.Probing() && !l.workedSince(triedAt) {
 			since = min(since, triedAt+n.EchoTakes())
 		}
 	}

@@ -263,6 +263,9 @@ func (w *Watcher) onAbsent(s openSearch, found []wire.Pointer, partitioned bool)
 		case m.doubtedAt > s.began:
 			w.require(m)
 			w.doubt(m)
+		case w.link.shared() && !m.denied:
+			// The link may have failed during the search, while housemates echoed. The next search waits for proof that it works.
+			m.denied, m.doubtedAt = true, w.Self.Now
 		default:
 			suspicion{w}.notFound(m)
 			if w.remove(m, ReasonSilent, partitioned); s.lookup {
