@@ -356,6 +356,7 @@ Some came from the fixes above, and were in no release.
 | [Bits that decayed in an open history left its events wrong](n-decayed-history-is-never-restated.md) | fixed |
 | [A denial gave the address from before a move as the last](n-denial-gives-an-old-address.md) | fixed |
 | [Two names that the documents gave did not exist](n-documented-names-are-missing.md) | fixed |
+| [Folders in doubt hid dark gateways, and a visit to a bench cost a center its record](n-doubted-folders-hide-the-dark.md) | fixed |
 | [A dual-stack gateway stayed at the address of an IP version that had failed](n-found-at-a-dead-ip-version.md) | fixed |
 | [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | open |
 | [A gateway that returns or joins behind a tie is denied](n-joiner-behind-a-tie-is-denied.md) | open |
@@ -367,6 +368,7 @@ Some came from the fixes above, and were in no release.
 | [A listing never crossed a narrow link](n-long-page-never-crosses-a-narrow-link.md) | fixed |
 | [One range with profiles crashed a feeder's agents on IPv6](n-long-profiles-crash-ipv6-agents.md) | fixed |
 | [Outage lists, batches and retirements went by one agent of several](n-merged-lists-pass-over-an-agent.md) | fixed |
+| [An agent of several gateways that could not send reported the fleet as down](n-mute-site-reports-all-down.md) | fixed |
 | [A new watch of a dark feeder was synced without a gateway that had returned](n-new-watch-of-a-dark-feeder-asks-nobody.md) | fixed |
 | [With certificates, an old watch called clean stops silent](n-old-watch-calls-goodbyes-silent.md) | fixed |
 | [Traces and the bounds in replies named ids beyond a token's prefix](n-prefix-token-sees-other-ids.md) | fixed |
