@@ -1,7 +1,6 @@
 package node
 
 import (
-	"net/netip"
 	"unique"
 
 	"fernmoor.example/fernmoor/internal/base/alike"
@@ -24,23 +23,17 @@ type backlog struct {
 type news struct {
 	gateway wire.Pointer
 	profile alike.Text
-	gist    unique.Handle[gist]
-	run     uint32
+	// gist is the rest, which most events have in common.
+	gist unique.Handle[watch.Event]
+	run  uint32
 	// holders counts the queues that have it.
 	holders int32
 }
 
-// gist is the part that most events have in common.
-type gist struct {
-	kind        watch.Kind
-	twin        netip.AddrPort
-	reason      string
-	partitioned bool
-}
-
 func (n *news) event() watch.Event {
-	g := n.gist.Value()
-	return watch.Event{Kind: g.kind, Gateway: n.gateway, Run: n.run, Profile: n.profile, Twin: g.twin, Reason: g.reason, Partitioned: g.partitioned}
+	e := n.gist.Value()
+	e.Gateway, e.Run, e.Profile = n.gateway, n.run, n.profile
+	return e
 }
 
 // moment is when an event came. Its fields are as in Event.
@@ -62,10 +55,9 @@ func (b *backlog) newsOf(event watch.Event) *news {
 	if known := b.newest[event.Gateway.ID]; known != nil && sameEvent(new(known.event()), &event) {
 		return known
 	}
-	return &news{
-		gateway: event.Gateway, profile: event.Profile, run: event.Run,
-		gist: unique.Make(gist{event.Kind, event.Twin, event.Reason, event.Partitioned}),
-	}
+	gist := event
+	gist.Gateway, gist.Run, gist.Profile = wire.Pointer{}, 0, alike.Text{}
+	return &news{gateway: event.Gateway, profile: event.Profile, run: event.Run, gist: unique.Make(gist)}
 }
 
 func sameEvent(a, b *watch.Event) bool {
