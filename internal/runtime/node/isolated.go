@@ -1,10 +1,6 @@
 package node
 
 import (
-	"net"
-	"net/netip"
-	"slices"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -12,7 +8,7 @@ import (
 )
 
 // A core with no neighbor forgets the address that they gave it, since that may have changed, and then cannot find itself.
-// The node can ask the machine whether it has.
+// The node can ask the machine whether it has. A core also finds itself only by a datagram, which a firewall may drop with all others.
 
 func (n *Node) noticeAddress() {
 	if address := n.core.OwnLink().Address; base.Usable(address) {
@@ -20,23 +16,22 @@ func (n *Node) noticeAddress() {
 	}
 }
 
-// findAlone returns the answer to a lookup of this gateway, if its core has forgotten an address that the machine still has.
+// findAlone returns the answer to a lookup of this gateway, if no neighbor answers and it still has its last address.
 func (n *Node) findAlone(id skipplus.ID) (answer search.Answer, found bool) {
 	if id != n.id {
 		return answer, false
 	}
 	n.mu.Lock()
-	address := n.seen.address
-	forgotten := n.seen.joined && n.seen.stable == 0 && !base.Usable(n.core.OwnLink().Address) && n.rejoin == nil && !n.closing
-	n.mu.Unlock()
-	answer = search.Answer{Outcome: search.Found, Gateway: wire.Pointer{ID: id, Address: address}, Profile: n.profile}
-	return answer, forgotten && machineHas(address.Addr())
-}
-
-func machineHas(ip netip.Addr) bool {
-	own, _ := net.InterfaceAddrs() // With none, the core gives its retry.
-	return slices.ContainsFunc(own, func(address net.Addr) bool {
-		prefix, err := netip.ParsePrefix(address.String())
-		return err == nil && prefix.Addr() == ip.Unmap()
-	})
+	defer n.mu.Unlock()
+	if !n.seen.joined || !n.core.Isolated() || n.rejoin != nil || n.closing {
+		return answer, false
+	}
+	own := wire.Pointer{ID: id, Address: n.seen.address}
+	answer = search.Answer{Outcome: search.Found, Gateway: own, Profile: n.profile}
+	for _, warning := range n.core.Status(n.now).Warnings {
+		if warning.Code == base.WarnDuplicateID && warning.Peer.IsValid() {
+			answer.Conflict = []wire.Pointer{own, {ID: id, Address: warning.Peer}}
+		}
+	}
+	return answer, own.Address == n.core.OwnLink().Address || (*machine)(n).Owns(own.Address)
 }
