@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -10,7 +11,6 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"fernmoor.example/fernmoor/directory"
@@ -99,13 +99,25 @@ func (a *agent) sendWith(ctx context.Context, c call, token string) (*http.Respo
 		return nil, a.failure(ctx, "cannot reach", errors.Unwrap(err))
 	}
 	unavailable := reply.StatusCode == http.StatusServiceUnavailable || reply.StatusCode == http.StatusGatewayTimeout
-	turnedAway := unavailable && !strings.Contains(reply.Header.Get("Content-Type"), "json")
+	turnedAway := unavailable && !isAgentsRefusal(reply)
 	if a.pulse.turnedAway.Store(turnedAway); turnedAway {
 		return reply, nil
 	}
 	a.pulse.heard()
 	reply.Body = pulsingBody{reply.Body, &a.pulse}
 	return reply, nil
+}
+
+// isAgentsRefusal tells an agent's own refusal from a proxy's, and leaves the body to be read.
+func isAgentsRefusal(reply *http.Response) bool {
+	const retry, failure = `{"status":"retry"`, `{"status":"error"`
+	body := bufio.NewReader(reply.Body)
+	reply.Body = struct {
+		io.Reader
+		io.Closer
+	}{body, reply.Body}
+	head, _ := body.Peek(len(retry)) // A shorter one is no agent's.
+	return string(head) == retry || string(head) == failure
 }
 
 func (a *agent) failure(ctx context.Context, doing string, err error) error {
@@ -130,6 +142,9 @@ func (a *agent) status(ctx context.Context) (status directory.Status, err error)
 }
 
 func (a *agent) read(ctx context.Context, reply *http.Response, body any) (response, error) {
+	if reply.StatusCode == http.StatusOK { // An answer that has begun is waited for.
+		defer a.pulse.carry(maxBodyBytes)()
+	}
 	text, err := io.ReadAll(io.LimitReader(reply.Body, maxBodyBytes))
 	if err != nil {
 		return response{}, a.failure(ctx, "reading from", err)

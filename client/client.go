@@ -7,8 +7,9 @@
 // Given several agents, it asks all at once, and finds or lists a gateway that any of them reaches.
 // A negative answer stands only once each agent has given it too, or is shown to be gone, frozen or isolated.
 // That takes up to a second for one that refuses connections, is isolated, or is frozen on this Linux machine
-// and reached without TLS. Any other silence takes 4 s. An agent that says retry, rejects the token or
-// the handshake, or is still at work when time is up makes it a [*directory.RetryError] that names that agent.
+// and reached without TLS. Any other silence takes 4 s, and so does an agent in its first seconds of isolation.
+// An agent that says retry, rejects the token or the handshake,
+// or is still at work when time is up makes it a [*directory.RetryError] that names that agent.
 package client
 
 import (

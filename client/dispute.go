@@ -13,11 +13,11 @@ import (
 // An outage and a report on health are each one agent's, so what they miss may lie in another's part of the network.
 // This file puts such gateways to all agents, which holds those answers to the rule of lookups and ranges.
 
-// atWork reports whether an agent answers and has a part in the fleet. It takes as long as a negative answer would wait to learn that.
+// atWork reports whether an agent answers and may reach others. It takes as long as a negative answer would wait to learn that.
 func (a *agent) atWork(ctx context.Context) bool {
 	for start := time.Now(); ; {
 		if health, _ := a.pulse.health(); health != working || time.Since(start) >= grace+probeEvery || !sleep(ctx, reviewEvery) {
-			return health == working
+			return health == working || health == adrift && a.pulse.mayFindOthers(start)
 		}
 	}
 }

@@ -12,8 +12,12 @@ import (
 	"time"
 )
 
-// leastBytesPerSecond is what the narrowest supported link carries of a body, with room to spare.
-const leastBytesPerSecond = 4000
+const (
+	// leastBytesPerSecond is what the narrowest supported link carries of a body, with room to spare.
+	leastBytesPerSecond = 4000
+	// answerPerByte is about how much longer a batch's answer is than its request.
+	answerPerByte = 3
+)
 
 var (
 	// errEnough ends a stream that its reader has no more use for.
@@ -37,15 +41,12 @@ func (a *agent) follow(ctx context.Context, s stream) error {
 	defer cancel(nil)
 	watchdog := time.AfterFunc(s.opening, func() { cancel(context.DeadlineExceeded) })
 	defer watchdog.Stop()
-	sending, sent := context.WithCancel(ctx)
-	// Only an agent that has asked for a large body gets the time that it may take to arrive.
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() {
-		takes := time.Duration(len(s.body)) * time.Second / leastBytesPerSecond
-		watchdog.Reset(s.opening + takes)
-		go a.pulse.uploading(sending, takes+longestRoundTrip)
-	}})
-	reply, err := a.send(ctx, s.call)
-	if sent(); err != nil {
+	// Only an agent that has asked for a large body gets the time that it may take to arrive, and to be answered.
+	reply, err := a.send(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() {
+		watchdog.Reset(s.opening + time.Duration(len(s.body))*time.Second/leastBytesPerSecond)
+		context.AfterFunc(ctx, a.pulse.carry(answerPerByte*len(s.body)))
+	}}), s.call)
+	if err != nil {
 		return err
 	}
 	defer reply.Body.Close()

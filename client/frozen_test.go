@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,29 +30,27 @@ func TestAFrozenAgentOnAnotherMachineHoldsADenialForASecondAtMost(t *testing.T) 
 }
 
 func TestWhatAnIsolatedAgentFindsSlowlyIsNotDenied(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		slow := newSite(t, 2)
-		slow.delay, slow.Self.Warnings = longestRoundTrip, []fernmoor.Warning{{Code: "isolated"}}
-		_, err := clientOf(t, newSite(t, 1), slow).Lookup(t.Context(), 2)
-		if err != nil && !errors.Is(err, fernmoor.ErrNotFound) {
-			t.Fatal(err)
-		}
-		knownbug.Always(t, "r027-isolated-agent-finds-slowly", err)
-	})
+	for _, kind := range []string{"lookups", "batch", "range"} {
+		synctest.Test(t, func(t *testing.T) {
+			slow := newSite(t, 2)
+			slow.delay, slow.Self.Warnings = longestRoundTrip, []fernmoor.Warning{{Code: "isolated"}}
+			if got := requests[kind](t.Context(), clientOf(t, newSite(t, 1), slow)); got.err != nil || !slices.Contains(got.ids, 2) {
+				t.Errorf("%s: got %+v", kind, got)
+			}
+		})
+	}
 }
 
 func TestAFirstLookupWaitsForADistantAgentThatIsCutOff(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		far := newSite(t)
-		far.Members, far.roundTrip, far.Self.Warnings = []fernmoor.Peer{elsewhere(2)}, 2*twinWait, []fernmoor.Warning{{Code: "partitioned"}}
-		client := clientOf(t, newSite(t, 2), far)
-		client.agents[1].pulse.distant = true
-		var shown error
-		if _, err := client.Lookup(t.Context(), 2); err == nil {
-			shown = errors.New("one twin is given as sure")
-		} else if !errors.Is(err, fernmoor.ErrConflict) {
-			t.Fatal(err)
-		}
-		knownbug.Always(t, "n-twin-at-a-distant-agent", shown)
-	})
+	for _, kind := range []string{"lookup", "batch"} {
+		synctest.Test(t, func(t *testing.T) {
+			far := newSite(t)
+			far.Members, far.roundTrip, far.Self.Warnings = []fernmoor.Peer{elsewhere(2)}, 2*twinWait, []fernmoor.Warning{{Code: "partitioned"}}
+			client := clientOf(t, newSite(t, 2), far)
+			client.agents[1].pulse.distant = true
+			if _, err := endings[kind](t.Context(), client); !errors.Is(err, fernmoor.ErrConflict) {
+				t.Errorf("%s: got %v", kind, err)
+			}
+		})
+	}
 }

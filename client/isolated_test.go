@@ -16,7 +16,25 @@ import (
 func (s *site) isolate(own fernmoor.ID) {
 	s.Members, s.Self.ID, s.Self.Warnings = []fernmoor.Peer{peer(own)}, own, []fernmoor.Warning{{Code: "isolated"}}
 	s.Repairing = []fernmoor.Range{{To: own - 1}, {From: own + 1, To: ^fernmoor.ID(0)}}
-	s.pagesHang = true
+	s.pagesHang, s.Self.Neighbors = true, nil
+}
+
+// deafen leaves an agent that has given up its last neighbor, and finds nothing.
+func (s *site) deafen() {
+	s.delay, s.Self.Warnings, s.Self.Neighbors = never, []fernmoor.Warning{{Code: "isolated"}}, nil
+}
+
+func TestAnIsolatedAgentThatStillHasNeighborsHoldsADenialForOneRoundTrip(t *testing.T) {
+	for kind, request := range requests {
+		synctest.Test(t, func(t *testing.T) {
+			deaf := newSite(t)
+			deaf.delay, deaf.Self.Warnings = never, []fernmoor.Warning{{Code: "isolated"}}
+			began := time.Now()
+			if got := request(t.Context(), clientOf(t, newSite(t, 1), deaf)); got.err != nil || time.Since(began) > time.Second+longestRoundTrip {
+				t.Errorf("%s: got %+v after %s", kind, got, time.Since(began))
+			}
+		})
+	}
 }
 
 func TestARangeListsAnIsolatedAgentsOwnGateway(t *testing.T) {

@@ -17,7 +17,7 @@ func (p *pulse) listen() {
 	switch gap := time.Since(p.listenedAt); {
 	case gap > longStall:
 		p.unansweredSince, p.isolatedSince, p.unjoinedSince = restarted(p.unansweredSince), time.Time{}, time.Time{}
-	case !p.unansweredSince.IsZero() && (gap > stall || p.uploads.Load() > 0 || p.resolving != nil && p.resolving.Load()):
+	case !p.unansweredSince.IsZero() && (gap > stall || p.resolving != nil && p.resolving.Load()):
 		p.unansweredSince = p.unansweredSince.Add(min(gap, time.Since(p.unansweredSince)))
 	}
 	p.listenedAt = time.Now()
@@ -51,11 +51,20 @@ func (p *pulse) isResolving() bool {
 	return p.resolving != nil && p.resolving.Load()
 }
 
-// uploading says that probes wait behind a large body, until the context ends or that must have arrived.
-func (p *pulse) uploading(ctx context.Context, longest time.Duration) {
-	p.uploads.Add(1)
-	defer p.uploads.Add(-1)
-	sleep(ctx, longest)
+// carry says that probes may wait behind so many bytes, until the result is called.
+func (p *pulse) carry(bytes int) (done func()) {
+	p.load.Add(int64(bytes))
+	return func() { p.load.Add(-int64(bytes)) }
+}
+
+// queueing is how long that load may keep its link busy. A link carries at least a status in the time of a probe.
+func (p *pulse) queueing() time.Duration {
+	const leastStatusBytes = 500
+	perByte := time.Second / leastBytesPerSecond
+	if p.known {
+		perByte = min(perByte, p.took/leastStatusBytes)
+	}
+	return perByte * time.Duration(p.load.Load())
 }
 
 func (p *pulse) probeTrace() *httptrace.ClientTrace {

@@ -7,13 +7,16 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/ways/api"
 )
 
 // besideDistant returns a client of an agent that lacks gateway 2, and of a distant one. Each dial of that goes through a hurdle first.
@@ -71,7 +74,9 @@ func TestAnAgentThatIsOffIsRuledOutBehindAProxyOrASlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		proxied, far := newSite(t), newSite(t)
 		proxied.before = func(w http.ResponseWriter, _ *http.Request) bool {
+			w.Header().Set("Content-Type", "application/json")
 			w.WriteHeader(http.StatusServiceUnavailable)
+			_, _ = io.WriteString(w, `{"message":"no healthy upstream"}`)
 			return true
 		}
 		far.frozen.Store(true)
@@ -83,6 +88,23 @@ func TestAnAgentThatIsOffIsRuledOutBehindAProxyOrASlowLink(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABlinkOfTheClientsLinkRulesNoAgentOut(t *testing.T) {
+	for _, kind := range []string{"lookups", "range", "batch"} {
+		synctest.Test(t, func(t *testing.T) {
+			backAt := time.Now().Add(1500 * time.Millisecond)
+			client := besideDistant(t, newSite(t, 2), func(context.Context) error {
+				if time.Now().Before(backAt) {
+					return &net.OpError{Op: "dial", Err: syscall.ENETUNREACH}
+				}
+				return nil
+			})
+			if got := requests[kind](t.Context(), client); got.err != nil || !slices.Contains(got.ids, 2) {
+				t.Errorf("%s: got %+v", kind, got)
+			}
+		})
+	}
 }
 
 func TestTheClientsOwnPauseIsNoSilence(t *testing.T) {
@@ -135,15 +157,58 @@ func TestAnUploadIsNoSilence(t *testing.T) {
 			}
 			return false
 		}
-		var batch fernmoor.Batch
-		for id := range fernmoor.ID(500) {
-			batch.IDs = append(batch.IDs, 1+id)
-		}
-		for result, err := range besideDistant(t, far, nil).Lookups(t.Context(), batch) {
-			if err != nil || result.ID == 2 && result.Err != nil {
-				t.Errorf("got %+v, %v", result, err)
-			}
-		}
+		expectLargeBatchToFind(t, besideDistant(t, far, nil), 2)
 		wait(time.Until(until))
 	})
+}
+
+// stalledAnswer holds a link up once the head of its answer has crossed, as TCP does after a loss in a deep queue.
+type stalledAnswer struct {
+	http.ResponseWriter
+
+	until time.Time
+}
+
+func (w stalledAnswer) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w stalledAnswer) Write(data []byte) (int, error) {
+	_ = http.NewResponseController(w.ResponseWriter).Flush()
+	time.Sleep(time.Until(w.until))
+	return w.ResponseWriter.Write(data)
+}
+
+func TestAnAnswerThatStallsOnItsWayIsNoSilence(t *testing.T) {
+	for _, paged := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			far, until := newSite(t, 2), time.Now().Add(8*time.Second)
+			defer wait(time.Until(until))
+			handler := api.Handler(api.Config{Directory: far.Fake})
+			far.before = func(w http.ResponseWriter, r *http.Request) bool {
+				if r.URL.Path == "/v1/status" {
+					time.Sleep(time.Until(until))
+				}
+				handler.ServeHTTP(stalledAnswer{w, until}, r)
+				return true
+			}
+			client := besideDistant(t, far, nil)
+			if !paged {
+				expectLargeBatchToFind(t, client, 2)
+			} else if page, err := client.Range(t.Context(), fernmoor.Prefix(0, 0), 0); err != nil || len(page.Gateways) != 2 {
+				t.Errorf("got %+v, %v", page, err)
+			}
+		})
+	}
+}
+
+func expectLargeBatchToFind(t *testing.T, client *Client, wanted fernmoor.ID) {
+	t.Helper()
+	var batch fernmoor.Batch
+	for id := range fernmoor.ID(500) {
+		batch.IDs = append(batch.IDs, 1+id)
+	}
+	for result, err := range client.Lookups(t.Context(), batch) {
+		if err != nil || result.ID == wanted && result.Err != nil {
+			t.Errorf("got %+v, %v", result, err)
+		}
+	}
 }

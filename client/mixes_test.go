@@ -38,7 +38,7 @@ var tempers = []temper{
 	}, never},
 	{"frozen", 7, func(s *site) { s.frozen.Store(true) }, never},
 	{"off", 8, (*site).stop, never},
-	{"deaf", 9, func(s *site) { s.delay, s.Self.Warnings = never, []fernmoor.Warning{{Code: "isolated"}} }, never},
+	{"deaf", 9, (*site).deafen, never},
 }
 
 var twinLimits = map[string]time.Duration{"slow": twinWait, "deaf": grace + probeEvery, "frozen": glance}

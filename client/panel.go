@@ -136,11 +136,12 @@ func (p *panel[News]) excused(i int, cutOff bool) bool {
 	if s.stage != trying && isGone(s.err) && !answeredAt.After(s.since) {
 		return true // It has given no sign of being back.
 	}
-	// An isolated agent still finds itself, and may find gateways that were never its neighbors.
-	// A silent one's link may be back while the probe still hangs, which only this request's own attempt shows.
-	_, patience := p.agents[i].pulse.ownGateway()
-	waited := time.Since(p.began)
-	return health == silent && (waited > min(patience, longestRetrial) || !p.agents[i].pulse.isFar()) || health == adrift && !cutOff && waited > patience
+	pulse := &p.agents[i].pulse
+	_, patience := pulse.ownGateway()
+	if health == silent { // Its link may be back while the probe still hangs, which only this request's own attempt shows.
+		return time.Since(p.began) > min(patience, longestRetrial) || !pulse.isFar()
+	}
+	return health == adrift && !cutOff && time.Since(p.began) > patience && !pulse.mayFindOthers(p.began)
 }
 
 func (s seat) barred() bool { return s.stage != trying && isBarred(s.err) }

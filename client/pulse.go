@@ -61,6 +61,10 @@ type pulse struct {
 	took, roundTrip time.Duration
 	// cutOff says that its latest status had it on the small side of a split.
 	cutOff bool
+	// known says that it has answered one of the present run of probes.
+	known bool
+	// neighborAt is when its status last listed a neighbor.
+	neighborAt time.Time
 	// id and boot are those of its own gateway.
 	id   directory.ID
 	boot uint32
@@ -68,12 +72,14 @@ type pulse struct {
 	heardAt    time.Time
 	connecting time.Duration
 	// probing is the connection of a probe to plain loopback, until it has been looked at. Tunneled is what that showed.
-	probing  net.Conn
-	tunneled bool
+	// Glanced says that it has had an early look.
+	probing           net.Conn
+	tunneled, glanced bool
 	// listenedAt is when the client was last seen to run. Resolving is set while the latest probe waits for the agent's address.
 	listenedAt time.Time
 	resolving  *atomic.Bool
-	uploads    atomic.Int32
+	// load is how many bytes the requests that it has taken up may put on its link.
+	load atomic.Int64
 	// turnedAway: the latest response was a proxy's, which had none from the agent.
 	turnedAway atomic.Bool
 }
@@ -84,6 +90,7 @@ func (p *pulse) health() (health, time.Time) {
 	defer p.mu.Unlock()
 	if p.wantedAt = time.Now(); !p.running {
 		p.running, p.unansweredSince, p.isolatedSince, p.unjoinedSince = true, time.Time{}, time.Time{}, time.Time{}
+		p.known = false
 		go p.run()
 	}
 	p.listen()
@@ -108,21 +115,39 @@ func (p *pulse) allowance() time.Duration {
 		return proxyGrace
 	}
 	if p.distant || p.tunneled {
-		return max(grace+longestRoundTrip+p.connecting, 2*p.roundTrip)
+		return max(grace+longestRoundTrip+p.connecting, 2*p.roundTrip) + p.queueing()
 	}
 	return max(grace, 2*p.roundTrip)
 }
 
 // worthATwinWait reports whether a gateway that was found at some time should still wait for this agent.
-// Only across a split does no single agent know of both twins, so then there is no limit.
+// Only across a split does no single agent know of both twins. So there is no limit then, nor until the agent has said whether there is one.
 func (p *pulse) worthATwinWait(since time.Time, split bool) bool {
 	health, _ := p.health()
+	resolving, waited := p.isResolving(), time.Since(since)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.distant && since.Sub(p.heardAt) > 2*probeEvery {
-		return health == working && time.Since(since) < glance
+	if health != working || waited >= glance && since.Sub(p.heardAt) > 2*probeEvery && p.seemsFrozen() {
+		return false
 	}
-	return health == working && (split || time.Since(since) < twinWait+2*max(p.roundTrip, p.connecting))
+	return split || !p.known && !resolving || waited < twinWait+2*max(p.roundTrip, p.connecting)
+}
+
+// seemsFrozen reports whether it is on this machine, and is not seen to have read its probe.
+func (p *pulse) seemsFrozen() bool {
+	if p.probing != nil && !p.glanced {
+		p.glanced, p.tunneled = true, handedOn(p.probing)
+	}
+	return !p.distant && !p.tunneled
+}
+
+// mayFindOthers reports whether it may yet find another gateway for a request that began at some time, though it is isolated.
+// An agent goes on calling those whose addresses it knows until it has given up its last neighbor.
+func (p *pulse) mayFindOthers(began time.Time) bool {
+	_, patience := p.ownGateway()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.neighborAt.After(began.Add(-patience)) && time.Since(began) < patience+longestRoundTrip
 }
 
 func (p *pulse) isAdrift() bool {
@@ -239,7 +264,7 @@ func (p *pulse) begin() bool {
 func (p *pulse) note(began time.Time, status directory.Status, err error) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.probing, p.tunneled = nil, false
+	p.probing, p.tunneled, p.glanced = nil, false, false
 	if err != nil && !isRetry(err) && !isBarred(err) { // An agent that refuses its status still runs.
 		return probeEvery
 	}
@@ -248,7 +273,10 @@ func (p *pulse) note(began time.Time, status directory.Status, err error) time.D
 	warns := func(code string) bool {
 		return slices.ContainsFunc(status.Warnings, func(w directory.Warning) bool { return w.Code == code })
 	}
-	p.cutOff, p.id, p.boot = warns("partitioned"), status.ID, status.Boot
+	p.known, p.cutOff, p.id, p.boot = true, warns("partitioned"), status.ID, status.Boot
+	if len(status.Neighbors) > 0 {
+		p.neighborAt = time.Now()
+	}
 	mark(&p.isolatedSince, warns("isolated"))
 	mark(&p.unjoinedSince, err == nil && !status.Joined && len(status.Neighbors) == 0)
 	if !p.isolatedSince.IsZero() || !p.unjoinedSince.IsZero() {

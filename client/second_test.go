@@ -198,7 +198,7 @@ func TestOneRunAtTwoAddressesIsNoConflict(t *testing.T) {
 func TestHealthAsksAnIsolatedAgentLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		isolated := newSite(t)
-		isolated.delay, isolated.Self.Warnings = never, []fernmoor.Warning{{Code: "isolated"}}
+		isolated.deafen()
 		began := time.Now()
 		report, err := clientOf(t, isolated, newSite(t, 1, 2)).Health(t.Context(), fernmoor.Prefix(0, 0), nil)
 		if err != nil || report.Answered != 2 || time.Since(began) >= healthPause {

@@ -39,21 +39,28 @@ func (e prefixError) Within() directory.Range { return e.within }
 
 func isRetry(err error) bool { return errors.As(err, new(*directory.RetryError)) }
 
-// isGone leaves out a dial that timed out, which the client's own pause may have caused. That is mere silence.
+// isGone leaves out a dial that timed out or had no route, which a short fade or the client's own pause may have caused. That is mere silence.
 func isGone(err error) bool {
 	network, failed := errors.AsType[*net.OpError](err)
-	return failed && network.Op == "dial" && !network.Timeout() && !isOwnFault(err) || errors.As(err, new(goneError))
+	return failed && network.Op == "dial" && !network.Timeout() && !isOwnFault(err) && !isAny(err, noRoute) || errors.As(err, new(goneError))
 }
 
-// shortages keep this machine from dialing at all.
-var shortages = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.EADDRNOTAVAIL}
+var (
+	// shortages keep this machine from dialing at all.
+	shortages = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.EADDRNOTAVAIL, syscall.EPERM}
+	noRoute   = []error{syscall.ENETUNREACH, syscall.ENETDOWN, syscall.EHOSTUNREACH, syscall.EHOSTDOWN, syscall.EACCES, syscall.EINVAL}
+)
+
+func isAny(err error, targets []error) bool {
+	return slices.ContainsFunc(targets, func(target error) bool { return errors.Is(err, target) })
+}
 
 // isOwnFault reports whether the client could not even try an agent, which may well be running.
 func isOwnFault(err error) bool {
 	if lookup, failed := errors.AsType[*net.DNSError](err); failed {
 		return !lookup.IsNotFound
 	}
-	return slices.ContainsFunc(shortages, func(shortage error) bool { return errors.Is(err, shortage) })
+	return isAny(err, shortages)
 }
 
 func isBarred(err error) bool {

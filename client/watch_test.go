@@ -92,7 +92,7 @@ func TestADeathIsNotHeldUpByAnAgentThatCannotSeeIt(t *testing.T) {
 		"frozen": func(s *site) { s.frozen.Store(true) },
 		"off":    (*site).stop,
 		"deaf": func(s *site) {
-			s.delay, s.Self.Warnings = never, []fernmoor.Warning{{Code: "isolated"}}
+			s.deafen()
 			s.say("stale hears no other")
 		},
 	} {

@@ -1,30 +1,24 @@
-# A client denies what an isolated agent would find over a slow link
+# A client denied what an isolated agent would find over a slow link
 
-Status: impossible.
+Status: fixed.
 
 ## Found by
 A model testing the clients.
 
 ## How it showed
-In a test, an agent that warns `isolated` finds a gateway after 3 s, and the client has denied it by then. The row's other form is fixed: the own gateway of an isolated agent with no address is a retry.
+In a test, an agent that warned `isolated` found a gateway after 3 s, and the client had denied it by then. On real agents, the own gateway of an isolated agent with no address was denied too.
 
 ## Cause
-The manual promises a denial within a second beside such an agent. In that second, one whose first answer is 3 s away looks just like one with no link.
+Each request gave such an agent 0.7 s. But until it has given up its last neighbor, which took about 6 s more, it still calls the gateways whose addresses it knows.
 
 ## Fix
-None that keeps that promise. A longer wait was not built.
+While its status lists a neighbor, each request gives it the longest round trip too. With none it asks nobody, and is passed over within a second. Its own gateway is a retry if it has no address.
 
 ## Cost
-**`make failover` fails since the other form was fixed.** When its first agent loses all UDP, a lookup and a batch get a retry for that agent's own gateway, where 0.6.0 denied it. Why that agent has no address is not traced. These are single runs of that step:
+In those first seconds of an agent's isolation, a denial or `down` takes 3.7 s, where 0.6.0's manual said a second, and an attempt of 3 s is refused. The tests of that second now use an agent with no neighbors.
 
-| Client | The watch is true after | Faults |
-|---|---|---|
-| 0.6.0 | 5.6 s | 0 |
-| The retry, repeated until the deadline | Over 30 s | 4 |
-| **The retry, given at once** | 10.9 s | 2 |
-| The denial again, by dropping that retry in `aboutGateway` | 6.9 s | 0 |
-
-The third is kept, since the fourth denies a running gateway.
+## Tried in vain
+Only on paper: a wait that goes by its neighbors' round trips. That keeps the second on quick links, but the slow gateway need not be a neighbor.
 
 ## Test
-`TestWhatAnIsolatedAgentFindsSlowlyIsNotDenied`, expected to fail.
+`TestWhatAnIsolatedAgentFindsSlowlyIsNotDenied`, `TestAnIsolatedAgentThatStillHasNeighborsHoldsADenialForOneRoundTrip`.
