@@ -14,6 +14,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// fullToldEvery is how often a neighbor whose narrow link is full is told that this gateway lives. No verdict fits between two.
+const fullToldEvery = 4 * peer.CallGap
+
 // accusation is another gateway's word that a neighbor does not answer it.
 type accusation struct {
 	suspect skipplus.ID
@@ -160,7 +163,15 @@ func (h *Helpers) Refute(share pacer.Share) {
 	}
 	var told []wire.Pointer
 	waits := h.waitsForEcho()
+	// Where a feeder's links are full, each member is accused, and the answers of all would keep them so.
+	sparesFull := (h.self.Now - h.toldFullAt).Abs() < fullToldEvery
+	if !sparesFull {
+		h.toldFullAt = h.self.Now
+	}
 	for _, n := range h.table.Neighbors {
+		if sparesFull && n.Slowed && n.Flooded() {
+			continue
+		}
 		if n.Address != h.messenger && !waits(n) && (h.self.Now-n.HeardAt() > peer.CallGap || n.Probing() || n.Echo != 0) {
 			told = append(told, n.Pointer)
 		}

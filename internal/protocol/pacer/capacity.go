@@ -39,6 +39,8 @@ type capacity struct {
 	roundTrip, gap base.Time
 	// lostOne: too little of that train came back for a reading.
 	lostOne bool
+	// doubtedOne: the last reading was too low to be believed.
+	doubtedOne bool
 	// easyAt is when the link was last neither in trouble nor at its limit.
 	easyAt base.Time
 	// leavesAt is when the link will have drained for a train, or never.
@@ -88,6 +90,15 @@ func (c *capacity) borneOut(reading float64) bool {
 		return true
 	}
 	return c.train.passed() >= sameShare*min(min(fast, c.rate())*queueDepth.Seconds(), fullTrainBytes)
+}
+
+// doubts reports whether a reading needs a second, since the link has been fast and more than that is arriving.
+// The last cars may have met full links at their other ends, and a rate that is far too low takes many trains to raise.
+func (c *capacity) doubts(reading, in float64) bool {
+	if c.doubtedOne = !c.doubtedOne && c.measured > 0 && !c.slow() && reading < sameShare*min(in, fastShare*c.most); c.doubtedOne {
+		c.gap = firstGap
+	}
+	return c.doubtedOne
 }
 
 // loseTrain takes in a train that was lost on a link that works, while lag blinds the jam rule. Repair may fill a narrow link so that

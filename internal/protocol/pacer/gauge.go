@@ -188,7 +188,7 @@ func (g Gauge) readTrain() {
 	if q := &g.pacer.queue; ok && q.unmeasured && q.usual() >= fillingDelay && reading >= c.most && c.train.passed() >= sameShare*fullTrainBytes {
 		c.keep(0) // a whole train has met no limit on a long path, so that had passed for a queue
 	}
-	ok = ok && c.train.lag < base.LongPause && c.borneOut(reading)
+	ok = ok && c.train.lag < base.LongPause && c.borneOut(reading) && !c.doubts(reading, load(&g.pacer.received, g.self.Now))
 	if first := c.measured == 0; ok && c.adopt(reading) {
 		if first && c.slow() && !g.AmongJams() {
 			g.pacer.jam.ceiling, g.pacer.jam.points = 0, 0 // the rate explains the loss

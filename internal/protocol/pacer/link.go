@@ -96,6 +96,7 @@ func (p *Pacer) MeterInbound(bytes int) (full bool) {
 		p.fadedAt = p.self.Now
 	}
 	p.unanswered = 0
+	p.followCadence(bytes + packetOverhead)
 	p.queue.receive(p.self.Now, bytes+packetOverhead)
 	p.received.Add(p.self.Now, float64(bytes+packetOverhead))
 	return p.pressure() >= 1

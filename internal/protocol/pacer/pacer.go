@@ -21,6 +21,7 @@ type Pacer struct {
 	jam      jam
 	queue    queue
 	strain   strain
+	cadence  cadence
 	// sent and received count bytes, with headers.
 	sent, received base.Rate
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.

@@ -70,6 +70,9 @@ func (a *said) Lagging() bool { return period(a.lag) >= NotableLag }
 // Jam reports whether it last said that its link may jam without warning, and whether it has.
 func (a *said) Jam() (fragile, jammed bool) { return a.fragile, a.fragile && a.flooded }
 
+// Flooded reports whether it last said that its link is full.
+func (a *said) Flooded() bool { return a.flooded }
+
 // Lossy reports whether it has said that it is losing tries.
 func (a *said) Lossy() bool { return a.loss > 0 }
 

@@ -122,6 +122,14 @@ func (s *search) unheard(since base.Time) (silent []wire.Pointer) {
 	return silent
 }
 
+// missed is silentFor for a waiter that has just come. Most of those who were silent once are about to answer again, and each origin would call them.
+func (s *search) missed() []wire.Pointer {
+	return wire.Fitting(slices.DeleteFunc(slices.Clone(s.word.Silent), func(gateway wire.Pointer) bool {
+		i, known := s.search(gateway.ID)
+		return known && s.entries[i].aliveAt > s.entries[i].absentAt && s.entries[i].tries < base.BriefTries
+	}), route.ListBytes/8)
+}
+
 // silentFor returns as many of those as a report to a waiter has room for.
 func (s *search) silentFor(w waiter) []wire.Pointer {
 	return wire.Fitting(s.unheard(w.since), route.ListBytes/8)
