@@ -109,7 +109,7 @@ func (s *source) place(event *arrival) {
 
 func newWatchRun(ctx context.Context, c *Client, ranges []directory.Range) *watchRun {
 	r := &watchRun{client: c, ranges: ranges, query: rangesQuery(ranges...), reviews: time.Tick(4 * reviewEvery), lists: make(chan list, len(c.agents))}
-	r.source = &relook.Source{Looks: new(relook.Looks), Now: time.Now, Finds: r.finds}
+	r.source = &relook.Source{Looks: new(relook.Looks), Now: time.Now, Finds: r.finds, Lists: r.listsCrowd}
 	r.vouching = make([]atomic.Bool, len(c.agents))
 	beginBy := time.Now().Add(c.patience())
 	r.panel = convene(ctx, c.agents, errand[*arrival]{

@@ -16,7 +16,7 @@ const MaxDownAfter = 24 * time.Hour
 // DownAfter holds back each down event of a watch, a gateway's or a client's, so that a fade or a restart raises no alarm.
 // The gateway is a suspect meanwhile. If it has not answered after the delay, and the watch is not stale, the event
 // follows within a second, with its own Time, and marked partitioned as any synced event since then is.
-// It is looked up once more first, so a slow or fading link may add up to 4 s.
+// It is looked up once more first, so a slow or fading link may add up to 4 s, and up to 30 s while that lookup is refused.
 // The delay goes by the events' Steady, or else their Time, so a slow reader gets no other events than a quick one.
 // A delay outside 0 to [MaxDownAfter] ends the watch with [ErrInvalid].
 func DownAfter(delay time.Duration, events iter.Seq2[Event, error]) iter.Seq2[Event, error] {

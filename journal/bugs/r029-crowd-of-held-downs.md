@@ -1,4 +1,4 @@
-# Held downs came out for a crowd that had returned during a fade
+# Held downs came out for gateways that had returned during a fade
 
 Status: fixed.
 
@@ -6,16 +6,16 @@ Status: fixed.
 A model testing the clients.
 
 ## How it showed
-47 of 100 gateways that were back in time were reported down.
+47 of 100 gateways that were back in time were reported down. In a test, so was one whose lookup took 6 s.
 
 ## Cause
-Only 32 are looked up at a time, and the rest came out after 0.7 s.
+Only 32 are looked up at a time, and the rest came out after 0.7 s. A lookup that settled nothing in 4 s counted as a denial.
 
 ## Fix
-The rest wait 4 s for the watch's late news, and for as long as lookups keep finding others. A refused lookup is asked again. One that settles nothing in 4 s still holds nothing back, since that is the stated bound.
+A `down` waits for a denial. The range of those that get no turn is listed, and one page denies a whole district. Those that no page reaches rest on the watch after 4 s, if lookups are being answered and find nobody. With no answer at all, they wait 30 s, which is as far as a synced watch may lag.
 
 ## Cost
-With hundreds due at once, downs come up to 4 s late.
+While lookups are refused, a `down` comes up to 30 s late, where 0.6.0 said 4 s. Hundreds that lie scattered among the living come up to 4 s late.
 
 ## Test
-`TestNoneOfACrowdThatReturnedInAFadeIsGone`.
+`TestNoneOfACrowdThatReturnedInAFadeIsGone`, `TestAPageDeniesOnlyThoseThatItCoversAndLacks`, and `TestADownWaitsForItsLookup`, which again gives a district one second.

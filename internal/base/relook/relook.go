@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// Patience is how long a lookup is waited for. It outlasts a fade.
+	// Patience is how long a watch may take over news that a fade has swallowed, once its link works.
 	Patience = 4 * time.Second
+	// longestWait is for a lookup that settles nothing. No synced watch is further out of date, so then its silence will do.
+	longestWait = 30 * time.Second
 	// tooLate is when none begins any more: the watch has been stale since, or its reader is behind.
 	tooLate = 2500 * time.Millisecond
 	// One that was found is looked up every foundEvery, until its watch has it up.
@@ -29,6 +31,9 @@ type Looks struct {
 	underWay int
 	// surprisedAt is when a lookup last found another gateway that was due, and sweptAt when the old ones were last dropped.
 	surprisedAt, sweptAt time.Time
+	// settledFrom is when the latest lookup began that has settled anything.
+	settledFrom time.Time
+	crowd       crowd
 }
 
 // look is the latest lookup of an id. foundAt is when one last found it, or zero.
@@ -42,8 +47,10 @@ type Source struct {
 	Looks *Looks
 	// Now is the clock of the events' steady times.
 	Now func() time.Time
-	// Finds reports whether a lookup finds a gateway before the context ends.
+	// Finds reports whether a lookup finds a gateway. It goes on until that is found or denied, or the context ends.
 	Finds func(ctx context.Context, id uint64) bool
+	// Lists, if set, returns the first page of a range, and whether that is complete.
+	Lists func(ctx context.Context, from, to uint64, limit int) (Page, bool)
 	alarm *time.Timer
 	// queuedAt is when one of its downs last had to wait for a turn.
 	queuedAt time.Time
@@ -78,8 +85,7 @@ func (s *Source) Gone(id uint64, dueAt time.Time) bool {
 	late := now.Sub(dueAt)
 	queued := now.Sub(s.queuedAt) <= tooLate
 	switch {
-	case queued && !found && late > Patience && now.Sub(l.surprisedAt) > Patience:
-		// In a crowd it rests on the watch, once that has had time for news that a fade swallowed, and lookups have stopped proving it wrong.
+	case !found && (l.crowd.denies(id, dueAt) || queued && l.trustsWatch(dueAt, now)):
 		return true
 	case known && !last.began.Before(dueAt):
 		return last.ended
@@ -91,6 +97,7 @@ func (s *Source) Gone(id uint64, dueAt time.Time) bool {
 		return false
 	case l.underWay >= maxUnderWay:
 		s.queuedAt = now
+		s.enlist(id, now)
 		return false
 	}
 	l.sweep(now)
@@ -100,8 +107,15 @@ func (s *Source) Gone(id uint64, dueAt time.Time) bool {
 	return false
 }
 
+// trustsWatch reports whether a down that has had no turn may rest on the watch. That has had time for late news,
+// and lookups are being answered, and have stopped proving it wrong.
+func (l *Looks) trustsWatch(dueAt, now time.Time) bool {
+	late := now.Sub(dueAt)
+	return late > Patience && now.Sub(l.surprisedAt) > Patience && (!l.settledFrom.Before(dueAt) || late > longestWait)
+}
+
 func (s *Source) look(id uint64, foundBefore bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	ctx, cancel := context.WithTimeout(context.Background(), longestWait)
 	defer cancel()
 	found := s.Finds(ctx, id)
 	l := s.Looks
@@ -110,6 +124,9 @@ func (s *Source) look(id uint64, foundBefore bool) {
 	this := l.byID[id]
 	if this.ended = true; found {
 		this.foundAt = s.Now()
+	}
+	if ctx.Err() == nil && this.began.After(l.settledFrom) {
+		l.settledFrom = this.began
 	}
 	if found && !foundBefore {
 		l.surprisedAt = this.foundAt

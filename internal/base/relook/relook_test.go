@@ -25,7 +25,7 @@ func goneAfter(sources []*Source, ids uint64) time.Duration {
 		}
 	}
 	took := time.Since(dueAt)
-	time.Sleep(Patience)
+	time.Sleep(longestWait)
 	return took
 }
 
@@ -36,12 +36,16 @@ func TestADownWaitsForItsLookup(t *testing.T) {
 		takes, foundFor time.Duration
 		least, most     time.Duration
 		mostLookups     int64
+		unlisted        bool
 	}{
-		"gone":             {ids: 3, takes: quick, least: quick, most: 2 * quick, mostLookups: 3},
-		"in a fade":        {ids: 3, takes: 2 * time.Second, least: 2 * time.Second, most: 2*time.Second + quick, mostLookups: 3},
-		"never answered":   {ids: 3, takes: time.Hour, least: Patience, most: Patience + quick, mostLookups: 3},
-		"back for a while": {ids: 1, takes: quick, foundFor: 20 * time.Second, least: 20 * time.Second, most: 22 * time.Second, mostLookups: 20},
-		"a whole district": {ids: 2000, takes: quick, least: Patience, most: Patience + quick, mostLookups: 21 * maxUnderWay},
+		"gone":              {ids: 3, takes: quick, least: quick, most: 2 * quick, mostLookups: 3},
+		"in a fade":         {ids: 3, takes: 2 * time.Second, least: 2 * time.Second, most: 2*time.Second + quick, mostLookups: 3},
+		"never answered":    {ids: 3, takes: time.Hour, least: longestWait, most: longestWait + quick, mostLookups: 3},
+		"found slowly":      {ids: 1, takes: 6 * time.Second, foundFor: 20 * time.Second, least: 20 * time.Second, most: 28 * time.Second, mostLookups: 4},
+		"a refused crowd":   {ids: 2000, takes: time.Hour, least: longestWait, most: longestWait + quick, mostLookups: 3 * maxUnderWay},
+		"an unlisted crowd": {ids: 2000, takes: quick, unlisted: true, least: Patience, most: Patience + quick, mostLookups: 21 * maxUnderWay},
+		"back for a while":  {ids: 1, takes: quick, foundFor: 20 * time.Second, least: 20 * time.Second, most: 22 * time.Second, mostLookups: 20},
+		"a whole district":  {ids: 2000, takes: quick, least: quick, most: time.Second, mostLookups: 5 * maxUnderWay},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var lookups atomic.Int64
@@ -54,7 +58,11 @@ func TestADownWaitsForItsLookup(t *testing.T) {
 				}
 				return time.Since(began) < test.foundFor
 			}
-			sources := []*Source{{Looks: looks, Now: time.Now, Finds: finds}, {Looks: looks, Now: time.Now, Finds: finds}}
+			lists := func(ctx context.Context, from, to uint64, _ int) (Page, bool) {
+				return Page{UpTo: to}, !test.unlisted && !finds(ctx, from) && ctx.Err() == nil
+			}
+			source := Source{Looks: looks, Now: time.Now, Finds: finds, Lists: lists}
+			sources := []*Source{new(source), new(source)}
 			if took := goneAfter(sources, test.ids); took < test.least || took > test.most || lookups.Load() > test.mostLookups {
 				t.Errorf("%s: after %s and %d lookups", name, took, lookups.Load())
 			}
@@ -78,6 +86,25 @@ func TestNoneOfACrowdThatReturnedInAFadeIsGone(t *testing.T) {
 					t.Fatalf("%d is gone after %s", id, time.Since(dueAt))
 				}
 			}
+		}
+	})
+}
+
+func TestAPageDeniesOnlyThoseThatItCoversAndLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd, back, pageEnd = 2000, 500, 1000
+		s := Source{Looks: new(Looks), Now: time.Now}
+		s.Finds = func(ctx context.Context, _ uint64) bool { <-ctx.Done(); return false }
+		s.Lists = func(context.Context, uint64, uint64, int) (Page, bool) { return Page{[]uint64{back}, pageEnd}, true }
+		defer time.Sleep(longestWait)
+		dueAt, gone := time.Now(), map[uint64]bool{}
+		for ; time.Since(dueAt) < time.Second; time.Sleep(100 * time.Millisecond) {
+			for id := range uint64(crowd) {
+				gone[id] = gone[id] || s.Gone(id, dueAt)
+			}
+		}
+		if !gone[back+1] || !gone[pageEnd] || gone[back] || gone[pageEnd+1] || s.Gone(pageEnd, time.Now()) {
+			t.Errorf("around the running %t and %t, and around the end %t and %t", gone[back], gone[back+1], gone[pageEnd], gone[pageEnd+1])
 		}
 	})
 }
