@@ -45,6 +45,15 @@ func checkHistory(r HistoryRequest, recorded []Range) (store.Cursor, error) {
 	return store.ParseCursor(r.After)
 }
 
+// pageAfter refuses the cursor before all events if that was given, and some have been trimmed away. They would have changed the reader's list.
+func (g *Gateway) pageAfter(after store.Cursor, given bool) (node.HistoryPage, error) {
+	page, err := g.node().History(after, historyPage)
+	if given && after == (store.Cursor{}) && len(page.Events) > 0 && page.Events[0].Cursor.Number > 1 {
+		err = store.ErrCursorTooOld
+	}
+	return page, err
+}
+
 func (g *Gateway) replay(ctx context.Context, request HistoryRequest, yield func(StoredEvent) bool) error {
 	recorded := g.node().Recorded()
 	after, err := checkHistory(request, recorded)
@@ -54,7 +63,7 @@ func (g *Gateway) replay(ctx context.Context, request HistoryRequest, yield func
 	// atEnd follows the newest event.
 	atEnd := StoredEvent{Kind: EventSynced, Ranges: spansOf(recorded...), Complete: g.node().CatchUpHistory()}
 	for toldAt := time.Now(); ctx.Err() == nil; {
-		page, err := g.node().History(after, historyPage)
+		page, err := g.pageAfter(after, request.After != "")
 		if errors.Is(err, ErrCursorGone) {
 			return err
 		} else if err != nil {

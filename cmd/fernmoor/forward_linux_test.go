@@ -2,10 +2,13 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -18,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 	"fernmoor.example/fernmoor/internal/ways/forward/forwardtest"
@@ -41,9 +45,16 @@ func startService(t *testing.T, prepare func() *exec.Cmd) *service {
 	return s
 }
 
-func (s *service) crash(t *testing.T, meanwhile func()) {
-	must(t, s.running.Process.Kill())
-	if err := s.running.Wait(); s.running.ProcessState.Exited() {
+func (s *service) crash(t *testing.T, meanwhile func()) { s.end(t, unix.SIGKILL, meanwhile) }
+
+func (s *service) end(t *testing.T, by unix.Signal, meanwhile func()) {
+	must(t, s.running.Process.Signal(by))
+	// mosquitto_sub may fail or hang if it is stopped between connections.
+	ours, process := s.running.Args[0] == os.Args[0], s.running.Process
+	if !ours {
+		defer time.AfterFunc(5*time.Second, func() { _ = process.Kill() }).Stop()
+	}
+	if err := s.running.Wait(); s.running.ProcessState.Exited() && (by == unix.SIGKILL || ours && err != nil) {
 		t.Fatalf("%v had ended by itself: %v", s.running.Args, err)
 	}
 	meanwhile()
@@ -51,19 +62,31 @@ func (s *service) crash(t *testing.T, meanwhile func()) {
 	must(t, s.running.Start())
 }
 
-// startBroker starts a Mosquitto with the manual's settings, and a subscriber whose session lasts.
-func startBroker(t *testing.T, p *process, consumer *forwardtest.Consumer) (broker, listener *service, url string) {
+// lastingAddress returns one that no other test takes while its server is down.
+func lastingAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.9.%d.%d:0", rand.IntN(256), 1+rand.IntN(254)))
+	must(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// startBroker starts a Mosquitto with the manual's settings, and a subscriber whose session lasts. Via gives that its way to an address.
+func startBroker(t *testing.T, p *process, consumer *forwardtest.Consumer, via func(string) string) (broker, listener *service, url string) {
 	mosquitto, err := exec.LookPath("mosquitto")
 	if _, subErr := exec.LookPath("mosquitto_sub"); err != nil || subErr != nil {
 		t.Skip("mosquitto or mosquitto_sub is not on PATH")
 	}
 	const topic = "grid/Öster 1/events"
-	address, passwords := freeAddress(t), p.path("passwords")
+	address, passwords := lastingAddress(t), p.path("passwords")
 	host, port, _ := strings.Cut(address, ":")
 	must(t, exec.CommandContext(t.Context(), "mosquitto_passwd", "-c", "-b", passwords, "grid", "pass word").Run())
 	settings := p.write(t, "mosquitto.conf", fmt.Sprintf("listener %s %s\nuser root\npassword_file %s\npersistence_location %s/\n", port, host, passwords, p.dir)+
 		"persistence true\nautosave_interval 1\nmax_queued_messages 0\n")
-	broker = startService(t, func() *exec.Cmd { return exec.CommandContext(t.Context(), mosquitto, "-c", settings) })
+	// A limit on the size of files is to fail its writes, as a full disk does, and not to end it.
+	broker = startService(t, func() *exec.Cmd {
+		return exec.CommandContext(t.Context(), "sh", "-c", `trap '' XFSZ; exec "$0" -c "$1"`, mosquitto, settings)
+	})
+	host, port, _ = strings.Cut(via(address), ":")
 	subscribe := []string{"-h", host, "-p", port, "-u", "grid", "-P", "pass word", "-c", "-i", "oms", "-q", "1", "-t", topic}
 	nodetest.Eventually(t, "the broker takes a subscription", func() bool {
 		return exec.CommandContext(t.Context(), "mosquitto_sub", append(subscribe, "-E")...).Run() == nil
@@ -72,15 +95,18 @@ func startBroker(t *testing.T, p *process, consumer *forwardtest.Consumer) (brok
 		stored, _ := os.ReadFile(p.path("mosquitto.db"))
 		return strings.Contains(string(stored), topic)
 	})
+	// One pipe keeps the messages of all its runs in order.
+	output, input, err := os.Pipe()
+	must(t, err)
+	t.Cleanup(func() { _, _ = input.Close(), output.Close() })
+	go func() {
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			consumer.Take(lines.Bytes())
+		}
+	}()
 	listener = startService(t, func() *exec.Cmd {
 		subscriber := exec.CommandContext(t.Context(), "mosquitto_sub", subscribe...)
-		output, err := subscriber.StdoutPipe()
-		must(t, err)
-		go func() {
-			for lines := bufio.NewScanner(output); lines.Scan(); {
-				consumer.Take(lines.Bytes())
-			}
-		}()
+		subscriber.Stdout = input
 		return subscriber
 	})
 	return broker, listener, "mqtt://grid@" + address + "/" + topic
@@ -126,7 +152,7 @@ func forwardThroughFaults(t *testing.T, network string, restores bool) {
 	t.Parallel()
 	random, fleet, p := rand.New(rand.NewPCG(*forwardSeed, 0)), nodetest.Fleet(t, 12, node.Config{Network: network}), newProcess(t, nodetest.Key(t))
 	var subscriber, hooked forwardtest.Consumer
-	broker, listener, brokerURL := startBroker(t, p, &subscriber)
+	broker, listener, brokerURL := startBroker(t, p, &subscriber, func(direct string) string { return direct })
 	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if body, err := io.ReadAll(r.Body); err == nil {
 			hooked.Take(body)
@@ -203,5 +229,20 @@ func (p *process) awaitDelivery(t *testing.T, fleet []*node.Node, consumers ...*
 	})
 	for _, c := range consumers {
 		nodetest.Eventually(t, "a consumer has it all", func() bool { return c.Lacks(history) == nil })
+	}
+}
+
+// A consumer gives that cursor to mend a reset. It may have a gateway as dark whose return has been trimmed away.
+func TestTheCursorOfAResetIsGoneOnceTheHistoryIsTrimmed(t *testing.T) {
+	t.Parallel()
+	for trimmed, want := range map[string]error{"0 00000000": nil, "5 00000001": fernmoor.ErrCursorGone} {
+		p, header := newProcess(t, nodetest.Key(t)), "fernmoor history 3 "+trimmed
+		must(t, os.Mkdir(p.path("data"), 0o700))
+		p.write(t, fmt.Sprintf("data/history-%08x", ledger.NetworkTag("fernmoor")), fmt.Sprintf("%s %08x\n", header, crc32.ChecksumIEEE([]byte(header))))
+		p.start(t, 1, nil, "--picture", "0/0", "--seed", nodetest.Fleet(t, 2, node.Config{})[0].Address().String())
+		p.await(t, "GET /v1/events", "", "cursor")
+		if _, err := p.replay(t, fernmoor.HistoryRequest{After: "0-00000000"}); !errors.Is(err, want) {
+			t.Errorf("trimmed up to %s: got %v", trimmed, err)
+		}
 	}
 }

@@ -84,7 +84,14 @@ func (b *bookmark) load(ranges []fernmoor.Span) error {
 
 func (b *bookmark) write(p place) error {
 	text, _ := json.Marshal(p) // It always encodes.
-	return maybe.WriteFile(b.path, append(text, '\n'), 0o600)
+	text = append(text, '\n')
+	err := maybe.WriteFile(b.path, text, 0o600)
+	if err == nil {
+		reserveSpare(b.path, len(text))
+	} else if writeBySpare(b.path, text) == nil {
+		return nil
+	}
+	return err
 }
 
 // syncFolder makes the last write outlast a power cut, where the system can do that.
