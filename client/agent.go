@@ -142,10 +142,12 @@ func (a *agent) status(ctx context.Context) (status directory.Status, err error)
 }
 
 func (a *agent) read(ctx context.Context, reply *http.Response, body any) (response, error) {
+	answer := io.LimitReader(reply.Body, maxBodyBytes)
 	if reply.StatusCode == http.StatusOK { // An answer that has begun is waited for.
+		answer = renewing(ctx, answer)
 		defer a.pulse.carry(maxBodyBytes)()
 	}
-	text, err := io.ReadAll(io.LimitReader(reply.Body, maxBodyBytes))
+	text, err := io.ReadAll(answer)
 	if err != nil {
 		return response{}, a.failure(ctx, "reading from", err)
 	}

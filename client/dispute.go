@@ -23,7 +23,8 @@ func (a *agent) atWork(ctx context.Context) bool {
 }
 
 // settle looks some ids up, and returns in order those that an agent reaches, and those that are neither found nor denied.
-func (c *Client) settle(ctx context.Context, ids []directory.ID) (reached, unsure []directory.ID) {
+// A denial that is marked partitioned counts only if markedWillDo.
+func (c *Client) settle(ctx context.Context, ids []directory.ID, markedWillDo bool) (reached, unsure []directory.ID) {
 	open := make(map[directory.ID]bool, len(ids))
 	for _, id := range ids {
 		open[id] = true
@@ -35,7 +36,7 @@ func (c *Client) settle(ctx context.Context, ids []directory.ID) (reached, unsur
 			case result.Err == nil || errors.Is(result.Err, directory.ErrConflict):
 				reached = append(reached, result.ID)
 				delete(open, result.ID)
-			case isUnreached(result.Err):
+			case isUnreached(result.Err) && (markedWillDo || !result.Partitioned):
 				delete(open, result.ID)
 			}
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -54,16 +55,23 @@ func (a *agent) follow(ctx context.Context, s stream) error {
 		response, err := a.read(ctx, reply, new(struct{}))
 		return cmp.Or(err, a.refusal(response))
 	}
-	lines := bufio.NewScanner(reply.Body)
+	lines, torn := bufio.NewScanner(reply.Body), false
+	lines.Split(func(data []byte, atEnd bool) (int, []byte, error) {
+		torn = atEnd && !bytes.ContainsRune(data, '\n')
+		return bufio.ScanLines(data, atEnd)
+	})
+	broken := func() error { return a.failure(ctx, "reading from", cmp.Or(lines.Err(), io.ErrUnexpectedEOF)) }
 	for lines.Buffer(nil, maxBodyBytes); ; {
 		watchdog.Reset(s.pause)
 		if !lines.Scan() {
-			return a.failure(ctx, "reading from", cmp.Or(lines.Err(), io.ErrUnexpectedEOF))
+			return broken()
 		}
 		watchdog.Stop()
 		switch err := s.take(lines.Bytes()); {
 		case errors.Is(err, errEnough):
 			return nil
+		case errors.Is(err, errGarbled) && torn:
+			return broken()
 		case errors.Is(err, errGarbled):
 			return fmt.Errorf("%s %w: %.80q", a.base.Host, err, lines.Bytes())
 		case err != nil:

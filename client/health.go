@@ -119,7 +119,7 @@ func (c *Client) adriftLast() []*agent {
 
 // amend enters into one agent's report the gateways that only the others reach: some of its silent, and those that it has missed.
 func (c *Client) amend(ctx context.Context, report *directory.Health, missed, unsure []directory.ID) {
-	reached, unanswered := c.settle(ctx, report.Silent)
+	reached, unanswered := c.settle(ctx, report.Silent, true)
 	report.Silent = slices.DeleteFunc(report.Silent, func(id directory.ID) bool { return has(reached, id) || has(unanswered, id) })
 	reached, unanswered = append(reached, missed...), append(unanswered, unsure...)
 	conditions := make([]*directory.Condition, len(reached))

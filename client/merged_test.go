@@ -1,14 +1,17 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/ways/api"
 )
 
 // answering has a site give one answer at a path.
@@ -139,6 +142,53 @@ func TestNoAgentRetiresWhatAnotherReaches(t *testing.T) {
 	})
 }
 
+func TestAgentsThatAreNotWatchingLookBeforeTheyRetire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newSite(t, 1, 2), newSite(t, 1, 2)
+		for _, s := range []*site{a, b} {
+			s.Silence(2)
+			var watched atomic.Bool
+			s.before = func(w http.ResponseWriter, r *http.Request) bool {
+				switch path := r.URL.Path; {
+				case path == "/v1/picture/retire":
+					respond(200, "", `{"retired":1}`)(w, r)
+				case path == "/v1/watch/outage" && !watched.Load():
+					serveNothing(w, r)
+				default:
+					watched.CompareAndSwap(false, path == "/v1/watch")
+					return false
+				}
+				return true
+			}
+		}
+		if count, err := clientOf(t, a, b).Retire(t.Context(), fernmoor.Range{From: 2, To: 2}); count != 1 || err != nil {
+			t.Errorf("got %d, %v", count, err)
+		}
+	})
+}
+
+func TestAListMayOutlastTheTimeoutOnlyWhileItArrives(t *testing.T) {
+	for pause, arrives := range map[time.Duration]bool{DefaultTimeout / 2: true, 2 * DefaultTimeout: false} {
+		synctest.Test(t, func(t *testing.T) {
+			only := newSite(t)
+			only.before = func(w http.ResponseWriter, r *http.Request) bool {
+				for piece := range slices.Chunk([]byte(`{"dark":[],"retired":[]}`), 4) {
+					_, _ = w.Write(piece)
+					if http.NewResponseController(w).Flush() != nil || !sleep(r.Context(), pause) {
+						break
+					}
+				}
+				return true
+			}
+			_, err := clientOf(t, only).Outage(t.Context())
+			_, retiredErr := clientOf(t, only).Retired(t.Context())
+			if (err == nil) != arrives || (retiredErr == nil) != arrives || !arrives && !errors.As(err, new(silenceError)) {
+				t.Errorf("with pauses of %s: got %v and %v", pause, err, retiredErr)
+			}
+		})
+	}
+}
+
 func TestOneThatWasRetiredDuringACutIsDarkOnlyIfItRanSince(t *testing.T) {
 	for ago, want := range map[time.Duration]int{time.Minute: 1, 2 * time.Hour: 2} {
 		synctest.Test(t, func(t *testing.T) {
@@ -147,6 +197,43 @@ func TestOneThatWasRetiredDuringACutIsDarkOnlyIfItRanSince(t *testing.T) {
 			a.answering("/v1/picture/retired", 200, fmt.Sprintf(`{"retired":[{"gateway":{"id":"2"},"retired_at":%q}]}`, time.Now().Add(-ago).Format(time.RFC3339)))
 			if outage, err := clientOf(t, a, b).Outage(t.Context()); err != nil || !outage.Complete || len(outage.Dark) != want {
 				t.Errorf("retired %s ago: got %+v, %v", ago, outage, err)
+			}
+		})
+	}
+}
+
+func TestAMarkedDenialCompletesNoUnmarkedOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newSite(t, 1, 2, 3), newSite(t, 1, 2, 3)
+		b.Silence(2)
+		a.busyUntil, b.Partitioned = time.Now().Add(never), true
+		a.before = func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path == "/v1/watch/outage" || r.URL.Path == "/v1/picture/retired" {
+				api.Handler(api.Config{Directory: a.Fake}).ServeHTTP(w, r)
+				return true
+			}
+			return false
+		}
+		if outage, err := clientOf(t, a, b).Outage(t.Context()); err != nil || outage.Complete {
+			t.Errorf("got %+v, %v", outage, err)
+		}
+	})
+}
+
+func TestABreakInsideALineIsAskedAgain(t *testing.T) {
+	for _, kind := range []string{"batch", "stream"} {
+		synctest.Test(t, func(t *testing.T) {
+			only := newSite(t, 1)
+			var broken atomic.Bool
+			only.before = func(w http.ResponseWriter, r *http.Request) bool {
+				breaks := !broken.Swap(true)
+				if breaks {
+					respond(200, "", `{"gateway":{"id":"1","addr`)(w, r)
+				}
+				return breaks
+			}
+			if got := requests[kind](t.Context(), clientOf(t, only)); got.err != nil || len(got.ids) != 1 {
+				t.Errorf("%s: got %+v", kind, got)
 			}
 		})
 	}

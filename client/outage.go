@@ -60,17 +60,18 @@ func (r record) rank() int {
 
 // Outage is like [fernmoor.example/fernmoor.Gateway.Outage]. Given several agents, a gateway is dark only if none reaches it, and
 // has the date of the last to lose it. Those about which they differ are looked up, and Complete needs that to succeed,
-// and a list from each agent that is neither gone nor isolated.
+// and a list from each agent that is neither gone nor isolated. A list may take any time while it keeps arriving.
+// [Config.Timeout], if set, bounds those lookups.
 func (c *Client) Outage(ctx context.Context, ranges ...directory.Range) (directory.Outage, error) {
-	outage, _, err := c.outage(ctx, ranges)
+	outage, _, err := c.outage(ctx, ranges, c.timeout)
 	return outage, err
 }
 
-// outage also returns those of the dark that some agent may yet reach.
-func (c *Client) outage(ctx context.Context, ranges []directory.Range) (directory.Outage, []directory.ID, error) {
+// outage also returns those of the dark that some agent may yet reach. If toSettle is not zero, it bounds the lookups.
+func (c *Client) outage(ctx context.Context, ranges []directory.Range, toSettle time.Duration) (directory.Outage, []directory.ID, error) {
 	var records []record
 	best, err := ask(ctx, c, question[record]{
-		thorough: true,
+		thorough: true, long: true,
 		try: func(ctx context.Context, a *agent) reply[record] {
 			outage, err := a.outage(ctx, ranges)
 			return ownReply(record{outage, a}, err, outage.Complete)
@@ -87,10 +88,15 @@ func (c *Client) outage(ctx context.Context, ranges []directory.Range) (director
 	if err != nil && !isRetry(err) || len(records) == 0 || len(c.agents) == 1 {
 		return best.Outage, nil, err
 	}
+	if toSettle > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, toSettle)
+		defer cancel()
+	}
 	outage := joinRecords(records)
 	beyond, listed := c.darkBeyondCut(ctx, outage, records)
 	outage.Dark = distinct(append(outage.Dark, beyond...), idOfDark)
-	reached, unsure := c.settle(ctx, c.disputed(ctx, outage.Dark, records))
+	reached, unsure := c.settle(ctx, c.disputed(ctx, outage.Dark, records), outage.Partitioned)
 	outage.Dark = slices.DeleteFunc(outage.Dark, func(d directory.Dark) bool { return has(reached, d.Gateway.ID) })
 	// Near half of the fleet, neither side of a cut is marked. Then one agent reaches what the other has lost.
 	dateDeaths(outage.Dark, records, len(reached) > 0 || slices.ContainsFunc(records, func(r record) bool { return r.Partitioned }))

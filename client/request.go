@@ -38,6 +38,8 @@ type question[Value any] struct {
 	caveats func(*Value) *directory.Caveats
 	// thorough has any answer need every agent's word.
 	thorough bool
+	// long has the client's timeout start afresh with each piece of an answer, which may be a list of any length.
+	long bool
 	// ofIsolated, if set, asks an isolated agent that was passed over for the part that it can answer.
 	ofIsolated func(ctx context.Context, a *agent, own directory.ID) reply[Value]
 	// review, if set, is told every so often which agents are excused.
@@ -46,12 +48,14 @@ type question[Value any] struct {
 
 // ask returns the first final reply, or else the best once no agent that is still out could better it.
 func ask[Value any](ctx context.Context, c *Client, q question[Value]) (Value, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
+	ctx, cancel, deadline := timeLimit(ctx, c.timeFor(ctx), q.long)
 	defer cancel()
-	deadline, _ := ctx.Deadline()
-	attempts, hangUp := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	attempts, hangUp := ctx, cancel
+	if !q.long {
+		attempts, hangUp = context.WithDeadline(context.WithoutCancel(ctx), deadline())
+	}
 	p := convene(ctx, c.agents, errand[reply[Value]]{
-		deadline: func() time.Time { return deadline },
+		deadline: deadline,
 		try: func(a *agent, tell func(reply[Value]) bool) error {
 			r := q.try(attempts, a)
 			if tell(r); r.worth >= cutOff {
@@ -162,7 +166,7 @@ func gather[Value any](ctx context.Context, p *panel[reply[Value]], q question[V
 				q.review(p.excused)
 			}
 		case <-ctx.Done():
-			if best < final && errors.Is(ctx.Err(), context.Canceled) {
+			if best < final && !isTimeUp(ctx) {
 				return replies, ctx.Err()
 			}
 			return replies, nil

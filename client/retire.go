@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
 	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/loopback"
@@ -20,12 +22,12 @@ func (c *Client) Retire(ctx context.Context, r directory.Range) (int, error) {
 	if len(c.agents) == 1 {
 		return c.changeAll(ctx, path, allOf(r))
 	}
-	outage, unsure, err := c.outage(ctx, []directory.Range{r})
+	outage, unsure, err := c.presentOutage(ctx, r)
 	if err != nil {
 		return 0, err
 	}
 	return c.changeAll(ctx, path, func(ctx context.Context, a *agent) ([]directory.Range, error) {
-		ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
+		ctx, cancel, _ := timeLimit(ctx, c.timeFor(ctx), true)
 		defer cancel()
 		own, err := a.outage(ctx, []directory.Range{r})
 		return sparing(own.Dark, func(id directory.ID) bool {
@@ -33,6 +35,27 @@ func (c *Client) Retire(ctx context.Context, r directory.Range) (int, error) {
 			return !dark || has(unsure, id)
 		}), err
 	})
+}
+
+// presentOutage has the agents watch the range first, if they have only what they last saw there.
+func (c *Client) presentOutage(ctx context.Context, r directory.Range) (directory.Outage, []directory.ID, error) {
+	outage, unsure, err := c.outage(ctx, []directory.Range{r}, 0)
+	if err != nil || !outage.Since.IsZero() {
+		return outage, unsure, err
+	}
+	// The watch must outlast the time for its list, or the agents would stop watching before they are asked.
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	overdue := time.AfterFunc(c.timeFor(ctx), stop)
+	defer overdue.Stop()
+	for event, failure := range c.Watch(watching, r) {
+		if event.Kind == directory.EventSynced && overdue.Stop() {
+			return c.outage(ctx, []directory.Range{r}, 0)
+		} else if failure != nil && watching.Err() == nil {
+			return outage, unsure, failure
+		}
+	}
+	return outage, unsure, cmp.Or[error](ctx.Err(), &directory.RetryError{Reason: "no agent can tell yet who is dark there", After: maxBackoff})
 }
 
 // sparing returns ranges that hold just those of an agent's dark that are not spared. Any other id might turn dark there before the change is made.
@@ -131,7 +154,7 @@ func (a *agent) tryChange(ctx context.Context, change call) (count int, folder s
 // It is a retry while an agent that is neither gone nor isolated gives no list.
 func (c *Client) Retired(ctx context.Context, ranges ...directory.Range) ([]directory.Dark, error) {
 	return ask(ctx, c, question[[]directory.Dark]{
-		thorough: true,
+		thorough: true, long: true,
 		try: func(ctx context.Context, a *agent) reply[[]directory.Dark] {
 			retired, err := a.retired(ctx, ranges)
 			return ownReply(retired, err, true)

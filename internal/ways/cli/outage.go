@@ -17,9 +17,6 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
-// leastTimeToList is left for the list if the wait for a complete one has used up the timeout.
-const leastTimeToList = 2 * time.Second
-
 type outageFlags struct {
 	connection
 	retire, unretire, retired, yes bool
@@ -95,14 +92,7 @@ func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []strin
 	if err != nil {
 		return err
 	}
-	ctx := cmd.Context()
-	if len(f.addresses) > 1 {
-		// Those about which the agents differ are looked up, which for thousands outlasts any timeout.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, max(time.Until(deadline), leastTimeToList))
-		defer cancel()
-	}
-	outage, err := agent.Outage(ctx, ids)
+	outage, err := agent.Outage(cmd.Context(), ids)
 	if err != nil {
 		return err
 	}

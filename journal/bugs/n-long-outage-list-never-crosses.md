@@ -1,0 +1,21 @@
+# A long outage list never crossed a slow link
+
+Status: fixed.
+
+## Found by
+A model testing the clients.
+
+## How it showed
+`outage` exited 4 with no line for 4,000 dark over 64 kbit/s, and for 12,000 over 1 Mbit/s.
+
+## Cause
+One timeout covered all pages.
+
+## Fix
+For the lists of the dark and the retired, the timeout starts afresh with each piece that arrives. A context's deadline still holds.
+
+## Cost
+With several agents, the command's lookups of disputed gateways now get a timeout of their own.
+
+## Test
+`TestAListMayOutlastTheTimeoutOnlyWhileItArrives`.
