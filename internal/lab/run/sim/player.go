@@ -80,7 +80,9 @@ func (p *Player) prepare() error {
 		n, budget := p.add(g, sharing), p.scenario.BudgetOf(g)
 		n.Config.Round, n.Config.Budget = budget.Round, budget.Datagrams
 		n.Readdress(p.address(g.Slot))
-		p.nodes[g.ID] = n
+		if p.nodes[g.ID] = n; p.options.Equip != nil {
+			p.options.Equip(n)
+		}
 		if g.Up {
 			up = append(up, n)
 		}

@@ -45,6 +45,8 @@ type Options struct {
 	Log func(record.Event)
 	// Tap, if set, watches the run from inside.
 	Tap Tap
+	// Equip, if set, is shown each gateway before any has started.
+	Equip func(*Node)
 }
 
 // Summary is what a run cost, and what the gateways did from t=0 on.
