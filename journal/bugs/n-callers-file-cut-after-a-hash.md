@@ -1,6 +1,6 @@
 # A callers file that breaks off within its last line can lift that token's limits
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,8 +16,17 @@ The limits come last in a line, and are optional. Such a file has the same bytes
 
 ## Fix
 
-None. No reader can tell the two apart. A mark in each new token that it has limits would, and was not built. `token` itself no longer leaves half a line.
+No reader of the file can tell the two apart, so the token does. One that has limits ends in their length, and is refused if its line is the last, has no line end, and has shorter limits.
+A line that has been edited keeps working. Release 0.6.0 reads the same file.
+
+## Cost
+
+A token of release 0.6.0 has no such ending, and must be made anew to be protected.
+
+## Tried in vain
+
+On paper: limits before the hash would keep 0.6.0 from reading the file. Refusing every last line with no line end would lock out callers after an ordinary edit.
 
 ## Test
 
-`TestAFileThatBreaksOffGrantsNoMore` is expected to fail.
+`TestAFileThatBreaksOffGrantsNoMore` in ways/access cuts at every byte.

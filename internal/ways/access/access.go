@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -27,6 +28,9 @@ const (
 
 const maxNameBytes = 64
 
+// fixed is how many words come before a line's limits.
+const fixed = 3
+
 // Caller is the holder of a token.
 type Caller struct {
 	Name string
@@ -35,6 +39,8 @@ type Caller struct {
 	Within *fernmoor.Range
 	// Expires is zero if it never does.
 	Expires time.Time
+	// unended are the limits of a line that may have broken off, as it is the last and has no line end.
+	unended *string
 }
 
 // Expired goes by this machine's clock.
@@ -68,19 +74,31 @@ type List map[[sha256.Size]byte]Caller
 // Find takes a time that depends only on a hash, which tells nothing of any token.
 func (l List) Find(token string) (Caller, bool) {
 	c, found := l[sha256.Sum256([]byte(token))]
-	return c, found && token != ""
+	return c, found && token != "" && !c.brokeOff(token)
+}
+
+// limitsMark is in each token that has limits, before their length. A line that has lost them looks like one that never had any.
+const limitsMark = "-limits"
+
+func (c Caller) brokeOff(token string) bool {
+	_, text, _ := strings.Cut(token, limitsMark)
+	length, _ := strconv.Atoi(text) // Without it, the token has none.
+	return c.unended != nil && len(*c.unended) < length
 }
 
 // NewLine returns a new token, and its line for the file. Prefix and expires may be empty.
 func NewLine(name string, role Role, prefix, expires string) (token, line string, err error) {
-	token = rand.Text()
-	fields := []string{name, string(role), fmt.Sprintf("%x", sha256.Sum256([]byte(token)))}
+	var limits []string
 	if prefix != "" {
-		fields = append(fields, "prefix="+prefix)
+		limits = append(limits, "prefix="+prefix)
 	}
 	if expires != "" {
-		fields = append(fields, "expires="+expires)
+		limits = append(limits, "expires="+expires)
 	}
+	if token = rand.Text(); len(limits) > 0 {
+		token += limitsMark + strconv.Itoa(len(strings.Join(limits, " ")))
+	}
+	fields := append([]string{name, string(role), fmt.Sprintf("%x", sha256.Sum256([]byte(token)))}, limits...)
 	c, _, err := parseFields(fields)
 	if err == nil && c.Expired() {
 		err = fmt.Errorf("%s has passed", expires)
@@ -90,7 +108,6 @@ func NewLine(name string, role Role, prefix, expires string) (token, line string
 
 // parseFields quotes nothing that could be a token in the wrong place.
 func parseFields(fields []string) (c Caller, hash [sha256.Size]byte, err error) {
-	const fixed = 3
 	if len(fields) < fixed {
 		return c, hash, errors.New("want a name, a role and a hash, as 'fernmoor token' writes them")
 	}

@@ -2,12 +2,9 @@ package access
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
-
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 )
 
 func TestABadLineIsNamedAndNoTokenIsQuoted(t *testing.T) {
@@ -70,12 +67,17 @@ func TestOnlyGoodLinesGrant(t *testing.T) {
 }
 
 func TestAFileThatBreaksOffGrantsNoMore(t *testing.T) {
-	token, line, _ := NewLine("crew", Read, "0/8", "")
-	cut, _, _ := strings.Cut(line, " prefix=")
-	list, _ := Parse(cut)
-	var shown error
-	if caller, found := list.Find(token); found && caller.Within == nil {
-		shown = errors.New("the token has lost its prefix")
+	for _, limits := range [][2]string{{"0/16", "2999-01-01T10:00:00+09:00"}, {"0/16", ""}, {"", "2999-01-01"}, {}} {
+		token, line, _ := NewLine("crew", Read, limits[0], limits[1])
+		for end := range len(line) + 1 {
+			list, _ := Parse(line[:end])
+			if _, found := list.Find(token); found != (end >= len(line)-1) {
+				t.Errorf("%q of %q grants: %v", line[:end], line, found)
+			}
+		}
+		lifted, _ := Parse(strings.Join(strings.Fields(line)[:fixed], " ") + "\n")
+		if _, found := lifted.Find(token); !found {
+			t.Errorf("the limits of %q cannot be deleted", line)
+		}
 	}
-	knownbug.Always(t, "n-callers-file-cut-after-a-hash", shown)
 }
