@@ -157,7 +157,7 @@ func (r *Register) onFetch(from netip.AddrPort, m *wire.Fetch) {
 	if r.yields() && len(r.table.pieces) > 0 {
 		return
 	}
-	rest, differs := r.differing(m)
+	rest, items, differs := r.wanted(m)
 	answer := wire.Excerpt{Topic: r.config.Topic, Keys: skipplus.Range{From: m.From, To: skipplus.MaxID}}
 	if !differs {
 		r.Pacer.Post(r.lane(), from, &answer)
@@ -165,7 +165,7 @@ func (r *Register) onFetch(from netip.AddrPort, m *wire.Fetch) {
 	}
 	for left := min(m.Excerpts, maxExcerpts); ; left-- {
 		var part skipplus.Range
-		answer.Entries, part = r.fitting(r.table.items(rest), rest)
+		answer.Entries, part = r.fitting(items(rest), rest)
 		answer.Keys.To, answer.More = part.To, left > 1 && part.To < rest.To && r.Pacer.Afford(maxExcerpts)
 		if r.Pacer.Post(r.lane(), from, &answer); !answer.More {
 			return
