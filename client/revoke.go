@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,6 +19,9 @@ import (
 // revokeTakes is the longest that an agent needs to ask its fleet before and after storing revocations.
 const revokeTakes = 3 * time.Minute
 
+// ErrPartlyRefused says that an agent has refused revocations, while it or another may have taken some.
+var ErrPartlyRefused = errors.New("some revocations may take effect, but an agent has refused others")
+
 // Revoke is like [fernmoor.example/fernmoor.Gateway.Revoke]. It tells every agent, and fails unless each confirms.
 // The error is [directory.ErrInvalid] only if none has taken any.
 func (c *Client) Revoke(ctx context.Context, revocations ...directory.Revocation) error {
@@ -29,7 +33,7 @@ func (c *Client) Revoke(ctx context.Context, revocations ...directory.Revocation
 	telling.Wait()
 	err := errors.Join(failures...)
 	if errors.Is(err, directory.ErrInvalid) && slices.Contains(taken, true) {
-		return errors.New("some revocations may take effect, but an agent has refused others: " + strings.ReplaceAll(err.Error(), "nothing is revoked: ", ""))
+		return fmt.Errorf("%w: %s", ErrPartlyRefused, strings.ReplaceAll(err.Error(), "nothing is revoked: ", ""))
 	}
 	return err
 }

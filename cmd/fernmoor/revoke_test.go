@@ -3,6 +3,10 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -94,6 +98,7 @@ func TestNoRevocationSplitsAFleetWhoseAuthorityIsBeingReplaced(t *testing.T) {
 	o := enrolled(t, 4)
 	o.expect(0, "", "authority init --dir new --replaces old")
 	o.trustBoth(0, 1)
+	o.sh("mv old/ca.key lost.key")
 	api := o.agents[0].API
 	o.expect(2, "0000000000000002 does not trust", "revoke 3 --authority new --api %s", api)
 	o.expect(2, "does not trust", "revoke --renew --authority new --api %s", api)
@@ -101,12 +106,80 @@ func TestNoRevocationSplitsAFleetWhoseAuthorityIsBeingReplaced(t *testing.T) {
 
 	// The stolen one has no say, and its spare of step 2 goes with it.
 	o.trustBoth(2)
+	o.sh("cp lost.key old/ca.key")
 	o.expect(0, "", "enroll --authority old --id 3 --out spare")
+	o.sh("rm old/ca.key")
 	o.expect(0, "revoked: 2", "revoke 3 --authority new --api %s", api)
 	must(t, o.agents[3].Process.Signal(syscall.SIGTERM))
 	o.expect(0, "anew: 0", "revoke --renew --authority new --api %s", api)
+	o.sh("mv lost.key old/ca.key")
 	o.expect(2, "has been replaced", "revoke 2 --authority old --api %s", api)
 	o.expect(2, "has been replaced", "revoke 2 --force --authority old --api %s", api)
+}
+
+func TestARevocationDuringStepTwoSparesADarkGateway(t *testing.T) {
+	o := enrolled(t, 3)
+	o.expect(0, "", "enroll --authority old --id 9 --out 9")
+	o.expect(0, "", "authority init --dir new --replaces old")
+	dark := o.agents[2]
+	must(t, dark.Process.Signal(syscall.SIGTERM))
+	must(t, dark.Wait())
+	o.trustBoth(0, 1)
+	o.expect(0, "revoked: 1", "revoke 9 --authority new --api %s", o.agents[0].API)
+	back := (&process{}).run(t, nil, dark.Args[1:]...)
+	o.awaitRevocations(back, 1)
+	o.awaitFound(o.agents[0], "2", back)
+}
+
+func TestHalfAFleetRenewsNothing(t *testing.T) {
+	o := enrolled(t, 7)
+	o.expect(0, "", "authority init --dir new --replaces old")
+	o.trustBoth(0, 1, 2, 3)
+	o.agents[0].await(t, "GET /metrics", "", "fernmoor_roster_ids 7")
+	for _, p := range o.agents[4:] {
+		must(t, p.Process.Signal(syscall.SIGTERM))
+		must(t, p.Wait())
+	}
+	o.expect(3, "nothing has changed", "revoke --renew --authority new --api %s", o.agents[0].API)
+	o.awaitRevocations(o.agents[0], 0)
+}
+
+func TestARevocationByAnotherAuthorityEndsOnlyTheKeyFileOfItsTime(t *testing.T) {
+	o := newOffice(t)
+	for _, name := range []string{"bench", "fleet"} {
+		o.sh("echo " + strings.TrimSpace(o.expect(0, "", "keygen")) + " > " + name + ".key")
+		o.expect(0, "", "authority init --dir %s", name)
+		o.expect(0, "", "enroll --authority %s --id 1 --out %[1]s1", name)
+		o.expect(0, "", "enroll --authority %s --id 2 --out %[1]s2", name)
+	}
+	o.awaitFound(o.start("bench1", "--key-file", o.dir+"/bench.key"), "2", o.start("bench2", "--key-file", o.dir+"/bench.key"))
+	o.expect(0, "", "revoke --fleet-key --authority bench --api %s", o.agents[0].API)
+	for i, key := range []string{"bench", "fleet"} {
+		old := o.agents[i]
+		must(t, old.Process.Signal(syscall.SIGTERM))
+		must(t, old.Wait())
+		p := (&process{}).run(t, nil, append(old.Args[1:], "--credentials", fmt.Sprint(o.dir, "/fleet", i+1), "--key-file", o.dir+"/"+key+".key")...)
+		nodetest.Eventually(t, "only the fleet's key is in use", func() bool {
+			_, status := send(plainClient, p.request(t, "GET /v1/status", ""))
+			return strings.Contains(status, "fleet_key_in_use") == (key == "fleet")
+		})
+	}
+}
+
+// Its word is true of itself, but no other gateway has the file.
+func TestASecondThiefWithAKeyFileCannotCoverForTheFirst(t *testing.T) {
+	for _, how := range []string{"2 3", "2 --force"} {
+		t.Run(how, func(t *testing.T) {
+			o := enrolled(t, 4)
+			o.sh("echo " + strings.TrimSpace(o.expect(0, "", "keygen")) + " > feigned.key")
+			o.restart(3, "--key-file", o.dir+"/feigned.key")
+			o.agents[0].await(t, "GET /v1/status", "", "fleet_key_in_use")
+			o.expect(2, "as 0000000000000003 says", "revoke 2 --authority old --api %s", o.agents[0].API)
+			o.awaitRevocations(o.agents[0], 0)
+			o.expect(0, "Certificates revoked", "revoke %s --authority old --api %s", how, o.agents[0].API)
+			o.awaitShutOut(o.agents[1], "2", o.agents[2], "revoked")
+		})
+	}
 }
 
 func TestForceOverrulesAGatewayThatDistrustsTheAuthority(t *testing.T) {
@@ -132,6 +205,24 @@ func TestAnOldCopyOfTheAuthorityDoesNotConfirmWhileTheGatewayRuns(t *testing.T) 
 		shown = errors.New("it confirms once the gateway is dark, whose certificate still counts")
 	}
 	knownbug.Sometimes(t, "r040-old-copies-miss-revocations", shown)
+}
+
+// On a slow link the lookup ran out of time, which passed for proof that the gateway was gone.
+func TestAWrongSerialIsNotConfirmedIfTheLookupIsRefused(t *testing.T) {
+	o := enrolled(t, 3)
+	agent := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: o.agents[0].API})
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/lookups" && !strings.HasPrefix(r.URL.Path, "/v1/gateways") {
+			agent.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_, _ = fmt.Fprint(w, `{"status":"retry","reason":"no answer in time"}`)
+	}))
+	defer slow.Close()
+	o.expect(3, "the check that the gateways are gone has failed", "revoke 2 --serial 7 --timeout 5s --authority old --api %s", slow.Listener.Addr())
+	o.expect(4, "still runs", "revoke 2 --serial 7 --authority old --api %s", o.agents[0].API)
 }
 
 func TestRevocationsOutlastTheirRevoker(t *testing.T) {

@@ -47,7 +47,7 @@ A loss stays only where users gained and the changelog says so. Tests after "Ope
 | 10 | A stream's timeout | [Fixed](n-stream-outlasts-its-timeout.md): `timeout`, `--timeout` or a deadline covers all of it. `Config.Timeout` stays as documented, or a whole fleet could not be streamed | `TestAGivenTimeoutCoversAWholeStream` |
 | 11 | Stopping | The goodbyes take a few rounds. The 20 s for the disk stay, since less would lose data on a slow card | `TestADiskThatHangsIsWarnedOfAndHoldsUpNeitherChangeNorStop` |
 | 12 | `partitioned` | The warning comes under half, and the mark also when most neighbors count under three fifths. Fewer marks would bring back unmarked denials. Counts are usually within a fifth, and almost always within a quarter | `TestOnlyTheSmallSideOfASplitIsWarned` now checks both. `TestTheFirstDenialsOfANearlyEvenCutAreMarkedOnPoorLinks` |
-| 13 | Encryption | Impossible for the first datagrams of two that share no key. The manual now says what they show. **Sealing the fetch of revocations may be possible, and was not tried** | None |
+| 13 | Encryption | Impossible for the first datagrams of two that share no key. The manual now says what they show. The fetch of revocations is [sealed now](n-revocations-fetched-in-the-open.md) | `TestNoRevocationTravelsUnderThePublicKey` |
 | 14 | What `found` rests on | It stands among members that do not lie, which is all that the brief covers. The page on security is about liars | `TestAMemberCannotGetAnotherFoundAtItsOwnAddress` |
 | 15 | Tokens | Loopback beside TLS reads without one, and a revocation needs one only where reading does, as it is signed. "A change" meant a retirement | `TestTokenAndTLSBesidePlainLoopback`, `TestAChangeNeedsTheTokenWhereReadingDoesNot`, `TestACallerHasOnlyItsRoleAndItsPrefix` |
 | 16 | Profiles | No lookup for each, except beside 0.5.0 and on a narrow link. **Ending the second exception was not tried** | `TestACollectorSendsProfilesAndSurvivorsAheadOnlyIfAsked` |

@@ -179,4 +179,10 @@ A model that wrote none of them read the changes to tests and checkers from 81d6
 | `TestSparesThatStartBeforeTheirBackhaulHaveTheirBenchListedByAll` and `TestAnOldRosterWithUnderThreeQuartersOfTheFleetKeepsItsIDs` | They demanded a bug, and now carry its mark | They assert the same |
 | `TestNoAgeOverrulesTheTimeline` | It has lost the wait that is described above | Strict again |
 
-Three new tests of the key exchange were relaxed by their author after they failed, and nobody has checked that. The crowd's demands no denial, and not every answer. The heal's waits five minutes for the first knock. The densest stream of revocations is marked to fail.
+Three new tests of the key exchange were relaxed by their author after they failed:
+
+| Test | State |
+|---|---|
+| The densest stream of revocations was marked | It is a plain test, since [the fetch is fixed](r152-revocations-in-a-row-keep-the-key.md) |
+| The heal's waited five minutes for the first knock | It waits 90 s. Two of eight other seeds miss that. In the one that was traced, a relayed knock had taken the direct one's turn |
+| The crowd's demanded only that nobody is denied | Every lookup must be answered within P4's 10 s. **Its first form still fails:** that gave each request 3 s, and allowed no refusal of a range among the joiners, which a fleet with a key fails too |

@@ -1,6 +1,6 @@
 # With certificates, a site that is heard one way is denied with no mark
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,13 +16,13 @@ The two have different group keys, so the knock that names the site's ids cannot
 
 ## Fix
 
-None.
+From the second knock on a silent seed, a signed *hail* repeats the knock's word outside the group key. The seed checks the certificate, and takes the word as it would from the knock.
+The ids are sealed with a key that follows from the root certificate, which is all that the two share. A replay marks only the ids that it names, as a replayed knock does.
 
-## Tried in vain
+## Cost
 
-Nothing was built. With datagrams in one direction only, the two share no secret, and the caller knows no public key of the fleet. So the ids could only travel unencrypted, which the manual rules out.
-Marking every denial while any signed greeting goes unanswered would let anybody who replays one mark all answers.
+A certificate and about 200 bytes with each such knock, at most every 16 s after the first few. A seed of 0.6.0 ignores hails, and a site of 0.6.0 sends none.
 
 ## Test
 
-Expected to fail: `TestASiteWithCertificatesThatIsHeardOneWayIsNotDenied` in lab/run/sim.
+`TestASiteWithCertificatesThatIsHeardOneWayIsNotDenied` in lab/run/sim, with short and long chains.

@@ -23,4 +23,4 @@ Going by its own file alone would have let a revocation shut out every gateway w
 
 ## Test
 
-`TestAMemberCannotMakeAFleetBelieveInAKeyFile` and `TestAGatewayWithNoKeyFileKnowsThatOthersHaveOne` in lab/run/sim.
+`TestAMemberCannotMakeAFleetBelieveInAKeyFile` and `TestAGatewayWithNoKeyFileKnowsThatOthersHaveOne` in lab/run/sim. `TestASecondThiefWithAKeyFileCannotCoverForTheFirst` in cmd/fernmoor.

@@ -1,6 +1,6 @@
 # A revocation while the authority is being replaced splits the fleet
 
-Status: open. It is fixed for every gateway that the roll call reaches, and for step 5.
+Status: open. It is fixed while the old authority's key is at hand.
 
 ## Found by
 
@@ -21,12 +21,15 @@ A key goes only to a gateway with the same revocations, and those depended on ea
 Agents then refuse the old authority. A stolen authority's entries lapse at step 5, and leave the disk. `--renew` leaves out over 90,112, which cures a full register.
 Before an authority's first revocation, the agent calls the roll, and refuses if a gateway that is not being revoked says that it lacks the signer. Silence refuses nothing, and `--force` overrules.
 A disk remembers the revokers that it has trusted, and keeps their revocations while their CA is trusted.
+Until the new authority has signed anything, the command signs with the old one's key, which it finds through the new folder. That needs no roll call, so it also spares gateways that are dark, cut off or on 0.6.0. The new one's revocations have a higher version, so a repeat replaces such a one.
+The word that step 5 has begun is signed. If `--renew` leaves revocations to lapse, it signs their count, and a gateway that holds fewer hands no key to a certificate of the old authority.
 
 ## What is left
 
-The roll call misses gateways that are dark, cut off or on 0.6.0. If step 2 has not reached one, it stays out until it has.
-By reading, two things remain during step 5 if some revocations were not renewed. Release 0.6.0 sets nothing aside, so it parts from newer gateways. And a newcomer that still trusts the old authority gets the key before it has fetched those, and could hand it on.
-The word that step 5 has begun is not signed, so anybody who can send a datagram can bring both forward to step 3. It also spares the wait for revocations that junk has taken. Neither has a test.
+If the old key is lost, or the new authority has enrolled gateways before step 3, the new one signs. The roll call misses gateways that are dark, cut off or on 0.6.0. If step 2 has not reached one, it stays out until it has.
+With the key lost, no fix exists. Such a gateway can check nothing that the operator can sign, so it cannot tell the thief from the honest. If it is given the group key, it hands that to the thief.
+
+Two gateways of 0.6.0 part from each other at step 5 if some revocations were not renewed, whatever newer ones do.
 
 ## Cost
 
@@ -41,6 +44,6 @@ Keeping whatever the disk holds, as the prototype did, shuts out every empty dis
 
 ## Test
 
-`TestEveryProcedureOfTheManualBearsFaultsAtEachStep` in lab/run/sim, which passed 40 seeds, and `TestKeysFollowTheOldAuthorityUntilAGatewayDropsIt`. `TestNoRevocationSplitsAFleetWhoseAuthorityIsBeingReplaced` and `TestRevocationsOutlastTheirRevoker` in cmd/fernmoor. `TestARenewalLeavesAFullRegisterToLapse` in runtime/authority.
-18 real gateways, four of them under `--gateways`, went through a theft and the five steps with a cut and an empty disk at each. That passed once, and once with seven on 0.6.0.
+`TestEveryProcedureOfTheManualBearsFaultsAtEachStep` in lab/run/sim, `TestKeysFollowTheOldAuthorityUntilAGatewayDropsIt` and `TestANewcomerInStepFiveGivesNoKeyToAThiefWhoseRevocationLapses`. `TestARevocationDuringStepTwoSparesADarkGateway`, `TestNoRevocationSplitsAFleetWhoseAuthorityIsBeingReplaced` and `TestRevocationsOutlastTheirRevoker` in cmd/fernmoor. `TestARenewalLeavesAFullRegisterToLapse` in runtime/authority.
+[The drills](../identity-drills.md) play all steps on real agents.
 Expected to fail: `TestARevocationDuringStepTwoSparesThoseBeyondACut`.

@@ -1,6 +1,6 @@
 # A rotation of the fleet key stranded gateways that have only credentials
 
-Status: open. Nobody is stranded any more, but a thief can keep the old key in use among those gateways.
+Status: fixed.
 
 ## Found by
 
@@ -17,16 +17,18 @@ Two keys of files have one rank, so the lower hash won.
 ## Fix
 
 A gateway with no file takes over all the keys of any that signs that it has one, and asks again while there are several. It sends other borrowers to that gateway, so all learn that a file is in use. It does not resume a file's key after a restart.
+It does not follow one lone file that lacks the present key, if it has seen that file's key rotated out, or two other files vouch for the present one. A second gateway's word overrules that, or a thief could capture a borrower for good.
 
 ## Cost
 
 A greeting or two every 8 s during a rotation.
-A gateway with a certificate and the old file still keeps that key in use among borrowers if it runs throughout the rotation, or if they restart. `revoke --fleet-key` ends that.
+A rotation still does not shut out a thief who has a certificate, since that gets any key by asking. Only a revocation does, as the manual says. Two gateways that keep the old file also keep its key in use among borrowers.
 
 ## Tried in vain
 
-At first any file counted. A model testing the fix showed that one gateway which returned with the old file brought the retired key back. The last retired key is now refused, until a second gateway shows it. Without that exception, a thief could capture a borrower for good.
+At first any file counted. A model testing the fix showed that one gateway which returned with the old file brought the retired key back.
+Then a retired key was refused only once it had left the ring, which a gateway that ran throughout prevented.
 
 ## Test
 
-`TestGatewaysWithNoKeyFileFollowItsRotation` and `TestAKeyFileIsKnownFarFromItsGateway` in lab/run/sim. Expected to fail: `TestARotationDuringAMoveEndsTheKeyOfAThiefThatRuns`.
+`TestGatewaysWithNoKeyFileFollowItsRotation`, `TestARotationDuringAMoveEndsTheKeyOfAThiefThatRuns` and `TestAKeyFileIsKnownFarFromItsGateway` in lab/run/sim.

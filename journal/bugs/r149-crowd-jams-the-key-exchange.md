@@ -17,9 +17,9 @@ The allowance for strangers was taken for each datagram, so greetings lost their
 ## Fix
 
 A member reads a greeting whole or not at all, serves three fetches at a time, and queues their requests. It sends other callers on to a neighbor, or to one that it has just served. They then mostly leave the seed alone.
-A long chain travels when it is asked for, or else at gaps that double up to 32 s.
+A long chain travels when it is asked for, or else after gaps that double from 4 to 32 s.
 
-On three cores, the 600 were exact after 64 s and the 300 after 47 s, and after 80 and 73 s beside other work. Simulated at 1,000 with chains of 2,400 bytes, 1,000 revocations and a missed key, `rejoin` and `partition` had no violation, in one seed each. That took a patched simulator.
+On three cores, the 600 were exact after 64 s and the 300 after 47 s, and after 80 and 73 s beside other work. [The drills](../identity-drills.md) play `rejoin` and `partition` at 1,000.
 
 ## Cost
 
@@ -31,4 +31,4 @@ Referrals alone: callers went back to the seed with each knock, and 243 of 1,000
 
 ## Test
 
-`TestACrowdGetsTheKeyFromOneSeed` in lab/run/sim. At first it also demanded every answer meanwhile. The flooded seed refused one of its own, so it now demands only that nobody is denied.
+`TestACrowdGetsTheKeyFromOneSeed` in lab/run/sim. [Its demands](loosened-tests.md) have changed twice.

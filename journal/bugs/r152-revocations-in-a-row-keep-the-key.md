@@ -1,6 +1,6 @@
 # Revocations in a row keep the stolen group key in use
 
-Status: open. It is fixed up to about three revocations a second, once no gateway runs 0.6.0.
+Status: open. It is fixed once no gateway runs 0.6.0, and cannot be before.
 
 ## Found by
 
@@ -18,11 +18,13 @@ Each revocation dropped the next key, and its successor began its 12 s anew.
 
 After 8 s of that, a key that is overtaken still spreads and seals, and the next is made after it. A gateway takes it if it has held the key's set or the giver's.
 A disk now keeps the key that seals. With only the next, a gateway that restarted between two revocations was out for 13 s.
+With 30 every 5 s, the register fell behind. Their keys are hashes, so every piece of a fetch differed, and each gateway fetched the whole table again. A piece whose sum lacks only the newest entries is now answered with those. A key then lives for about 51 s.
 
 ## What is left
 
-With 30 every 5 s for 100 s, the register falls behind, and a key lives for 62 to 67 s in the simulator. With 20 every 8 s it is 51 to 55 s.
-Release 0.6.0 takes no overtaken key, so one neighbor's digest or offer in its form brings the old behavior back. A member can feign that, and so can a thief who has the old key and forges a neighbor's address.
+Release 0.6.0 drops the next key at each revocation, and seals with one only after 12 quiet seconds. So during a stream it has no key but the thief's.
+The others can go on accepting that, or shut an honest gateway out and deny it, or keep confirmed revocations from it. The first is the least harm, so one neighbor's digest or offer in that release's form brings the old behavior back.
+A member can feign that, and so can a thief who has the old key and forges a neighbor's address. That too lasts only as long as the operator's stream.
 
 ## Cost
 
@@ -35,4 +37,4 @@ At first only its offers told of 0.6.0. A model testing the fix showed that a sl
 
 ## Test
 
-`TestAStreamOfRevocationsKeepsNoKeyInUse` and `TestAGatewayThatRestartsBetweenTwoRevocationsStaysIn` in lab/run/sim. Expected to fail: `TestSixRevocationsASecondKeepNoKeyInUse`.
+`TestAStreamOfRevocationsKeepsNoKeyInUse`, `TestSixRevocationsASecondKeepNoKeyInUse` and `TestAGatewayThatRestartsBetweenTwoRevocationsStaysIn` in lab/run/sim. Expected to fail: the end of `TestNoInterimKeySealsBesideAnOlderGateway`.

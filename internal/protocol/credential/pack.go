@@ -83,7 +83,7 @@ func (t *Trust) checkShort(id skipplus.ID, short []byte) (Holder, error) {
 	if issuer := t.issuers[[serialAt]byte(short)]; issuer != nil {
 		c := x509.Certificate{RawTBSCertificate: issuer.signedPart(id, short), SignatureAlgorithm: x509.PureEd25519, Signature: short[signatureAt:]}
 		if slices.ContainsFunc(issuer.authorities, func(authority *x509.Certificate) bool { return c.CheckSignatureFrom(authority) == nil }) {
-			return Holder{id, NumberOf(id, new(big.Int).SetBytes(short[serialAt:keyAt])), PublicKey(short[keyAt:signatureAt])}, nil
+			return Holder{id, NumberOf(id, new(big.Int).SetBytes(short[serialAt:keyAt])), PublicKey(short[keyAt:signatureAt]), t.issuerOf(&c)}, nil
 		}
 	}
 	return Holder{}, ErrUntrusted

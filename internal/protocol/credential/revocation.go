@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/binary"
+	"math"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -30,6 +31,14 @@ type Signer PublicKey
 func (s Signer) Handover() Number {
 	sum := sha256.Sum256([]byte("fernmoor handover\x00" + s))
 	return max(Number(binary.BigEndian.Uint64(sum[:])), FleetKey+1)
+}
+
+// Lapse is the number of the entry that says how many revocations the signer has not renewed. Its version is so much above a handover's.
+func (s Signer) Lapse() Number { return ("lapse" + s).Handover() }
+
+// LeftToLapse reads that entry, or none.
+func LeftToLapse(e wire.Entry) int {
+	return int(min(max(e.Version, HandoverVersion)-HandoverVersion, math.MaxInt32))
 }
 
 // Tag names the signer to other gateways.
@@ -68,7 +77,7 @@ func (t *Trust) SignerOf(e wire.Entry) Signer {
 			}
 			return s
 		}
-		if s.Handover() == Number(e.Key) {
+		if s.Handover() == Number(e.Key) || s.Lapse() == Number(e.Key) {
 			break
 		}
 	}

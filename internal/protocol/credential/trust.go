@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"crypto"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // ErrUntrusted says that a certificate is of another authority, or forged.
@@ -26,6 +28,8 @@ type Trust struct {
 	revokers []*x509.Certificate
 	changing bool
 	traced   Memo
+	// secrets has one for each root.
+	secrets []wire.Key
 }
 
 // NewTrust takes authorities, which may issue and revoke, and the certificates that they have issued to a [RevokerName].
@@ -37,6 +41,7 @@ func NewTrust(network string, certificates []*x509.Certificate) (*Trust, error) 
 		}
 		if c.IsCA {
 			t.roots.AddCert(undated(c))
+			t.secrets = append(t.secrets, secretOf(c))
 			named := cmp.Or(t.issuers[tagOf(c.RawSubject)], newIssuer(network, c.RawSubject))
 			t.issuers[tagOf(c.RawSubject)], named.authorities = named, append(named.authorities, c)
 		}
@@ -61,6 +66,11 @@ func NewTrust(network string, certificates []*x509.Certificate) (*Trust, error) 
 	}
 	t.changing = len(own) > 1
 	return t, nil
+}
+
+// secretOf is all that two gateways share before either has heard the other. A root's key never travels between them.
+func secretOf(root *x509.Certificate) wire.Key {
+	return sha256.Sum256(append([]byte("fernmoor root\x00"), root.RawSubjectPublicKeyInfo...))
 }
 
 func (t *Trust) checkRevoker(c *x509.Certificate) error {
@@ -108,6 +118,8 @@ type Holder struct {
 	ID     skipplus.ID
 	Number Number
 	Key    PublicKey
+	// Issuer is the one of several trusted authorities that has issued it. Under a utility's own CA there is none.
+	Issuer Signer
 }
 
 // Check takes a chain as it travels, and returns its holder if it is trusted for this id. It knows of no revocation.
@@ -133,8 +145,20 @@ func (t *Trust) Check(id skipplus.ID, packed []byte) (Holder, error) {
 	if err = errors.Join(err, t.verify(chain)); err != nil {
 		return Holder{}, err
 	}
-	return Holder{id, NumberOf(id, chain[0].SerialNumber), key}, nil
+	return Holder{id, NumberOf(id, chain[0].SerialNumber), key, t.issuerOf(chain[0])}, nil
 }
+
+func (t *Trust) issuerOf(c *x509.Certificate) Signer {
+	for _, s := range t.signers {
+		if t.changing && len(s) == ed25519.PublicKeySize && ed25519.Verify([]byte(s), c.RawTBSCertificate, c.Signature) {
+			return s
+		}
+	}
+	return ""
+}
+
+// Superseded reports whether a certificate is of an authority that is being replaced.
+func (t *Trust) Superseded(h Holder) bool { return t.changing && h.Issuer != t.signers[0] }
 
 // Credentials are one gateway's. They never change.
 type Credentials struct {
@@ -142,8 +166,8 @@ type Credentials struct {
 	Trust *Trust
 	// Chain is its certificate as it travels.
 	Chain []byte
-	// Issuer is the one of several trusted authorities that has issued it. Under a utility's own CA there is none.
-	Issuer  Signer
+	// Secrets follow from the trusted roots. Whoever trusts this certificate has the first.
+	Secrets []wire.Key
 	private crypto.Signer
 }
 
@@ -164,11 +188,14 @@ func New(trust *Trust, chain []*x509.Certificate, key crypto.Signer) (*Credentia
 	if public, _ := PublicKeyOf(key.Public()); public != c.Key {
 		return nil, errors.New("it is not for the private key beside it")
 	}
-	for _, s := range trust.signers {
-		if len(s) == ed25519.PublicKeySize && trust.changing && ed25519.Verify([]byte(s), chain[0].RawTBSCertificate, chain[0].Signature) {
-			c.Issuer = s
+	if last := chain[len(chain)-1]; trust.issuers[tagOf(last.RawIssuer)] != nil {
+		for _, root := range trust.issuers[tagOf(last.RawIssuer)].authorities {
+			if last.CheckSignatureFrom(root) == nil {
+				c.Secrets = append(c.Secrets, secretOf(root))
+			}
 		}
 	}
+	c.Secrets = slices.Compact(append(c.Secrets, trust.secrets...))
 	return c, nil
 }
 

@@ -46,6 +46,7 @@ func (g *Gateway) wireIdentity() {
 		Parts: register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, Own: own, Certificates: &id.guard.Certificates,
 		Rekeyed: func() { g.Reconnect(g.self.Now) },
 		Revised: id.expel,
+		Hailed:  g.merge.OnFleet,
 		Met: func(other wire.Pointer, canRead bool) {
 			if g.contacts.Knocks.Meet(other.Address, canRead); canRead {
 				g.contacts.Introduce([]wire.Pointer{other}) // This one may only have relayed the knock.

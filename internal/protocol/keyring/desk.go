@@ -33,6 +33,7 @@ type desk struct {
 	// The reading of strangers' messages has another pace than that of the expected, so that none can crowd those out.
 	strangers, expected    pace
 	invitations, referrals pace
+	claims                 proof.Cache[claim, pace]
 	// bookedUntil is when all that callers have been promised will have been sent.
 	bookedUntil base.Time
 	// guests are owed one more answer, however busy the desk. It has when each was last heard.
@@ -55,10 +56,12 @@ type fetcher struct {
 type fetch struct {
 	from    netip.AddrPort
 	encoded []byte
+	sealer  *wire.Sealer
 }
 
 func (d *desk) audit(now base.Time) {
 	d.guests.Age()
+	d.claims.Age()
 	d.bookedUntil, d.fetchAt = min(d.bookedUntil, now+2*bookedAtMost), min(d.fetchAt, now+visitLasts)
 }
 
@@ -156,7 +159,8 @@ func (k *Keyring) takeOn(from netip.AddrPort, m *wire.Keying) {
 
 // askForChain answers a greeting that has come without all of its certificate.
 func (k *Keyring) askForChain(from netip.AddrPort, m *wire.Keying) {
-	if k.isNeighbor(from) || !k.busy(k.hasMuchToFetch(m)) && k.desk.invitations.allows(k.Self.Now, k.takes(len(k.Own.Chain)+stepBytes), invitationBurst) {
+	if k.isNeighbor(from) || !k.busy(k.hasMuchToFetch(m)) && k.grants(invitations, from, 0) &&
+		k.desk.invitations.allows(k.Self.Now, k.takes(len(k.Own.Chain)+stepBytes), invitationBurst) {
 		if k.desk.guests.Put(from, k.Self.Now, maxStrangers); k.hasMuchToFetch(m) {
 			k.book(bookedAtMost / 2) // It is no fetcher before its greeting has been checked.
 		}
@@ -188,13 +192,13 @@ func (d *desk) noteServed(now base.Time, caller netip.AddrPort) {
 }
 
 // onFetch gives anybody the revocations, which are no secret. Half the queue is kept for those that have greeted.
-func (k *Keyring) onFetch(from netip.AddrPort, m *wire.Fetch) {
+func (k *Keyring) onFetch(from netip.AddrPort, m *wire.Fetch, sealer *wire.Sealer) {
 	d, room := &k.desk, maxFetches/2
 	if k.lately(&d.guests, from) {
 		k.noteFetcher(from)
 		room = maxFetches
 	}
-	waiting := fetch{from, new(wire.Encoder).Append(nil, m)}
+	waiting := fetch{from, new(wire.Encoder).Append(nil, m), sealer}
 	if i := slices.IndexFunc(d.fetches, func(f fetch) bool { return f.from == from }); i >= 0 {
 		d.fetches[i] = waiting
 	} else if len(d.fetches) < room {
@@ -208,7 +212,7 @@ func (k *Keyring) serveFetches() base.Time {
 			return d.fetchAt
 		}
 		from, queued := d.fetches[0].from, k.Pacer.Waiting(pacer.Notices)
-		k.exchange.visitors.Put(from, k.Self.Now, maxStrangers)
+		k.visits.visitors.Put(from, visit{k.Self.Now, d.fetches[0].sealer}, maxStrangers)
 		for message := range new(wire.Decoder).All(d.fetches[0].encoded) {
 			k.revocations.Hear(&session.Sender{Pointer: wire.Pointer{Address: from}, Source: from}, message)
 		}

@@ -3,13 +3,13 @@ package keyring
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/register"
-	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -17,7 +17,7 @@ import (
 const (
 	// lonelyAfter is how long a gateway goes without neighbors before it doubts its key.
 	lonelyAfter = 3 * time.Second
-	// visitLasts is how long revocations are exchanged with an address under the public key.
+	// visitLasts is how long revocations are exchanged with an address that has no group key.
 	visitLasts   = 15 * time.Second
 	maxStrangers = 512
 	// otherPartTries are an audit apart.
@@ -32,17 +32,18 @@ type exchange struct {
 	// sending: the datagram that is leaving is from that.
 	sending bool
 	lead    lead
-	// greeted and visitors have when each address last was, or was one.
-	greeted, visitors            proof.Cache[netip.AddrPort, base.Time]
-	greetings, invited, referred pace
+	// greeted has when each address last was.
+	greeted proof.Cache[netip.AddrPort, base.Time]
+	// Greetings to neighbors have a pace of their own, since any junk draws one to a stranger.
+	greetings, nearGreetings, invited, referred pace
 	// members are the last that referrals have named, the latest at referredAt.
 	members    [4]netip.AddrPort
 	referredAt base.Time
 	// otherPart is the last stranger that had other revocations, and a fleet's key.
 	otherPart      netip.AddrPort
 	otherPartTries uint8
-	// chainAt is when a long chain last went to a stranger unasked, and chainGap how long after that it next may.
-	chainAt, chainGap base.Time
+	// chains spaces the long ones that go to strangers unasked.
+	chains backoff
 	// ahead has the addresses that have the next key and may lack the current one, with that key's id.
 	ahead proof.Cache[netip.AddrPort, uint64]
 	// accompaniedAt is when the gateway last had a neighbor.
@@ -59,7 +60,6 @@ type lead struct {
 
 func (e *exchange) audit(now base.Time) {
 	e.greeted.Age()
-	e.visitors.Age()
 	e.ahead.Age()
 	e.lead.tries, e.lead.dueAt = min(e.lead.tries, leadTries), min(e.lead.dueAt, now+visitLasts)
 }
@@ -126,11 +126,10 @@ func (k *Keyring) post(to netip.AddrPort, chain []wire.Message, m *wire.Keying, 
 
 // handOut answers a greeting, with the keys or without.
 func (k *Keyring) handOut(to netip.AddrPort, greeting *wire.Keying, withKeys bool) {
-	m := k.step(wire.Handout, nil)
-	if withKeys {
-		m.Content = k.sealRing(greeting.Content)
+	if withKeys = withKeys && !k.mayHaveLapsed(greeting); withKeys {
 		k.desk.noteServed(k.Self.Now, to)
 	}
+	m := k.step(wire.Handout, k.sealKeys(greeting.Content, withKeys, k.mustFetch(greeting)))
 	k.book(k.takes(len(k.Own.Chain) + stepBytes))
 	k.post(to, k.chain(), m, greeting.Content)
 }
@@ -142,26 +141,30 @@ func (k *Keyring) statement(m wire.Keying, answered []byte) credential.Statement
 
 // onKeying decides whether a step is worth its checks.
 func (k *Keyring) onKeying(from netip.AddrPort, m *wire.Keying) {
-	number, greets := credential.Number(m.Number), m.Step == wire.Hello || m.Step == wire.HelloBack
+	number, greets := credential.Number(m.Number), m.Greets()
 	switch {
 	case m.Step == wire.Offer:
 	case m.Step == wire.Referral:
 		k.onReferral(from, m)
 	case m.Step == wire.Refusal:
-		if k.mayRead(k.isNeighbor(from)) {
+		if k.mayCheck(from, m) && k.mayRead(k.isNeighbor(from)) {
 			k.onRefusal(from, m)
 		}
 	case k.Revoked(number):
-		if k.mayRead(false) {
+		if k.mayCheck(from, m) && k.mayRead(false) {
 			k.Refuse(from, number)
 		}
 	case !k.Certificates.Shown(m.Sender, number, from):
 		if greets && !k.settled(m) {
 			k.askForChain(from, m)
 		}
+	case m.Step == wire.Hail || m.Step == wire.LastStep:
+		if !k.settled(m) && k.mayCheck(from, m) && k.allows(&k.hails.heard, hailShare) {
+			k.onSigned(from, m)
+		}
 	case greets && !k.owes(from) && !k.settled(m) && k.busy(k.hasMuchToFetch(m)):
 		k.sendOn(from, m)
-	case k.mayRead(k.owes(from) || !greets && k.lately(&k.exchange.greeted, from)):
+	case k.mayCheck(from, m) && k.mayRead(k.owes(from) || !greets && k.lately(&k.exchange.greeted, from)):
 		k.onSigned(from, m)
 	default:
 		k.sendOn(from, m)
@@ -177,22 +180,32 @@ func (k *Keyring) onSigned(from netip.AddrPort, m *wire.Keying) {
 	switch {
 	case err != nil && !errors.Is(err, proof.ErrNotShown):
 		k.exchange.outbox.Post(from, &wire.Keying{Step: wire.Refusal})
-	case err != nil || k.settled(m) || !k.statement(*m, answered).SignedBy(key, m.Signature) || k.Revoked(k.Own.Number):
-	case m.Step == wire.Handout:
-		k.noteFiler(from, m)
+	case err != nil:
+	case k.settled(m):
+		k.nameLender(from, m)
+	case k.statement(*m, answered).SignedBy(key, m.Signature) && !k.Revoked(k.Own.Number):
+		k.refillShares(from)
+		k.onChecked(from, m)
+	}
+}
+
+func (k *Keyring) onChecked(from netip.AddrPort, m *wire.Keying) {
+	switch k.noteDissent(m); m.Step {
+	case wire.Hail:
+		k.onHail(from, m)
+	case wire.LastStep:
+		k.beginLastStep(credential.Signer(m.Content))
+	case wire.Handout:
 		k.onHandout(from, m)
 	default:
-		k.noteHoldout(m)
 		k.onHello(from, m)
-	}
-	if err == nil && m.Step != wire.Handout {
 		k.nameLender(from, m)
 	}
 }
 
 // settled reports whether a step would change nothing, as when another gateway has answered first. It then needs no check.
 func (k *Keyring) settled(m *wire.Keying) bool {
-	if m.Set != k.set.digest || m.Lenient || k.Lenient() {
+	if m.Set != k.set.digest || m.Lenient || k.Lenient() || m.Step == wire.LastStep {
 		return false
 	}
 	return m.Key.ID == k.ring.current.ID && k.ring.next.ID == 0 || m.Step == wire.Handout && !k.wants(m.Key)
@@ -234,11 +247,11 @@ func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 	if m.Key.ID != own.ID || !same {
 		k.meet(from, m)
 	}
-	if k.fetchRevocations(from, m); k.isOtherFile(m) {
-		k.lender = from
+	if k.isOtherFile(m) {
+		k.otherFile = from
 	}
 	borrows := k.mayBorrow() && m.Key.Count > own.Count && k.loan.sealerOf(m.Key.ID) == nil
-	if m.Step == wire.Hello && (borrows || k.fits(m.Key) && k.wants(m.Key)) || k.isOtherFile(m) {
+	if m.Step == wire.Hello && (borrows || k.fits(m.Key) && k.wants(m.Key)) || k.isOtherFile(m) || k.mayLack(m) {
 		k.greet(from, wire.HelloBack)
 	}
 }
@@ -249,30 +262,29 @@ func (k *Keyring) isSpreading(caller *wire.Keying) bool {
 	return k.insists() && next.Rank == shared && caller.Weight >= uint64(next.Count) && later(next, caller.Key) && !k.behind()
 }
 
-// fetchRevocations does so if another gateway's differ. The lighter of two fetches first.
-func (k *Keyring) fetchRevocations(from netip.AddrPort, m *wire.Keying) {
-	if e := &k.exchange; m.Set != k.set.digest && m.Weight >= k.summary.Weight {
-		e.visitors.Put(from, k.Self.Now, maxStrangers)
-		e.lead.address, e.lead.set = from, m.Set
-		k.hearRevocations(&session.Sender{Pointer: wire.Pointer{Address: from}}, &wire.Digest{Topic: topic, Sum: m.Sum, Weight: m.Weight, Bulk: true, Urgent: true})
-	}
-}
-
 // onHandout takes a key only with all the revocations that it was made after. Its giver has those.
 func (k *Keyring) onHandout(from netip.AddrPort, m *wire.Keying) {
-	if k.fetchRevocations(from, m); m.Set != k.set.digest {
+	given, visitKey := k.unseal(m.Content)
+	if k.mayLack(m) {
+		k.visit(from, m, visitKey)
+	}
+	if m.Set != k.set.digest {
 		k.meet(from, m)
 	}
-	if !k.holdsAllOf(m.Set) && !k.holdsAllOf(m.Key.Set) || !k.wants(m.Key) && !k.isLender(m) {
-		k.borrow(m)
+	if k.dissents(m, given) {
 		return
 	}
-	given, ok := k.openRing(m.Content)
+	if k.noteFiler(from, m); !k.holdsAllOf(m.Set) && !k.holdsAllOf(m.Key.Set) || !k.wants(m.Key) && !k.isLender(m) {
+		k.borrow(m, given)
+		return
+	}
+	// A key that claims more revocations than are held here might fit later, when its giver turns out to be among them.
+	ok := given.current.sound() && !slices.ContainsFunc(given.all(), func(t timed) bool { return t.Count > k.set.count })
 	switch best := given.best().KeyName; {
 	case ok && k.isLender(m):
 		k.mirror(given)
 	case ok && k.wants(best) && (k.fits(best) || given.next.ID != 0):
-		k.exchange.lead, k.exchange.chainGap = lead{}, 0
+		k.exchange.lead, k.exchange.chains.gap = lead{}, 0
 		clear(k.exchange.members[:])
 		if k.takeRing(given); given.next.ID == 0 {
 			k.exchange.ahead.Put(from, best.ID, maxStrangers)

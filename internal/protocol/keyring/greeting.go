@@ -16,11 +16,14 @@ const (
 	greetingGap, greetingShare = 100 * time.Millisecond, 8
 	// greetingBurst may go at once. One answer is enough, and each costs its giver a key agreement.
 	greetingBurst = 2
-	// A chain of several datagrams goes to strangers unasked at gaps that double. A crowd that always sent it would fill a seed's link with pieces.
-	firstChainGap, lastChainGap = time.Second, 32 * time.Second
+	// Release 0.6.0 asks for no chain, so one of several datagrams also goes unasked, after gaps that double. A crowd that began with it would fill a seed's link.
+	firstChainGap, lastChainGap = 4 * time.Second, 32 * time.Second
+	chainOneIn                  = 2
+	// restAfter is longer than the gap between any two knocks.
+	restAfter = 2 * time.Minute
 	// followGap spaces the greetings that referrals lead to, so that a caller of several seeds is served by one member.
 	followGap = 300 * time.Millisecond
-	// One call in seedOneIn still goes to the seed then, which may be the only member within reach.
+	// One greeting in seedOneIn still goes to the seed then, which may be the only member within reach.
 	seedOneIn = 6
 	// echoBytes of a greeting's public key show that a referral answers it.
 	echoBytes = 8
@@ -35,18 +38,22 @@ func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 		return
 	}
 	at, found := e.greeted.Get(to, maxStrangers)
-	if found && (now-at).Abs() < k.greetAgainAfter() || !e.greetings.allows(now, max(greetingGap, k.Pacer.Takes(greetingShare)), greetingBurst) {
+	greetings := &e.greetings
+	if k.isNeighbor(to) {
+		greetings = &e.nearGreetings
+	}
+	if found && (now-at).Abs() < k.greetAgainAfter() || !greetings.allows(now, max(greetingGap, k.Pacer.Takes(greetingShare)), greetingBurst) {
 		return
 	}
 	chain := k.chain()
-	if len(chain) > 1 && step == wire.Hello && !k.isNeighbor(to) && !e.chainIsDue(now) {
+	if len(chain) > 1 && step == wire.Hello && !k.isNeighbor(to) && !k.chainIsDue() {
 		chain = nil
 	}
 	k.sendGreeting(to, step, chain)
 }
 
-// call is the greeting of a gateway that doubts its key, beside a knock. Once it has been sent on, it leaves the seed to those who have not.
-func (k *Keyring) call(to netip.AddrPort) {
+// askForKey is the greeting of a gateway that doubts its key, beside a knock. Once it has been sent on, it leaves the seed to those who have not.
+func (k *Keyring) askForKey(to netip.AddrPort) {
 	if e := &k.exchange; e.members[0].IsValid() && (k.Self.Now-e.referredAt).Abs() < lastChainGap && k.Self.Random.IntN(seedOneIn) > 0 {
 		to = cmp.Or(e.members[k.Self.Random.IntN(len(e.members))], e.members[0])
 	}
@@ -55,20 +62,29 @@ func (k *Keyring) call(to netip.AddrPort) {
 
 func (k *Keyring) chain() []wire.Message { return k.Certificates.Pieces(k.Own.ID, k.Own.Number) }
 
-func (e *exchange) chainIsDue(now base.Time) bool {
-	since := (now - e.chainAt).Abs()
-	if since < min(e.chainGap, lastChainGap) {
+// chainIsDue draws lots, since a crowd's gaps all end together.
+func (k *Keyring) chainIsDue() bool {
+	return k.Self.Random.IntN(chainOneIn) == 0 && k.exchange.chains.due(k.Self.Now, firstChainGap, lastChainGap)
+}
+
+// backoff spaces repeats at gaps that double, and starts over after a rest. The first try is no repeat.
+type backoff struct{ at, gap base.Time }
+
+func (b *backoff) due(now, first, last base.Time) bool {
+	since := (now - b.at).Abs()
+	if since < min(b.gap, last) {
 		return false
 	}
-	if e.chainAt, e.chainGap = now, min(max(2*e.chainGap, firstChainGap), lastChainGap); since > 2*lastChainGap {
-		e.chainGap = firstChainGap
+	repeats := b.gap > 0 && since <= restAfter
+	if b.at, b.gap = now, min(2*min(b.gap, last), last); !repeats {
+		b.gap = first
 	}
-	return true
+	return repeats
 }
 
 func (k *Keyring) sendGreeting(to netip.AddrPort, step wire.KeyingStep, chain []wire.Message) {
 	m := k.step(step, k.private.PublicKey().Bytes())
-	if to == k.lender && k.borrowsFileKey() {
+	if (to == k.lender || to == k.otherFile) && k.borrowsFileKey() {
 		m.Key = wire.KeyName{} // Its key file counts, whichever key is the better.
 	}
 	k.exchange.greeted.Put(to, k.Self.Now, maxStrangers)
@@ -90,6 +106,7 @@ func (k *Keyring) onReferral(from netip.AddrPort, m *wire.Keying) {
 		return
 	}
 	k.Met(wire.Pointer{Address: from}, false)
+	e.chains.at = now // Whoever refers also asks for the chain.
 	switch chain := k.chain(); {
 	case !to.IsValid():
 		if e.invited.allows(now, max(followGap, k.Pacer.Takes(greetingShare*len(chain))), 1) {

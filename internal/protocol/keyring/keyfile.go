@@ -10,6 +10,32 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// files is what a gateway knows of the key files of others.
+type files struct {
+	// filers are the last two gateways to have signed that they have one.
+	filers [2]filer
+	// lender is where the latest runs, and otherFile where one runs that seals with another key.
+	lender, otherFile netip.AddrPort
+	// outdated is the id of a key that a file has replaced. rotated: that file had both.
+	outdated uint64
+	rotated  bool
+	dissent  dissent
+}
+
+type filer struct {
+	ID     skipplus.ID
+	Number credential.Number
+	// key is the id of the one that it seals with.
+	key uint64
+}
+
+// dissent is the last word for another file's key than the one that seals here.
+type dissent struct {
+	by       credential.Number
+	key      uint64
+	seconded bool
+}
+
 // Lenient reports whether gateways with only a key file are admitted. The first revocation ends that.
 func (k *Keyring) Lenient() bool {
 	return len(k.fileKeys) > 0 && k.set.count == 0 && k.ring.current.Count == 0 && !k.Revoked(credential.FleetKey)
@@ -39,15 +65,16 @@ func (k *Keyring) borrowsFileKey() bool {
 
 func (k *Keyring) seeksFilers() bool { return k.filers[1].Number == 0 && k.borrowsFileKey() }
 
-// noteFiler takes in a handout whose signature has been checked.
+// noteFiler takes in a handout that is heeded.
 func (k *Keyring) noteFiler(from netip.AddrPort, m *wire.Keying) {
-	if k.noteHoldout(m); !m.Lenient || k.retired(m.Key.ID) {
+	if !m.Lenient {
 		return
 	}
 	k.lender = from
-	if filer := (credential.Holder{ID: m.Sender, Number: credential.Number(m.Number)}); filer != k.filers[0] {
-		k.filers = [...]credential.Holder{filer, k.filers[0]}
+	if number := credential.Number(m.Number); number != k.filers[0].Number {
+		k.filers[1] = k.filers[0]
 	}
+	k.filers[0] = filer{m.Sender, credential.Number(m.Number), m.Key.ID}
 }
 
 // The operator has put the keys of files in an order that their names do not show.
@@ -55,21 +82,31 @@ func (k *Keyring) noteFiler(from netip.AddrPort, m *wire.Keying) {
 
 // isLender reports whether a step is from a gateway whose file counts here.
 func (k *Keyring) isLender(m *wire.Keying) bool {
-	return m.Lenient && m.Set == k.set.digest && k.borrowsFileKey() && k.ring.current.Rank == filed && !k.retired(m.Key.ID)
+	return m.Lenient && m.Set == k.set.digest && k.borrowsFileKey() && k.ring.current.Rank == filed
 }
 
-// retired reports whether a rotation has taken a key out, and the fleet has gone on without it.
-func (k *Keyring) retired(id uint64) bool {
-	return id == k.outdated && k.inFleet() && !slices.ContainsFunc(k.ring.all(), func(t timed) bool { return t.ID == id })
+// dissents reports whether a handout is of a file that the fleet has left behind, as a stolen gateway's. One file alone then changes nothing.
+// A file that has the present key is only at another step of a rotation, and one that has been followed so far may also call that off.
+func (k *Keyring) dissents(m *wire.Keying, given ring) bool {
+	current := k.ring.current.ID
+	followed := slices.Contains(k.filers[:], filer{m.Sender, credential.Number(m.Number), current}) && (m.Key.ID != k.outdated || k.ring.has(m.Key.ID))
+	if !k.isOtherFile(m) || !k.inFleet() || given.has(current) || followed || k.dissent.seconded && k.dissent.key == m.Key.ID {
+		return false
+	}
+	return k.retired(m.Key.ID) || k.filers[0].key == current && k.filers[1].key == current
 }
 
-// noteHoldout takes in a step whose signature has been checked. If two gateways have the retired key, this one may have followed the wrong file.
-func (k *Keyring) noteHoldout(m *wire.Keying) {
-	if number := credential.Number(m.Number); m.Lenient && k.retired(m.Key.ID) {
-		if k.holdout != 0 && k.holdout != number {
-			k.outdated, number = 0, 0
-		}
-		k.holdout = number
+func (k *Keyring) retired(id uint64) bool { return id == k.outdated && (k.rotated || !k.ring.has(id)) }
+
+// noteDissent takes in a step whose signature has been checked. Only files count for a key that is retired, since its holder can win borrowers over as they start.
+func (k *Keyring) noteDissent(m *wire.Keying) {
+	number := credential.Number(m.Number)
+	switch d := &k.dissent; {
+	case m.Key.Rank != filed || m.Key.ID == k.ring.current.ID || !m.Lenient && k.retired(m.Key.ID):
+	case d.key != m.Key.ID:
+		*d = dissent{by: number, key: m.Key.ID}
+	case d.by != number:
+		d.seconded = true
 	}
 }
 
@@ -92,7 +129,7 @@ func (k *Keyring) mirror(given ring) {
 		return
 	}
 	if given.current.ID != r.current.ID {
-		k.outdated = r.current.ID
+		k.outdated, k.rotated, k.dissent = r.current.ID, given.has(r.current.ID), dissent{}
 		k.changed()
 	}
 	before := r.all()
@@ -107,7 +144,7 @@ func (k *Keyring) mirror(given ring) {
 
 // nameLender answers another borrower's greeting.
 func (k *Keyring) nameLender(to netip.AddrPort, greeting *wire.Keying) {
-	if k.borrowsFileKey() && k.lender.IsValid() && !greeting.Lenient && greeting.Key.Rank == filed {
+	if greeting.Greets() && k.borrowsFileKey() && k.lender.IsValid() && !greeting.Lenient && greeting.Key.Rank == filed {
 		m := referral(greeting, k.lender)
 		m.Lenient, m.Key = true, k.ring.current.KeyName
 		k.exchange.outbox.Post(to, m)

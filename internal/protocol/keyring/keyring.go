@@ -10,13 +10,13 @@ import (
 	"crypto/hpke"
 	"crypto/sha256"
 	"encoding/binary"
-	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -29,6 +29,8 @@ type Parts struct {
 	Rekeyed, Revised func()
 	// Met is told of a gateway that had no key in common with this one, and whether it has by now. Only then is its id known.
 	Met func(other wire.Pointer, canRead bool)
+	// Hailed is told of the fleet of such a gateway.
+	Hailed func(*session.Sender, *wire.Fleet)
 }
 
 // set sums up the revoked numbers.
@@ -52,13 +54,7 @@ type Keyring struct {
 	Parts
 	// fileKeys are those of a fleet that is moving to certificates.
 	fileKeys []wire.Key
-	// filers are the last two gateways to have signed that they have some.
-	filers [2]credential.Holder
-	// lender is where one of them runs, and outdated the id of a key that its file has replaced.
-	lender   netip.AddrPort
-	outdated uint64
-	// holdout is the last certificate whose file still had that key once it was retired here.
-	holdout credential.Number
+	files
 
 	revocations, aside register.Register
 	asideSummary       register.Summary
@@ -74,6 +70,8 @@ type Keyring struct {
 	stream   stream
 	exchange exchange
 	desk     desk
+	hails    hails
+	visits   visits
 
 	// public seals what needs no group key. Anybody can open that.
 	public *wire.Sealer
@@ -97,10 +95,15 @@ func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	k.holdRevocations(saved.Revocations)
 	k.aside = register.New(parts.Parts, register.Config{Topic: asideTopic, Admits: parts.Own.Trust.Admits}, saved.Aside)
 	idle := pace{base.LongAgo}
-	k.exchange = exchange{outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now, greetings: idle, invited: idle, referred: idle}
+	k.exchange = exchange{
+		outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now,
+		greetings: idle, nearGreetings: idle, invited: idle, referred: idle,
+	}
 	k.desk = desk{strangers: idle, expected: idle, invitations: idle, referrals: idle}
+	k.hails = hails{sealer: wire.NewSealer(k.Self.Network, k.Own.Secrets), heard: idle}
 	seed := k.drawSecret()
 	k.private, _ = kem.DeriveKeyPair(seed[:]) // X25519 takes any seed.
+	k.visits.own = wire.NewSealer(k.Self.Network, []wire.Key{k.visitKey()})
 	// A key file may have been rotated since.
 	if saved.Key.sound() && saved.Key.Rank != filed && int(saved.Key.Count) <= saved.Revocations.Summary().Len {
 		k.ring.current = saved.Key
@@ -204,6 +207,8 @@ func (k *Keyring) Audit() {
 	k.aside.Audit()
 	k.changedAt, k.stream.beganAt = min(k.changedAt, k.Self.Now), min(k.stream.beganAt, k.Self.Now)
 	k.desk.audit(k.Self.Now)
+	k.visits.hosts.Age()
+	k.visits.visitors.Age()
 	k.loan.audit(k.Self.Now)
 	k.ring.audit(k.Self.Now)
 	k.exchange.audit(k.Self.Now)

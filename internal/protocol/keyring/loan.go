@@ -56,11 +56,8 @@ func (k *Keyring) lendsTo(caller *wire.Keying) bool {
 	return k.hasMuchToFetch(caller) && caller.Key.Rank > lone && k.ring.best().Count > caller.Key.Count && !k.behind()
 }
 
-func (k *Keyring) borrow(m *wire.Keying) {
-	if len(m.Content) == 0 || !k.mayBorrow() {
-		return
-	}
-	if given := k.unsealRing(m.Content); given.current.sound() {
+func (k *Keyring) borrow(m *wire.Keying, given ring) {
+	if given.current.sound() && k.mayBorrow() {
 		k.loan.current, k.loan.next, k.loan.until = k.lend(given.current), k.lend(given.next.Key), k.Self.Now+lingerFor
 		k.loan.giver = credential.Number(m.Number)
 		k.tellPort()

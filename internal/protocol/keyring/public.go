@@ -9,10 +9,10 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// OnUnopened takes a datagram that no group key opens, and reports whether it was under the public key. The sender of any other is greeted.
+// OnUnopened takes a datagram that no group key opens, and reports whether it was under the public key or a visit's. The sender of any other is greeted.
 func (k *Keyring) OnUnopened(source netip.AddrPort, datagram []byte) (public bool) {
-	header, payload, err := k.public.Open(nil, datagram)
-	if err != nil {
+	sealer, header, payload := k.open(source, datagram)
+	if sealer == nil {
 		// An empty one answers a greeting. A greeting may have its receiver fetch, so it waits while the desk is busy.
 		if len(datagram) > wire.SealBytes && (!k.busy(true) || k.isNeighbor(source)) {
 			k.greet(source, wire.Hello)
@@ -23,28 +23,29 @@ func (k *Keyring) OnUnopened(source netip.AddrPort, datagram []byte) (public boo
 	for message := range k.decoder.All(payload) {
 		switch m := message.(type) {
 		case *wire.Certificate:
-			k.Certificates.Take(source, m)
+			k.takePiece(source, m)
 		case *wire.Keying:
 			k.onKeying(source, m)
 		case *wire.Fetch:
-			k.onFetch(source, m)
+			k.onFetch(source, m, sealer)
 		case *wire.Excerpt:
 			k.onExcerpt(from, m)
-		default:
-			k.hearOfLastStep(m)
 		}
 	}
 	return true
 }
 
-func (k *Keyring) onExcerpt(from *session.Sender, m *wire.Excerpt) {
-	expected := k.revocations.Fetching() && k.lately(&k.exchange.visitors, from.Source)
-	if expected {
-		k.exchange.visitors.Put(from.Source, k.Self.Now, maxStrangers)
+// open returns the sealer that opens a datagram, or nil.
+func (k *Keyring) open(source netip.AddrPort, datagram []byte) (*wire.Sealer, wire.Header, []byte) {
+	for _, sealer := range [...]*wire.Sealer{k.public, k.visits.own, k.during(&k.visits.hosts, source)} {
+		if sealer == nil {
+			continue
+		}
+		if header, payload, err := sealer.Open(nil, datagram); err == nil {
+			return sealer, header, payload
+		}
 	}
-	if k.mayRead(expected) {
-		k.Hear(from, m)
-	}
+	return nil, wire.Header{}, nil
 }
 
 // Hear takes in a message of a register, or a neighbor's offer.
@@ -57,8 +58,13 @@ func (k *Keyring) Hear(from *session.Sender, message wire.Message) {
 			k.noteLead(from.Address, m.Key.Set)
 		}
 	}
+	if m, ok := message.(*wire.Fetch); ok && m.Topic == topic {
+		k.visits.visitors.Put(from.Address, visit{}, maxStrangers) // It has a group key by now.
+	}
 	if k.hearRevocations(from, message); k.Own.Trust.Changing() {
-		k.hearOfLastStep(message)
+		if m, ok := message.(*wire.Digest); ok && m.Topic == asideTopic {
+			k.beginLastStep(k.successor())
+		}
 		k.aside.Hear(from, message)
 	}
 	k.followTable()
@@ -77,21 +83,22 @@ func (k *Keyring) Accompany(n *overlay.Neighbor) {
 	}
 }
 
-// SealerFor is shown each datagram as it leaves. It returns the public sealer if the receiver may have no key in common with this gateway,
-// and the messages are no secret. It returns the next key's for one that is ahead, as after a heal, and otherwise nil.
+// SealerFor is shown each datagram as it leaves. It returns the public sealer for the exchange, and a visit's for that.
+// It returns the next key's for one that is ahead, as after a heal, and otherwise nil.
 func (k *Keyring) SealerFor(to netip.AddrPort, messages []byte) *wire.Sealer {
 	if k.exchange.sending {
 		return k.public
 	}
-	if k.lately(&k.exchange.visitors, to) && onlyRevocations(messages) {
-		return k.public
+	if sealer := k.visitSealer(to, messages); sealer != nil {
+		return sealer
 	}
 	if len(k.Overlay.Neighbors) > 0 {
 		k.exchange.accompaniedAt = k.Self.Now
 	}
 	if k.ring.current.Rank == lone || (k.Self.Now-k.exchange.accompaniedAt).Abs() > lonelyAfter {
-		k.call(to)
+		k.askForKey(to)
 	}
+	k.repeatFleet(to, messages)
 	switch id, found := k.exchange.ahead.Get(to, maxStrangers); {
 	case !found || k.Port.NextHop(to) != to:
 		return nil
@@ -102,17 +109,6 @@ func (k *Keyring) SealerFor(to netip.AddrPort, messages []byte) *wire.Sealer {
 	default:
 		return k.loan.sealerOf(id)
 	}
-}
-
-func onlyRevocations(messages []byte) bool {
-	for message := range new(wire.Decoder).All(messages) {
-		fetch, isFetch := message.(*wire.Fetch)
-		excerpt, isExcerpt := message.(*wire.Excerpt)
-		if (!isFetch || fetch.Topic != topic) && (!isExcerpt || excerpt.Topic != topic) {
-			return false
-		}
-	}
-	return true
 }
 
 // send sends the exchange's own messages.

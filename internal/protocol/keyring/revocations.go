@@ -27,9 +27,9 @@ func (s Saved) All() register.Table {
 	return all
 }
 
-// Recall sorts what a disk holds. A revocation lapses only with the authority whose certificates it was about.
-// So it keeps those of former revokers under a CA that is still trusted, and that of the key file, which no authority has issued.
-func Recall(trust *credential.Trust, former []credential.Signer, stored register.Table) (s Saved) {
+// Recall sorts what a disk holds. Until they have been renewed, it keeps the revocations of former revokers under a CA that is still trusted.
+// It always keeps the one that has ended this gateway's key file.
+func Recall(trust *credential.Trust, former []credential.Signer, stored register.Table, fileEnded bool) (s Saved) {
 	signers := map[skipplus.ID]credential.Signer{}
 	for e := range stored.All() {
 		signers[e.Key] = trust.SignerOf(e)
@@ -37,11 +37,11 @@ func Recall(trust *credential.Trust, former []credential.Signer, stored register
 	trusted := those(stored, func(e register.Entry) bool { return signers[e.Key] != "" })
 	inCharge, handedOver := trust.InCharge(trusted.Get)
 	kept := those(stored, func(e register.Entry) bool {
-		return signers[e.Key] != "" || slices.ContainsFunc(former, func(by credential.Signer) bool { return trust.Signed(e, by) })
+		return signers[e.Key] != "" || !handedOver && slices.ContainsFunc(former, func(by credential.Signer) bool { return trust.Signed(e, by) })
 	})
 	s.Revocations = those(kept, func(e register.Entry) bool { return !handedOver || slices.Contains(inCharge, signers[e.Key]) })
 	s.Aside = those(stored, func(e register.Entry) bool {
-		return s.Revocations.Get(e.Key) != e && (kept.Get(e.Key) == e || credential.Number(e.Key) == credential.FleetKey)
+		return s.Revocations.Get(e.Key) != e && (kept.Get(e.Key) == e || fileEnded && credential.Number(e.Key) == credential.FleetKey)
 	})
 	return s
 }
@@ -102,20 +102,37 @@ func (k *Keyring) replaced() func(register.Entry) bool {
 	}
 }
 
-// tellOfLastStep answers entries that were not taken with an empty digest of those that are set aside.
+// tellOfLastStep answers entries that were not taken.
 func (k *Keyring) tellOfLastStep(to netip.AddrPort) {
-	if _, handedOver := k.Own.Trust.InCharge(k.revocations.Table().Get); handedOver && k.allows(&k.desk.referrals, 4) {
-		k.exchange.outbox.Post(to, &wire.Digest{Topic: asideTopic})
+	if signer := k.successor(); signer != "" && (k.lastStep || !k.Own.Trust.Changing()) && !k.busy(false) && k.allows(&k.desk.referrals, 4) {
+		k.book(k.takes(len(k.Own.Chain) + stepBytes))
+		k.post(to, k.chain(), k.step(wire.LastStep, []byte(signer)), nil)
 	}
 }
 
-// hearOfLastStep takes anybody's word, which undoes no revocation.
-func (k *Keyring) hearOfLastStep(message wire.Message) {
-	if m, ok := message.(*wire.Digest); ok && m.Topic == asideTopic && !k.lastStep && k.Own.Trust.Changing() {
-		if _, k.lastStep = k.Own.Trust.InCharge(k.revocations.Table().Get); k.lastStep {
-			k.review()
-		}
+// successor returns the signer that has taken over, or none.
+func (k *Keyring) successor() credential.Signer {
+	if signers, handedOver := k.Own.Trust.InCharge(k.revocations.Table().Get); handedOver {
+		return signers[len(signers)-1]
 	}
+	return ""
+}
+
+// beginLastStep takes any member's word, which undoes no revocation.
+func (k *Keyring) beginLastStep(successor credential.Signer) {
+	if !k.lastStep && k.Own.Trust.Changing() && successor != "" && successor == k.successor() {
+		k.lastStep = true
+		k.review()
+	}
+}
+
+// mayHaveLapsed reports whether a caller's certificate could be among revocations that were not renewed, and that this gateway has not fetched.
+func (k *Keyring) mayHaveLapsed(caller *wire.Keying) bool {
+	successor := k.successor()
+	if successor == "" || !k.Certificates.Superseded(credential.Number(caller.Number)) {
+		return false
+	}
+	return credential.LeftToLapse(k.revocations.Table().Get(skipplus.ID(successor.Lapse()))) > max(int(k.set.count), k.asideSummary.Len)
 }
 
 // followHandover sets aside what was taken before a handover came. A register never shrinks, so another takes its place.

@@ -44,8 +44,12 @@ func (r *ring) all() []timed {
 	return slices.DeleteFunc(slices.Concat([]timed{{r.current, base.Never}, r.next}, r.former), func(t timed) bool { return t.ID == 0 })
 }
 
+func (r *ring) has(id uint64) bool {
+	return slices.ContainsFunc(r.all(), func(t timed) bool { return t.ID == id })
+}
+
 func (r *ring) keep(old timed) {
-	if !slices.ContainsFunc(r.all(), func(t timed) bool { return t.ID == old.ID }) && old.Rank != lone {
+	if !r.has(old.ID) && old.Rank != lone {
 		r.former = slices.Insert(r.former[:min(len(r.former), maxFormer-1)], 0, old)
 	}
 }
@@ -92,7 +96,7 @@ func (k *Keyring) turnRing() base.Time {
 		next = due.at
 	}
 	if over := func(t timed) bool { return t.at <= now }; slices.ContainsFunc(r.former, over) {
-		r.former = slices.DeleteFunc(r.former, over)
+		r.former, k.dissent = slices.DeleteFunc(r.former, over), dissent{}
 		k.tellPort()
 	}
 	for _, t := range r.former {
@@ -113,7 +117,7 @@ func (k *Keyring) makeKey() base.Time {
 		}
 	}
 	switch {
-	case k.behind() && !k.lastStep:
+	case int(k.ring.current.Count) > int(k.set.count)+k.asideSummary.Len:
 		dueAt += refillTakes
 	case k.revocations.Fetching() || !k.inFleet():
 		dueAt += spreadTakes
@@ -144,7 +148,7 @@ func (k *Keyring) adopt(key Key) {
 func (k *Keyring) takeRing(given ring) {
 	now, own := k.Self.Now, k.ring.current
 	if own.Rank == filed {
-		k.outdated = own.ID
+		k.outdated, k.rotated = own.ID, false
 	}
 	if k.interim(given.next.KeyName) {
 		k.stream.beganAt = min(k.stream.beganAt, now-insistAfter)

@@ -32,9 +32,10 @@ type Certificates struct {
 
 // holder has a check, since junk under a true number would keep its certificate from being read again.
 type holder struct {
-	id    skipplus.ID
-	key   credential.PublicKey
-	check uint32
+	id         skipplus.ID
+	key        credential.PublicKey
+	check      uint32
+	superseded bool
 }
 
 func checkOf(id skipplus.ID, key credential.PublicKey) uint32 {
@@ -91,8 +92,14 @@ func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from neti
 		c.partial.Put(wire.Pointer{ID: id, Address: from}, nil, aFew)
 		return "", cmp.Or(err, ErrNotShown)
 	}
-	c.holders.Put(number, holder{id, h.Key, checkOf(id, h.Key)}, wholeFleet)
+	c.holders.Put(number, holder{id, h.Key, checkOf(id, h.Key), c.own.Trust.Superseded(h)}, wholeFleet)
 	return h.Key, nil
+}
+
+// Superseded is [credential.Trust.Superseded] for one that has just been checked.
+func (c *Certificates) Superseded(number credential.Number) bool {
+	h, _ := c.holders.Get(number, wholeFleet)
+	return h.superseded
 }
 
 // shown returns the chain that has come from an address, or nil if it is not whole.

@@ -1,6 +1,10 @@
 package wire
 
-import "fernmoor.example/fernmoor/internal/protocol/skipplus"
+import (
+	"encoding/binary"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
 
 // KeyingStep says what a Keying is.
 type KeyingStep uint8
@@ -18,6 +22,10 @@ const (
 	Refusal
 	// Referral does so with the address of another to ask, or asks for the certificate. Release 0.6.0 drops it.
 	Referral
+	// Hail has the Fleet of a knock that went unanswered, perhaps since its receiver could not read it.
+	Hail
+	// LastStep says that some gateway no longer trusts the authority that has been replaced. Release 0.6.0 drops these two as well.
+	LastStep
 	keyingSteps
 )
 
@@ -52,10 +60,13 @@ type Keying struct {
 	Sender skipplus.ID
 	Number uint64
 	// Content is a Hello's public key for HPKE, a Handout's sealed keys if it has any, or a Refusal's signature, whose version is in Weight.
-	// A Referral's is the start of the asker's public key, and then the address.
+	// A Referral's is the start of the asker's public key, and then the address. A Hail's is a sealed datagram, and a LastStep's the signer that has taken over.
 	Content   []byte
 	Signature []byte
 }
+
+// Greets reports whether it asks for a key.
+func (m *Keying) Greets() bool { return m.Step == Hello || m.Step == HelloBack }
 
 func (m *Keying) fields(c *codec) {
 	integer(c, &m.Step, 1)
@@ -70,4 +81,19 @@ func (m *Keying) fields(c *codec) {
 	c.blob(&m.Signature, maxSignatureBytes)
 	// Trailing zeros are left out. If the signature came last, the size would vary with HPKE's random bytes, and no simulated run could be replayed.
 	integer(c, &m.Number, 8)
+}
+
+var fleetKind = new(Encoder).Append(nil, new(Fleet))[0]
+
+// FleetIn returns the framed Fleet of a payload that has been made here, or nil. It decodes nothing, so it can be shown every datagram.
+func FleetIn(payload []byte) []byte {
+	for len(payload) > 0 {
+		length, lengthBytes := binary.Uvarint(payload[1:])
+		end := int(min(uint64(1+max(lengthBytes, 0))+min(length, MaxPayloadBytes), uint64(len(payload))))
+		if payload[0] == fleetKind {
+			return payload[:end]
+		}
+		payload = payload[end:]
+	}
+	return nil
 }

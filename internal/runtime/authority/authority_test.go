@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -65,6 +66,22 @@ func TestEveryCertificateIsListedThoughACrashCutALineShort(t *testing.T) {
 	numbers := issued[7]
 	if err = errors.Join(err, readErr, listErr); err != nil || len(numbers) != 3 || numbers[2] != third.Number || len(third.Chain) != credential.ShortBytes {
 		t.Fatal(err, numbers, third)
+	}
+}
+
+func TestNoChangedBitHidesACertificate(t *testing.T) {
+	_, a := enrolled(t)
+	text := []byte(textOf(a.dir, issuedFile))
+	want, _ := parseIssued(string(text))
+	for bit := range 8 * len(text) {
+		text[bit/8] ^= 1 << (bit % 8)
+		got, err := parseIssued(string(text))
+		for _, each := range want {
+			if err == nil && !slices.ContainsFunc(got, func(i issue) bool { return i.id == each.id && i.serial.Cmp(each.serial) == 0 }) {
+				t.Fatalf("%q lacks %v, with no error", text, each)
+			}
+		}
+		text[bit/8] ^= 1 << (bit % 8)
 	}
 }
 

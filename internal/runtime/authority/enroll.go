@@ -148,10 +148,13 @@ type issue struct {
 const issueChars = 16 + 1 + 16
 
 // formatIssued begins with a line break, in case a crash has cut the last line short. No certificate was written for that one.
+// Each line is there twice, so that a changed digit hides no certificate. The second has no space, and release 0.6.0 takes it for one that was cut short.
 func formatIssued(list []issue) file {
 	f := file{issuedFile, []byte("\n")}
-	for _, each := range list {
-		f.content = fmt.Appendf(f.content, "%v %016x\n", each.id, each.serial)
+	for _, space := range [...]string{" ", ""} {
+		for _, each := range list {
+			f.content = fmt.Appendf(f.content, "%v%s%016x\n", each.id, space, each.serial)
+		}
 	}
 	return f
 }
@@ -173,8 +176,11 @@ func readIssued(dir string) ([]issue, error) {
 }
 
 func parseIssued(text string) (list []issue, err error) {
+	listed := map[[2]skipplus.ID]bool{}
 	for i, line := range strings.Split(text, "\n") {
-		line = strings.TrimSpace(line)
+		if line = strings.TrimSpace(line); len(line) == issueChars-1 && !strings.Contains(line, " ") {
+			line = line[:len(line)/2] + " " + line[len(line)/2:]
+		}
 		idText, serialText, _ := strings.Cut(line, " ")
 		if len(line) < issueChars && strings.Trim(idText+serialText, "0123456789abcdef") == "" {
 			continue
@@ -184,7 +190,9 @@ func parseIssued(text string) (list []issue, err error) {
 		if err != nil || serialErr != nil {
 			return nil, fmt.Errorf("line %d is damaged: want an id and a serial number, in hex", i+1)
 		}
-		list = append(list, issue{id, new(big.Int).SetUint64(uint64(serial))})
+		if both := [...]skipplus.ID{id, serial}; !listed[both] {
+			list, listed[both] = append(list, issue{id, new(big.Int).SetUint64(uint64(serial))}), true
+		}
 	}
 	return list, nil
 }

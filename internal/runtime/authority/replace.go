@@ -62,23 +62,51 @@ func allIssued(dir string) ([]issue, error) {
 	return append(list, before...), err
 }
 
-// issuedBefore returns the list of the authority that a folder has replaced, or none if that is gone.
-func issuedBefore(dir string) ([]issue, error) {
+// folderBefore returns that of the authority which a folder has replaced, unless it is gone.
+func folderBefore(dir string) (path string, found bool) {
 	note, _ := textfile.Read(filepath.Join(dir, replacesFile)) // Most have replaced none.
 	trusted, _ := read(filepath.Join(dir, TrustFile), parseCertificates)
 	for line := range strings.Lines(note) {
-		path := strings.TrimRight(line, "\r\n")
-		if !filepath.IsAbs(path) {
+		if path = strings.TrimRight(line, "\r\n"); !filepath.IsAbs(path) {
 			path = filepath.Join(dir, path)
 		}
 		// Another authority may have taken that path since, or this one.
 		if there, err := read(filepath.Join(path, TrustFile), parseCertificates); err == nil && slices.IndexFunc(trusted, there[0].Equal) > 0 {
-			if list, err := readIssued(path); !errors.Is(err, fs.ErrNotExist) {
-				return list, err
-			}
+			return path, true
+		}
+	}
+	return "", false
+}
+
+func issuedBefore(dir string) ([]issue, error) {
+	if path, found := folderBefore(dir); found {
+		if list, err := readIssued(path); !errors.Is(err, fs.ErrNotExist) {
+			return list, err
 		}
 	}
 	return nil, nil
+}
+
+// Incumbent returns the authority before this one, if its key is at hand and this one has signed nothing yet. Every gateway then trusts that, and some may not trust this.
+func (a *Authority) Incumbent(held []wire.Entry) *Authority {
+	path, found := folderBefore(a.dir)
+	if !found || slices.ContainsFunc(held, func(e wire.Entry) bool { return a.Trust.SignerOf(e) == a.Signer() }) {
+		return nil
+	}
+	own, _ := allIssued(a.dir) // One that only revokes has no list.
+	if before, _ := issuedBefore(a.dir); len(own) > len(before) {
+		return nil
+	}
+	incumbent, _ := Open(path) // Its key may be lost.
+	return incumbent
+}
+
+// FirstVersion is that of its revocations. It outranks the same ones by the authorities before it, which lapse with those.
+func (a *Authority) FirstVersion() uint64 {
+	if !a.Trust.Changing() {
+		return 1
+	}
+	return uint64(len(a.Trust.Tags()))
 }
 
 // Replaced reports whether a fleet's revocations have the handover of an authority that came after this one.
@@ -103,6 +131,10 @@ func (a *Authority) Handover(forced bool) []wire.Entry {
 //
 // An authority that issues its own certificates ends all earlier ones. So it leaves their revocations to lapse with them, if they would leave it little room.
 func (a *Authority) Renew(held []wire.Entry) (renewed []wire.Entry, untraced []skipplus.ID) {
+	lapsing, lapse := 0, skipplus.ID(a.Signer().Lapse())
+	if i := slices.IndexFunc(held, func(e wire.Entry) bool { return e.Key == lapse }); i >= 0 {
+		lapsing = credential.LeftToLapse(held[i])
+	}
 	held = slices.DeleteFunc(slices.Clone(held), func(e wire.Entry) bool {
 		return e.Version >= credential.MaxVersion || a.Trust.SignerOf(e) == a.Signer()
 	})
@@ -114,6 +146,9 @@ func (a *Authority) Renew(held []wire.Entry) (renewed []wire.Entry, untraced []s
 		if renewed = append(renewed, a.Revocation(credential.Number(e.Key), e.Version+1)); !a.Trust.Admits(e) {
 			untraced = append(untraced, e.Key)
 		}
+	}
+	if left := len(held) - len(renewed); left > lapsing {
+		renewed = append(renewed, a.Revocation(a.Signer().Lapse(), credential.HandoverVersion+uint64(left)))
 	}
 	return renewed, untraced
 }

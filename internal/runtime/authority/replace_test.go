@@ -2,6 +2,7 @@ package authority
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -35,8 +36,12 @@ func TestARenewalLeavesAFullRegisterToLapse(t *testing.T) {
 	for len(held) < register.MaxWritten {
 		held = append(held, filler)
 	}
-	if renewed, _ := next.Renew(held); len(renewed) != 1 || renewed[0] != next.Revocation(credential.FleetKey, 2) {
-		t.Errorf("%d are renewed: want only that of the key file", len(renewed))
+	want := []wire.Entry{next.Revocation(credential.FleetKey, 2), next.Revocation(next.Signer().Lapse(), credential.HandoverVersion+register.MaxWritten-1)}
+	if renewed, _ := next.Renew(held); !slices.Equal(renewed, want) {
+		t.Errorf("%d are renewed: want only that of the key file, and the count of the rest", len(renewed))
+	}
+	if again, _ := next.Renew(append(held[1:], want...)); len(again) > 0 {
+		t.Errorf("a second pass signs %v", again)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/keyring"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
@@ -20,6 +21,7 @@ type storedKeyring struct {
 	key         keyring.Key
 	// foreign are the stored revocations that keys do not follow, as another authority's.
 	foreign         register.Table
+	endedKeys       []string
 	unsavedRevokers []*x509.Certificate
 	// moved: the folder has become another since it was read.
 	moved atomic.Bool
@@ -36,8 +38,10 @@ func (n *Node) recallKeyring() gateway.Keyring {
 		n.log.Warn("some revocations are lost: fetching them from the fleet", "error", err)
 	}
 	trust, stored := n.credentials.Trust, s.revocations.Table()
-	saved := keyring.Recall(trust, n.recallRevokers(), stored)
+	s.endedKeys = folder.LoadEndedKeys()
+	saved := keyring.Recall(trust, n.recallRevokers(), stored, slices.ContainsFunc(n.firstKeys, s.hasEnded))
 	saved.Key = s.key
+	_ = s.saveEnded(folder, saved, n.firstKeys) // It is tried again with the revocations.
 	if _, handedOver := trust.InCharge(saved.Revocations.Get); handedOver {
 		stored = saved.All() // What has lapsed would take up the room of new ones.
 		s.revocations.KeepOnly(stored)
@@ -92,6 +96,26 @@ func (s *storedKeyring) saveRevokers(folder *store.Folder) (err error) {
 	return err
 }
 
+func (s *storedKeyring) hasEnded(key wire.Key) bool {
+	return slices.Contains(s.endedKeys, Fingerprint(key))
+}
+
+// saveEnded notes the keys of a file once there is a revocation. That names no key, and a bench's must not end the fleet's.
+func (s *storedKeyring) saveEnded(folder *store.Folder, held gateway.Keyring, keys []wire.Key) (err error) {
+	all := slices.Clone(s.endedKeys)
+	for _, key := range keys {
+		if held.Revocations.Summary().Len > 0 && !s.hasEnded(key) {
+			all = append(all, Fingerprint(key))
+		}
+	}
+	if len(all) > len(s.endedKeys) {
+		if err = folder.SaveEndedKeys(all); err == nil {
+			s.endedKeys = all
+		}
+	}
+	return err
+}
+
 // beyond returns the stored revocations that a table lacks.
 func (s *storedKeyring) beyond(table register.Table) []register.Entry {
 	return slices.DeleteFunc(slices.Collect(s.revocations.Table().Since(table)), func(e register.Entry) bool { return s.foreign.Get(e.Key) == e })
@@ -113,13 +137,14 @@ func (n *Node) noticeKeyring(pause time.Duration) {
 func (n *Node) saveKeyring() error {
 	d := n.disk
 	var held gateway.Keyring
-	if d == nil || n.credentials == nil || !n.turn(func() { held, d.keyringDue = n.core.Keyring(), false }) {
+	var fileKeys []wire.Key
+	if d == nil || n.credentials == nil || !n.turn(func() { held, fileKeys, d.keyringDue = n.core.Keyring(), n.keys, false }) {
 		return nil
 	}
 	var lost []register.Entry
 	err := d.write(func(folder *store.Folder) error {
 		s, all := &d.keyring, held.All()
-		err := errors.Join(s.saveRevokers(folder), s.revocations.Save(all))
+		err := errors.Join(s.saveRevokers(folder), s.saveEnded(folder, held, fileKeys), s.revocations.Save(all))
 		if lost = s.beyond(all); err == nil && held.Key != s.key {
 			if err = folder.SaveGroupKey(n.credentials.Number, held.Key); err == nil {
 				s.key = held.Key

@@ -113,8 +113,8 @@ func (n *Node) checkRevocations(entries []register.Entry) error {
 			return invalid.Errorf("nothing is revoked: this authority has been replaced, so use the new one")
 		}
 		forced := after.Get(skipplus.ID(signer.Handover())).Version == credential.ForcedHandoverVersion
-		if trust.Changing() && !forced && !n.inUse(signer, held.Revocations) {
-			if err := n.callRoll(signer, entries, adds); err != nil {
+		if trust.Changing() && !forced && (!n.inUse(signer, held.Revocations) || slices.ContainsFunc(entries, revokes(signer.Handover()))) {
+			if err := n.callRoll(context.Background(), signer, entries, adds); err != nil {
 				return err
 			}
 		}
@@ -132,10 +132,11 @@ func (n *Node) inUse(signer credential.Signer, held register.Table) bool {
 	return n.credentials.Issuer == signer
 }
 
-// callRoll comes before a signer's first revocations. Only a renewal, which shuts nobody out, waits for all of the fleet to be listed.
-func (n *Node) callRoll(signer credential.Signer, entries []register.Entry, urgent bool) error {
-	limit := min(rollCallTakes+time.Duration(n.Status().RosterIDs)*rollCallTakesEach, rollCallTakesAtMost)
-	ctx, cancel := context.WithTimeout(context.Background(), limit)
+// callRoll comes before a signer's first revocations, and its handover. Only a renewal, which shuts nobody out, waits for all of the fleet to be listed.
+func (n *Node) callRoll(ctx context.Context, signer credential.Signer, entries []register.Entry, urgent bool) error {
+	known := n.Status().RosterIDs
+	limit := min(rollCallTakes+time.Duration(known)*rollCallTakesEach, rollCallTakesAtMost)
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	roll := n.Survey(ctx, skipplus.WholeLine, func(int) {})
 	if id, found := n.objector(roll.Distrusting(signer.Tag()), entries); found {
@@ -144,6 +145,12 @@ func (n *Node) callRoll(signer credential.Signer, entries []register.Entry, urge
 	}
 	if len(roll.Unlisted) > 0 && !urgent {
 		const reason = "nothing has changed: not every gateway could be asked whether it trusts this authority. Try again, or add --force"
+		return &directory.RetryError{Reason: reason, After: directory.RetryAfter}
+	}
+	// The rest must be so few that they know themselves cut off, or they could have confirmed a revocation that would never be renewed.
+	if reached := roll.Answered + len(roll.Unanswered); 5*reached < 3*known && !urgent {
+		reason := fmt.Sprintf("nothing has changed: this agent reaches only %d of %d gateways, and the others may hold further revocations. "+
+			"Try again once they are back, or add --force", reached, known)
 		return &directory.RetryError{Reason: reason, After: directory.RetryAfter}
 	}
 	return nil

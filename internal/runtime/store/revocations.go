@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/x509"
+	"strings"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 )
@@ -11,6 +12,8 @@ const (
 	RevocationsName = "revocations"
 	// revokersName has the certificates of the revokers that the gateway has trusted, in DER.
 	revokersName = "revokers"
+	// endedKeysName has the fingerprints of the key files that a revocation has ended, one on each line.
+	endedKeysName = "ended-keys"
 )
 
 // LoadRevokers returns none if the file is missing or damaged.
@@ -27,6 +30,17 @@ func (f *Folder) SaveRevokers(revokers []*x509.Certificate) error {
 		content = append(content, c.Raw...)
 	}
 	return f.replace(revokersName, content)
+}
+
+// LoadEndedKeys returns none if the file is missing.
+func (f *Folder) LoadEndedKeys() (fingerprints []string) {
+	content, _ := f.read(endedKeysName)
+	return strings.Fields(content)
+}
+
+// SaveEndedKeys replaces them, atomically and durably.
+func (f *Folder) SaveEndedKeys(fingerprints []string) error {
+	return f.replace(endedKeysName, []byte(strings.Join(fingerprints, "\n")+"\n"))
 }
 
 // KeepOnly has the next Save drop all that has been read and is not in a table.

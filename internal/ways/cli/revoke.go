@@ -113,13 +113,29 @@ func (f *revokeFlags) revoke(ctx context.Context, signer *authority.Authority, a
 	case f.fleetKey && len(held) == 0:
 		err = allCertified(ctx, agent)
 	}
-	if err == nil {
+	if err == nil && (f.force || unread != nil) {
 		err = agent.Revoke(ctx, revocationsOf(append(first, signed...))...)
+	} else if err == nil {
+		signed, err = revokeAs(ctx, signer.Incumbent(held), agent, signed)
 	}
 	if err == nil && len(ids) > 0 {
 		err = f.confirmGone(ctx, agent, ids)
 	}
 	return signed, err
+}
+
+// revokeAs has an earlier authority, if there is one, sign some revocations instead. If an agent refuses that, they go as they are.
+func revokeAs(ctx context.Context, incumbent *authority.Authority, agent *client.Client, signed []wire.Entry) ([]wire.Entry, error) {
+	if incumbent != nil {
+		instead := make([]wire.Entry, len(signed))
+		for i, e := range signed {
+			instead[i] = incumbent.Revocation(credential.Number(e.Key), incumbent.FirstVersion())
+		}
+		if err := agent.Revoke(ctx, revocationsOf(instead)...); !errors.Is(err, fernmoor.ErrInvalid) && !errors.Is(err, client.ErrPartlyRefused) {
+			return instead, err
+		}
+	}
+	return signed, agent.Revoke(ctx, revocationsOf(signed)...)
 }
 
 // confirmGone catches a certificate that the authority does not know of, and a wrong serial number.
@@ -147,7 +163,7 @@ func (f *revokeFlags) confirmGone(ctx context.Context, agent *client.Client, tex
 
 func (f *revokeFlags) sign(signer *authority.Authority, ids []string) (entries []wire.Entry, err error) {
 	if f.fleetKey {
-		return []wire.Entry{signer.Revocation(credential.FleetKey, 1)}, nil
+		return []wire.Entry{signer.Revocation(credential.FleetKey, signer.FirstVersion())}, nil
 	}
 	var issued map[fernmoor.ID][]credential.Number
 	if len(f.serials) == 0 {
@@ -161,7 +177,7 @@ func (f *revokeFlags) sign(signer *authority.Authority, ids []string) (entries [
 			return nil, err
 		}
 		for _, number := range numbers {
-			entries = append(entries, signer.Revocation(number, 1))
+			entries = append(entries, signer.Revocation(number, signer.FirstVersion()))
 		}
 	}
 	// Each request then covers a stretch of its own, and gateways do not fetch the earlier ones again with it.

@@ -23,21 +23,32 @@ func unmarkedDenial(origin, target *Node) error {
 }
 
 func TestASiteWithCertificatesThatIsHeardOneWayIsNotDenied(t *testing.T) {
-	f, nodes := certifiedFleet(t, 1, 12)
-	var site []*Node
-	for i := range 4 {
-		site = append(site, f.Add(nodes[5].ID()+skipplus.ID(i+1), FieldLink))
-		site[i].Start(site[0].Address())
+	t.Parallel()
+	for _, chain := range []int{0, rsaChainBytes} {
+		t.Run(fmt.Sprint(chain), func(t *testing.T) {
+			f, nodes := certifiedFleet(t, 1, 12)
+			var site []*Node
+			for f.Authority.ChainBytes = chain; len(site) < 4; site[len(site)-1].Start(site[0].Address()) {
+				site = append(site, f.Add(nodes[5].ID()+skipplus.ID(len(site)+1), FieldLink))
+			}
+			f.mustSettle(site)
+			f.RunFor(time.Minute)
+			unblock := f.Block(nodes, site)
+			site[3].Start(nodes[0].Address())
+			for i := range 100 {
+				f.RunFor(3 * time.Second)
+				f.must(unmarkedDenial(nodes[i%len(nodes)], site[i%len(site)]))
+			}
+			if answer := nodes[1].Lookup(nodes[9].ID() + 1); answer.Outcome != search.NotFound || answer.Partitioned {
+				t.Errorf("an id of no site gets %+v", answer)
+			}
+			unblock()
+			f.mustSettle(f.Nodes())
+		})
 	}
-	f.mustSettle(site)
-	f.RunFor(time.Minute)
-	f.Block(nodes, site)
-	site[3].Start(nodes[0].Address())
-	f.RunFor(30 * time.Second)
-	knownbug.Always(t, "n-heard-site-with-certificates-is-denied", unmarkedDenial(nodes[1], site[0]))
-	f.mustFind(nodes[1], nodes[9])
 }
 
+// The command has the old authority sign it, unless that one's key is lost.
 func TestARevocationDuringStepTwoSparesThoseBeyondACut(t *testing.T) {
 	f, nodes := certifiedFleet(t, 1, 12)
 	next, straggler := issuer.New("new"), nodes[11]
@@ -61,58 +72,128 @@ func TestARevocationDuringStepTwoSparesThoseBeyondACut(t *testing.T) {
 
 func TestSixRevocationsASecondKeepNoKeyInUse(t *testing.T) {
 	f, nodes := certifiedFleet(t, 1, 30)
-	var shown error
 	firstSeen := map[wire.Key]time.Duration{}
 	for second := range 120 {
 		if second%5 == 0 {
 			f.revokeOthers(nodes[second/5*7%len(nodes)], 30)
 		}
-		if f.RunFor(time.Second); shown == nil {
-			shown = f.oldKey(firstSeen)
-		}
+		f.RunFor(time.Second)
+		f.must(f.oldKey(firstSeen))
 	}
-	knownbug.Sometimes(t, "r152-revocations-in-a-row-keep-the-key", shown)
 	f.RunFor(repairLimit)
 	f.mustShareOneKey(nodes)
 }
 
-func TestStrangersCannotKeepANewcomerFromItsSeed(t *testing.T) {
+// flooded returns an error if 8,000 datagrams a second keep a newcomer from its seed. They have each step, a chain's piece and a true greeting.
+func flooded(t *testing.T, chain int, source func(i uint16) netip.AddrPort) error {
+	t.Helper()
 	f, nodes := certifiedFleet(t, 1, 12)
-	seed, newcomer, encoder := nodes[0], f.Add(1, FieldLink), new(wire.Encoder)
-	junk := wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{{}}).Seal(nil, wire.Header{Sender: 2, Boot: 1},
-		encoder.Append(encoder.Append(nil, &wire.Keying{Step: wire.Refusal}), &wire.Keying{Step: wire.Hello, Sender: 2, Number: 2}))
-	newcomer.Start(seed.Address())
-	for range 40_000 {
-		seed.Inject(netip.MustParseAddrPort("192.0.2.1:7470"), slices.Clone(junk))
+	seed, overheard := nodes[0], f.Add(2, FieldLink)
+	recorded := tap(overheard)
+	overheard.Start(seed.Address())
+	f.mustJoin(overheard)
+	overheard.OnSend, f.Authority.ChainBytes = nil, chain
+	newcomer, encoder, public := f.Add(1, FieldLink), new(wire.Encoder), wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{{}})
+	greetings := slices.DeleteFunc(recorded.datagrams, func(datagram []byte) bool {
+		_, _, err := public.Open(nil, datagram)
+		return err != nil
+	})
+	for i := range uint16(48_000) {
+		if i == 8000 {
+			newcomer.Start(seed.Address())
+		}
+		var junk []byte
+		id := skipplus.ID(i) << 32
+		for _, m := range []wire.Message{&wire.Keying{Step: wire.Refusal}, &wire.Certificate{ID: id}, &wire.Keying{Step: wire.Hello, Sender: id, Number: uint64(i)}} {
+			junk = encoder.Append(junk, m)
+		}
+		seed.Inject(source(i), public.Seal(nil, wire.Header{Sender: id, Boot: 1}, junk))
+		seed.Inject(source(i), slices.Clone(greetings[0]))
 		f.RunFor(time.Millisecond / 4)
 	}
-	var shown error
+	defer f.mustJoin(newcomer)
 	if !isJoined(newcomer) {
-		shown = errors.New("it has not joined in 10 s")
+		return errors.New("it has not joined in 10 s")
 	}
-	knownbug.Sometimes(t, "r092-strangers-crowd-out-newcomers", shown)
-	f.mustJoin(newcomer)
+	return nil
+}
+
+func TestStrangersCannotKeepANewcomerFromItsSeed(t *testing.T) {
+	t.Parallel()
+	for _, chain := range []int{0, rsaChainBytes} {
+		t.Run(fmt.Sprint(chain), func(t *testing.T) {
+			if err := flooded(t, chain, func(i uint16) netip.AddrPort { return netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), i+1) }); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAFloodFromForgedAddressesKeepsNoNewcomerOut(t *testing.T) {
+	knownbug.Sometimes(t, "r092-strangers-crowd-out-newcomers", flooded(t, 0, func(i uint16) netip.AddrPort {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 7470)
+	}))
 }
 
 func TestARotationDuringAMoveEndsTheKeyOfAThiefThatRuns(t *testing.T) {
+	t.Parallel()
+	for seed := range uint8(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			f, nodes := certifiedFleet(t, uint64(seed)+1, 12)
+			filers, thief, borrowers, key := nodes[:7], nodes[6], nodes[7:], wire.Key{2 + seed}
+			for _, n := range filers {
+				n.Config.Keys = []wire.Key{FleetKey}
+				n.Start(borrowers[0].Address())
+			}
+			f.RunFor(repairLimit)
+			for _, keys := range [][]wire.Key{{FleetKey, key}, {key, FleetKey}, {key}} {
+				for _, n := range allBut(filers, thief) {
+					n.SetKeys(keys...)
+				}
+				f.RunFor(time.Minute)
+			}
+			for range 2 {
+				calls := f.load(allBut(nodes, thief), time.Minute)
+				for range 60 {
+					f.mustShareOneKey(allBut(nodes, thief))
+					f.RunFor(time.Second)
+				}
+				f.mustAnswer(calls, thief)
+				for _, n := range borrowers {
+					n.Start(thief.Address(), filers[0].Address())
+				}
+				f.RunFor(repairLimit)
+			}
+		})
+	}
+}
+
+func TestNoRevocationTravelsUnderThePublicKey(t *testing.T) {
 	f, nodes := certifiedFleet(t, 1, 12)
-	filers, borrowers, key := nodes[:7], nodes[7:], wire.Key{2}
-	for _, n := range filers {
-		n.Config.Keys = []wire.Key{FleetKey}
-		n.Start(borrowers[0].Address())
-	}
-	f.RunFor(repairLimit)
-	for _, keys := range [][]wire.Key{{FleetKey, key}, {key, FleetKey}, {key}} {
-		for _, n := range filers[:6] {
-			n.SetKeys(keys...)
+	public, shown := wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{{}}), 0
+	for _, n := range nodes {
+		n.OnSend = func(_ netip.AddrPort, datagram []byte) {
+			_, payload, _ := public.Open(nil, datagram)
+			for message := range new(wire.Decoder).All(payload) {
+				switch message.(type) {
+				case *wire.Keying, *wire.Certificate:
+				default:
+					shown++
+				}
+			}
 		}
-		f.RunFor(time.Minute)
 	}
-	var shown error
-	if slices.ContainsFunc(borrowers, func(n *Node) bool { return slices.Contains(keysOf(n), FleetKey) }) {
-		shown = errors.New("a gateway with no key file still accepts the retired key")
+	heal := f.Partition(nodes[:4])
+	f.revokeOthers(nodes[0], 20)
+	f.RunFor(time.Second)
+	f.revokeOthers(nodes[4], 30)
+	f.RunFor(repairLimit)
+	heal()
+	nodes[7].PowerCut()
+	nodes[7].SetDisk(nil)
+	nodes[7].Start(nodes[4].Address())
+	f.mustAll(nodes, f.Now(), repairLimit, "it has all", func(n *Node) bool { table, _ := n.Keyring(); return table.Summary().Len == 50 })
+	if f.mustSettle(nodes); shown > 0 {
+		t.Errorf("%d messages were not encrypted", shown)
 	}
-	knownbug.Sometimes(t, "r122-rotation-strands-a-gateway", shown)
-	f.mustAll(borrowers, f.Now(), 0, "it accepts the new key", func(n *Node) bool { return slices.Contains(keysOf(n), key) })
-	f.mustNeverGet(search.NotFound, f.finish(f.load(allBut(nodes, filers[6]), time.Minute)))
 }

@@ -33,7 +33,7 @@ func (n *Node) saveKeyring() {
 
 // Install gives a gateway that is off other credentials, by which its disk is judged as the agent judges it.
 func (n *Node) Install(own *credential.Credentials) {
-	saved := keyring.Recall(own.Trust, nil, n.disk.keyring.All())
+	saved := keyring.Recall(own.Trust, nil, n.disk.keyring.All(), true)
 	saved.Key = n.disk.keyring.Key
 	if before := n.Config.Credentials; before == nil || before.Number != own.Number {
 		saved.Key = keyring.Key{}

@@ -124,13 +124,14 @@ func (o *operator) mustBeOneFleet() {
 	}
 }
 
-// FERNMOOR_SEEDS overrides how many are played.
+// FERNMOOR_SEEDS overrides how many are played. Each is played with a utility's own CA too.
 func TestEveryProcedureOfTheManualBearsFaultsAtEachStep(t *testing.T) {
 	t.Parallel()
 	seeds := uint64(3)
 	_, _ = fmt.Sscan(os.Getenv("FERNMOOR_SEEDS"), &seeds)
-	for seed := range seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for run := range 2 * seeds {
+		seed, ownCA := run/2, run%2 == 1
+		t.Run(fmt.Sprint(seed, " own CA: ", ownCA), func(t *testing.T) {
 			t.Parallel()
 			f, nodes := newFleet(t, Settings{Seed: seed}, 20)
 			f.must(f.Converge(nodes))
@@ -141,6 +142,9 @@ func TestEveryProcedureOfTheManualBearsFaultsAtEachStep(t *testing.T) {
 				}
 			}
 			old, next := issuer.New("old"), issuer.New("new")
+			if ca := issuer.NewCA(rsaChainBytes); ownCA {
+				old, next = ca.Revoker("old"), ca.Revoker("new")
+			}
 
 			rotate(FleetKey, wire.Key{2})
 			o.step("move: give credentials", o.installs(old, old.Trust()))
@@ -150,7 +154,11 @@ func TestEveryProcedureOfTheManualBearsFaultsAtEachStep(t *testing.T) {
 
 			o.step("replace: trust both", o.installs(nil, next.Trust(old)), o.theft(old))
 			o.step("replace: renew", nil, o.renewal(next), o.theft(old), o.theft(next))
-			o.step("replace: enroll", o.installs(next, next.Trust(old)), o.theft(old, next), o.theft(next))
+			if ownCA {
+				o.step("replace: renew what the old one has signed since", nil, o.renewal(next), o.theft(next))
+			} else {
+				o.step("replace: enroll", o.installs(next, next.Trust(old)), o.theft(old, next), o.theft(next))
+			}
 			o.step("replace: trust only the new", o.installs(nil, next.Trust()), o.theft(next))
 			o.step("move: remove the key file", func(n *Node) {
 				n.Config.Keys = nil

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math/big"
 	"sync"
 
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -27,6 +28,8 @@ type Authority struct {
 	certificate *x509.Certificate
 	trust       *credential.Trust
 	issued      uint64
+	// ca issues for one that only revokes.
+	ca *Authority
 }
 
 func keyFrom(words ...any) ed25519.PrivateKey {
@@ -50,6 +53,22 @@ func New(name string) *Authority {
 	return a
 }
 
+// NewCA returns a utility's own, which does nothing but have revokers.
+func NewCA(chainBytes int) *Authority {
+	ca := &Authority{ChainBytes: chainBytes, name: "utility", key: keyFrom("utility")}
+	ca.certificate = &x509.Certificate{Subject: pkix.Name{CommonName: ca.name}, SerialNumber: big.NewInt(1), IsCA: true, BasicConstraintsValid: true}
+	ca.certificate = sure(x509.ParseCertificate(sure(x509.CreateCertificate(nil, ca.certificate, ca.certificate, ca.key.Public(), ca.key))))
+	return ca
+}
+
+// Revoker returns one under this CA.
+func (a *Authority) Revoker(name string) *Authority {
+	r := &Authority{name: name, key: keyFrom(name), ca: a}
+	r.certificate = sure(credential.Issue(a.certificate, a.key, credential.RevokerName(skipplus.DefaultNetwork), big.NewInt(1), r.key.Public()))
+	r.trust = r.Trust()
+	return r
+}
+
 // Enroll returns new credentials each time.
 func (a *Authority) Enroll(id skipplus.ID) *credential.Credentials { return a.Issue(id).Under(a.trust) }
 
@@ -61,6 +80,9 @@ type Certificate struct {
 
 // Issue returns a new certificate each time.
 func (a *Authority) Issue(id skipplus.ID) Certificate {
+	if a.ca != nil {
+		return a.ca.Issue(id)
+	}
 	a.issued++
 	key := keyFrom(a.name, a.issued)
 	c := sure(credential.Issue(a.certificate, a.key, credential.GatewayName(skipplus.DefaultNetwork, id), credential.SerialFrom(binary.BigEndian.Uint64(key)), key.Public()))
@@ -82,6 +104,9 @@ func (a *Authority) Trust(replaced ...*Authority) *credential.Trust {
 	for _, old := range replaced {
 		certificates = append(certificates, old.certificate)
 	}
+	if a.ca != nil {
+		certificates = append(certificates, a.ca.certificate)
+	}
 	trust := sure(credential.NewTrust(skipplus.DefaultNetwork, certificates))
 	trust.Remember(new(sync.Map)) // All gateways of a process then share one check of each revocation.
 	return trust
@@ -99,6 +124,14 @@ func (a *Authority) Renewal(held iter.Seq[wire.Entry]) (entries []wire.Entry) {
 			entries = append(entries, a.trust.Revoke(credential.Number(e.Key), e.Version+1, a.key))
 		}
 	}
-	signer := credential.Signer(a.key.Public().(ed25519.PublicKey))
-	return append(entries, a.trust.Revoke(signer.Handover(), credential.HandoverVersion, a.key))
+	return append(entries, a.trust.Revoke(a.signer().Handover(), credential.HandoverVersion, a.key))
+}
+
+// Lapse signs that so many revocations have not been renewed.
+func (a *Authority) Lapse(count uint64) wire.Entry {
+	return a.trust.Revoke(a.signer().Lapse(), credential.HandoverVersion+count, a.key)
+}
+
+func (a *Authority) signer() credential.Signer {
+	return credential.Signer(a.key.Public().(ed25519.PublicKey))
 }
