@@ -25,6 +25,8 @@ type storedKeyring struct {
 	unsavedRevokers []*x509.Certificate
 	// moved: the folder has become another since it was read.
 	moved atomic.Bool
+	// fileEnded is known long before many revocations have been checked.
+	fileEnded atomic.Bool
 }
 
 // recallKeyring has the disk's turn.
@@ -33,13 +35,14 @@ func (n *Node) recallKeyring() gateway.Keyring {
 		return gateway.Keyring{}
 	}
 	folder, s := n.disk.folder, &n.disk.keyring
+	s.endedKeys = folder.LoadEndedKeys()
+	s.fileEnded.Store(slices.ContainsFunc(n.firstKeys, s.hasEnded))
 	s.revocations, s.key = folder.Register(store.RevocationsName, n.network), folder.LoadGroupKey(n.credentials.Number)
 	if err := s.revocations.Refresh(); err != nil {
 		n.log.Warn("some revocations are lost: fetching them from the fleet", "error", err)
 	}
 	trust, stored := n.credentials.Trust, s.revocations.Table()
-	s.endedKeys = folder.LoadEndedKeys()
-	saved := keyring.Recall(trust, n.recallRevokers(), stored, slices.ContainsFunc(n.firstKeys, s.hasEnded))
+	saved := keyring.Recall(trust, n.recallRevokers(), stored, s.fileEnded.Load())
 	saved.Key = s.key
 	_ = s.saveEnded(folder, saved, n.firstKeys) // It is tried again with the revocations.
 	if _, handedOver := trust.InCharge(saved.Revocations.Get); handedOver {
@@ -94,6 +97,14 @@ func (s *storedKeyring) saveRevokers(folder *store.Folder) (err error) {
 		}
 	}
 	return err
+}
+
+// usableKeys returns those of the key file, unless that is known to have been ended.
+func (n *Node) usableKeys() []wire.Key {
+	if n.disk != nil && n.disk.keyring.fileEnded.Load() {
+		return nil
+	}
+	return n.keys
 }
 
 func (s *storedKeyring) hasEnded(key wire.Key) bool {

@@ -44,6 +44,18 @@ func TestADiskThatAnswersLateStillBringsItsRevocations(t *testing.T) {
 	awaitRevocation(t, n)
 }
 
+func TestAnEndedKeyIsNotUsedWhileTheRevocationsAreBeingChecked(t *testing.T) {
+	config := withEndedKey(t)
+	ended, err := os.ReadFile(filepath.Join(config.DataDir, "ended-keys"))
+	must(t, err)
+	slow := filepath.Join(config.DataDir, "revokers")
+	must(t, syscall.Mkfifo(slow, 0o600))
+	if used := nodetest.Start(t, config).KeyFingerprints(); used[0]+"\n" == string(ended) {
+		t.Error("it seals with that")
+	}
+	must(t, os.WriteFile(slow, nil, 0))
+}
+
 func TestAFolderThatIsMountedLateStillBringsItsRevocations(t *testing.T) {
 	config := withEndedKey(t)
 	dir := config.DataDir
