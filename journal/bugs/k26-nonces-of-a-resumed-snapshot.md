@@ -28,10 +28,18 @@ Nor does a datagram name its receiver or its time, and a stranger's first must b
 32 KiB, a hash for each datagram and a reading of the clock for each turn. After a step of the clock, the gateway proves its neighbors again, which takes a round trip. A goodbye within that time may count as silence.
 
 ## Tried in vain
-Only on paper. A new boot number after every stall of a few seconds would have neighbors ignore a starved gateway just while they wait for it. A random jump of the counter must stay under 2²³ for brief headers, so the copies would overlap days later.
+Three fixes were built. The first two ran on four real agents beside four of 0.5.0, once each:
+
+| Attempt | Result |
+|---|---|
+| Sending AES-SIV, by `scripts/build-next.sh` | The four never joined, and 33 of 99 lookups were denials |
+| [Steps of the counter, of 20 bits from the kernel](k26-random-steps.patch) | Brief headers no longer fit. One agent dropped 63 of 2,100 datagrams and the fleet warned `lossy_link`, against none of 1,179 without it. Copies would still share a nonce in about 500,000 datagrams, and one allows a forgery |
+| [Dropping what a later datagram of the same run has overtaken](k26-waterlines.patch) | The marked test of replays passes. But recordings of runs that the receiver never heard, as from before its last restart, still held up a denial for the whole minute. By reading, it also mutes a snapshot that has been resumed |
+
+The rest is on paper. A new boot number after every stall of a few seconds would have neighbors ignore a starved gateway just while they wait for it. A random jump of the counter must stay under 2²³ for brief headers, so the copies would overlap days later.
 Random steps of the counter for each datagram can have about 7 bits, for the same reason, so two copies would still share one nonce in 64.
 A longer nonce only for peers that state a newer revision leaves every datagram to a stranger, whose revision is not known.
-AES-SIV is still not sent, since fleets must go on rolling from 0.5.0, which cannot open it.
+AES-SIV is still not sent, since fleets must go on rolling from 0.5.0, which cannot open it. Fleets with certificates have no such gateway, but 0.6.0 opens it only under a higher revision.
 A hypervisor's generation id could tell a copy that it is one, but only after the resumed process may have sealed a turn, and no virtual machine was there to test it on.
 
 ## Test

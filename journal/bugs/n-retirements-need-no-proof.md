@@ -20,7 +20,13 @@ Half is done. With certificates an answer is no sighting: the origin sends the r
 
 A member could also use up an id's versions, after which that could never be retired again. Now versions have a ceiling, which is an undoing, and which rises once the keys from before a revocation are useless.
 
-A member can still write an entry outright. That was not built against, for these reasons:
+A member can still write an entry outright. No fix exists while a fleet may have a center on 0.6.0, or roll one back:
+
+1. Its operator's confirmed decision travels as an unsigned entry under the group key, and must reach every gateway.
+2. A thief with that center's files can run the same program and command, and so send the same bytes.
+3. So a gateway that refuses the thief's entry loses the operator's. Nor can it demand signatures once it has seen only newer gateways, since that center may be dark, or be rolled back later.
+
+Without 0.6.0, these would still stand in the way:
 
 - `outage --retire` works at every agent that `enroll` has made, and a thief has one. Signing alone cannot tell the two apart. A role for control centers could, but as a default it would end that.
 - An undoing behind a cut is a witness's word of what it has heard. To prove it, each gateway would have to sign the time for its neighbors every few seconds, which by arithmetic is a quarter more idle traffic.
