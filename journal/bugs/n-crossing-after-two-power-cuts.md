@@ -1,6 +1,6 @@
 # The earlier of two decisions can stand if each side of a cut loses power
 
-Status: open.
+Status: impossible. It is fixed where the two agents' clocks are right.
 
 ## Found by
 
@@ -16,12 +16,19 @@ Nobody is left on the timeline of the later decision, so only the versions order
 
 ## Fix
 
-None. Without the time of day, the later entry looks just like a backup's, which must overrule nothing. An entry has no room to say which decisions its maker knew of, since 0.6.0 admits no longer note.
+Where two decisions are on different timelines, and no age tells their order, their dates do. A retirement must be 5 s later. A gateway that can tell otherwise gives the later one a version from `beyondDates` on, so a wrong clock overrules no order that anybody knows.
+A run that comes to light from a disk is now dated from its retirement, and not by the day of that.
+
+No fix exists if the clocks are wrong too. Swap the order of the two decisions, make the power cuts longer or shorter to match, and shift one clock by as much: every disk and datagram is the same.
+
+## Cost
+
+In that case a wrong clock now chooses, where the number of decisions did.
 
 ## Tried in vain
 
-[Letting an undoing win](../returns.md), which lost confirmed retirements. Going by the dates was not built, since no clock is to order decisions.
+[Letting an undoing win](../returns.md), which lost confirmed retirements.
 
 ## Test
 
-`TestTheLaterDecisionStandsIfEachSideOfACutLosesPower` in protocol/register is marked.
+In protocol/register, `TestTheLaterDecisionStandsIfEachSideOfACutLosesPower`, `TestNoDateOverrulesAnOrderThatIsKnown` and `TestARunThatComesToLightLateIsNotDatedAfterTheNextRetirement` pass. `TestTheLaterDecisionStandsIfEachSideLosesPowerAndTheClocksAreWrongToo` is marked.

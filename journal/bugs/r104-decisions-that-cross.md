@@ -1,6 +1,6 @@
 # Of two decisions that crossed, the earlier stood, or neither
 
-Status: fixed. [Two power cuts](n-crossing-after-two-power-cuts.md) still lose the order.
+Status: fixed. [Two power cuts](n-crossing-after-two-power-cuts.md) leave only the clocks to tell the order.
 
 ## Found by
 

@@ -8,7 +8,7 @@ import (
 // Copies merge by their versions, as in every release. But of two decisions that have crossed, the higher may be the earlier.
 // Whoever has both in hand, and can tell so, gives the later one a version above the other's. It keeps its note, and so its time.
 //
-// Moments and ages tell that, and no time of day does. Only a decision under release 0.5.0 has nothing but a date.
+// Moments and ages tell that. Dates count only where nothing else is left: under release 0.5.0, and once power cuts have ended the timelines.
 
 // beyondDates begins the versions of decisions that follow one with a later date. A clock was wrong then, so no date overrules them.
 const beyondDates = 0xf800_0000
@@ -63,12 +63,32 @@ func (r *Retirements) isLater(lower, higher item) bool {
 			return date > DateOf(higher.Entry)
 		}
 	}
-	made, known := momentOf(lower.Entry)
-	if other, both := momentOf(higher.Entry); known && both && made.Timeline == other.Timeline {
-		return made.surelyAfter(other) || made.Seconds > other.Seconds && IsRetired(higher.Version)
+	return r.isSurelyLater(lower, higher) || !r.isSurelyLater(higher, lower) && isLaterByDate(lower.Entry, higher.Entry)
+}
+
+// isLaterByDate is the last resort for decisions on two timelines. Whoever knows better gives the other a version that no date overrules.
+func isLaterByDate(lower, higher Entry) bool {
+	lead := DateOf(lower) - DateOf(higher)
+	if IsRetired(lower.Version) {
+		lead -= timelineMargin.Milliseconds()
+	}
+	return onTwoTimelines(lower, higher) && higher.Version < beyondDates && DateOf(higher) != 0 && lead > 0
+}
+
+func onTwoTimelines(a, b Entry) bool {
+	first, known := momentOf(a)
+	second, both := momentOf(b)
+	return known && both && first.Timeline != second.Timeline
+}
+
+// isSurelyLater goes by moments and ages.
+func (r *Retirements) isSurelyLater(one, rival item) bool {
+	made, known := momentOf(one.Entry)
+	if other, both := momentOf(rival.Entry); known && both && made.Timeline == other.Timeline {
+		return made.surelyAfter(other) || made.Seconds > other.Seconds && IsRetired(rival.Version)
 	}
 	at, known := r.timeOf(made)
-	return known && r.tickAt(at-timelineMargin) > higher.madeBy
+	return known && r.tickAt(at-timelineMargin) > rival.madeBy
 }
 
 // latestDate is one by which an entry was made, going by its age.
@@ -98,7 +118,11 @@ func (r *Retirements) reinstate(rivals []item) {
 	r.spread(r.merge(func(yield func(Entry, tick) bool) {
 		for _, lower := range rivals {
 			held := r.table.item(lower.Key)
-			if e := above(held.Entry, lower.Entry); r.isLater(lower, held) && r.config.Admits(e) && !yield(e, lower.madeBy) {
+			e := above(held.Entry, lower.Entry)
+			if onTwoTimelines(held.Entry, e) {
+				e = Following(held.Entry, e)
+			}
+			if r.isLater(lower, held) && r.config.Admits(e) && !yield(e, lower.madeBy) {
 				return
 			}
 		}

@@ -101,26 +101,89 @@ func TestAnUndoingWithNoDateOverrulesOnlyARetirementThatIsNewToTheFleet(t *testi
 	})
 }
 
+// crossPowerCuts has the side that decides last make one decision fewer. It reports whether the last one stands.
+func (f fleet) crossPowerCuts(first int, clock func() int64) bool {
+	decide := func(at *sim.Node, times int) {
+		for range times {
+			at.WriteRetirements(register.Retirement(firstAbsent, register.Reversed(at.Retirements().Get(firstAbsent).Version), clock()))
+		}
+	}
+	f.addCenter()
+	parts := f.cutOff(*gateways / 2)
+	f.blackOut(parts.near)
+	f.RunFor(healsWithin)
+	decide(parts.near[0], first)
+	f.RunFor(healsWithin)
+	decide(parts.far[0], first-1)
+	last := parts.far[0].Retirements().Get(firstAbsent)
+	f.blackOut(parts.far)
+	parts.heal()
+	f.RunFor(4 * healsWithin)
+	f.mustAgree("after the heal", 0)
+	return parts.near[0].Retirements().Get(firstAbsent).Note == last.Note
+}
+
 func TestTheLaterDecisionStandsIfEachSideOfACutLosesPower(t *testing.T) {
+	t.Parallel()
+	for name, first := range map[string]int{"a_retirement": 2, "an_undoing": 3} {
+		t.Run(name, func(t *testing.T) {
+			eachFleet(t, func(f fleet) {
+				if !f.crossPowerCuts(first, func() int64 { return date + f.Now().Milliseconds() }) {
+					t.Error("the earlier stands")
+				}
+			})
+		})
+	}
+}
+
+func TestTheLaterDecisionStandsIfEachSideLosesPowerAndTheClocksAreWrongToo(t *testing.T) {
 	eachFleet(t, func(f fleet) {
-		f.addCenter()
-		parts := f.cutOff(*gateways / 2)
-		f.blackOut(parts.near)
-		f.RunFor(healsWithin)
-		for range 3 {
-			reverse(parts.near[0], firstAbsent)
-		}
-		f.RunFor(healsWithin)
-		for range 2 {
-			reverse(parts.far[0], firstAbsent)
-		}
-		f.blackOut(parts.far)
-		parts.heal()
-		f.RunFor(4 * healsWithin)
 		var shown error
-		if f.mustAgree("after the heal", 0); register.IsRetired(parts.near[0].Retirements().Get(firstAbsent).Version) {
+		if !f.crossPowerCuts(3, func() int64 { return date }) {
 			shown = errors.New("the earlier retirement stands")
 		}
 		knownbug.Sometimes(t, "n-crossing-after-two-power-cuts", shown)
+	})
+}
+
+// The first side's clock is a day ahead. The other, which has lost power only before it decided, can tell.
+func TestNoDateOverrulesAnOrderThatIsKnown(t *testing.T) {
+	t.Parallel()
+	for name, versions := range map[string][2]uint64{"the_higher": {2, 3}, "the_lower": {3, 2}} {
+		t.Run(name, func(t *testing.T) {
+			eachFleet(t, func(f fleet) {
+				f.addCenter()
+				parts, none := f.cutOff(*gateways/2), register.Reversed(0)-1
+				parts.far[0].WriteRetirements(register.Retirement(firstAbsent, none+versions[0], date+24*time.Hour.Milliseconds()))
+				f.blackOut(parts.near)
+				f.RunFor(healsWithin)
+				parts.near[0].WriteRetirements(register.Retirement(firstAbsent, none+versions[1], date))
+				parts.mustEndRetired(firstAbsent, register.IsRetired(versions[1]))
+			})
+		})
+	}
+}
+
+func TestARunThatComesToLightLateIsNotDatedAfterTheNextRetirement(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		decide := func(at *sim.Node, id skipplus.ID) {
+			at.WriteRetirements(register.Retirement(id, register.Reversed(at.Retirements().Get(id).Version), date+f.Now().Milliseconds()))
+		}
+		f.addCenter()
+		gone, parts := f.Nodes()[0], f.cutOff(5)
+		decide(parts.near[0], gone.ID())
+		old := parts.near[0].Retirements()
+		f.RunFor(healsWithin)
+		gone.PowerCut()
+		f.blackOut(f.Up())
+		f.RunFor(healsWithin)
+		decide(parts.near[0], gone.ID())
+		decide(parts.near[0], gone.ID())
+		f.RunFor(healsWithin)
+		for _, n := range f.Up() {
+			n.SetDate(date + f.Now().Milliseconds())
+		}
+		parts.far[1].WriteRetirements(old.Get(gone.ID())) // as from a spare's disk
+		parts.mustEndRetired(gone.ID(), true)
 	})
 }

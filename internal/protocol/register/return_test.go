@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 // cut is a fleet in two parts. Gateways of the far part are retired in the near one.
@@ -168,4 +169,19 @@ func TestARetirementOutlastsEveryEarlierRun(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { eachFleet(t, func(f fleet) { play(f, f.Nodes()[2]) }) })
 	}
+}
+
+func TestAnEchoThatAQueueHasDelayedUndoesNoRetirement(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.addCenter()
+		for i := range 8 {
+			gone := f.Nodes()[10*i]
+			f.Degrade([]*sim.Node{gone}, link.Profile{DelayMs: 1400})
+			f.RunFor(1500*time.Millisecond + time.Duration(i)*200*time.Millisecond)
+			gone.PowerCut()
+			retired := reverse(f.Nodes()[10*i+1], gone.ID())
+			f.RunFor(2 * spreadsWithin)
+			f.mustAgree("after its last echoes", 0, retired...)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package register
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -52,6 +53,8 @@ type sighting struct {
 	at tick
 	// check tells it from junk, which would undo a retirement for good.
 	check uint16
+	// askedAt has the low bits of the tick at which it was last challenged. Junk there only dates an echo early.
+	askedAt uint16
 }
 
 func (s sighting) hash() uint16 {
@@ -174,17 +177,37 @@ func (r *Retirements) Synced(n *overlay.Neighbor) {
 	}
 	// A moment needs no allowance for a queue, as it is compared with a margin.
 	since, likely := r.Self.Now-r.Self.Lag-safety.LongestRoundTrip, r.Self.Now-r.Self.Lag-n.RoundTrip()
+	s := r.sightingOf(n.ID)
 	if n.EchoedAt() == r.Self.Now && n.RoundTrip() > 0 {
-		since = likely
+		since = min(likely, r.askedAt(s))
 	}
 	r.Sighted(since, n.Pointer)
-	s := r.sightingOf(n.ID)
 	if at, seen := r.tickAt(since), (Sighting{n.ID, r.timeline.momentOf(likely)}); s == nil {
 		s = r.addSighting(sighting{Sighting: seen, at: at})
 	} else if at > s.at || s.check != s.hash() {
 		s.Sighting, s.at = seen, at
 	}
 	s.check = s.hash()
+}
+
+// noteChallenge goes with each Sync to a neighbor.
+func (r *Retirements) noteChallenge(n *overlay.Neighbor) {
+	if !n.Probing() {
+		return
+	}
+	if s := r.sightingOf(n.ID); s != nil {
+		s.askedAt = uint16(r.tickAt(n.Challenge().FirstAt))
+	}
+}
+
+// askedAt returns when an echo was asked for, or the present if that is not known. A queue may have held it for far longer than the usual round trip.
+func (r *Retirements) askedAt(s *sighting) base.Time {
+	if now := r.tickAt(r.Self.Now); s != nil {
+		if at := r.timeAt(now - tick(uint16(now)-s.askedAt)); r.Self.Now-at <= 2*safety.LongestRoundTrip {
+			return at
+		}
+	}
+	return r.Self.Now
 }
 
 func (r *Retirements) sightingOf(id skipplus.ID) *sighting {
@@ -240,6 +263,8 @@ func (r *Retirements) holdAgainst(s sighting, heard wire.AgedEntry) {
 	date := r.dateAt(r.Self.Now)
 	if s.at > -maxTicks {
 		date = r.dateAt(r.timeAt(s.at))
+	} else if made, known := momentOf(held.Entry); known && s.surelyAfter(made) {
+		date = DateOf(held.Entry) + int64(s.Seconds-made.Seconds)*time.Second.Milliseconds()
 	}
 	r.undo(held.Entry, s.Moment, date)
 }
