@@ -1,6 +1,6 @@
 # An upgrade lost a retirement, or brought an ended one back
 
-Status: fixed. [One form is left](n-rests-that-have-no-test.md). Where release 0.5.0 left no date, the gateway is dark, with a notice.
+Status: fixed. Where release 0.5.0 left no date, the gateway is dark, with a notice.
 
 ## Found by
 
@@ -23,8 +23,8 @@ A decision that knowingly follows one with a later date takes a version from `be
 ## Cost
 
 A retirement is set aside if another center undid its own under 0.5.0, and was upgraded only after it. No fix exists for that. Let B retire at 0 s, and A at 10 s. B's file is the same whether it undoes at 5 s or at 20 s, since the undoing gets the rank of 2 s in both.
-If that center crashed, was cut off or watched nothing, its file's own time counts. A copy that does not keep that, in an empty folder, can set a later retirement aside.
-An undoing that is made while the center hears nobody, from then until its upgrade, is dated too early.
+The file's own time counts, unless `outage.begun` shows that the folder was copied without its times. In such a copy it still counts if that center was cut off or watched nothing, and can then set a later retirement aside.
+Otherwise the last date that is noted must do. That is too early for a center that heard nobody from its undoing until the copy, whose bytes are those of one that stopped when it was isolated.
 What 0.6.0 has already merged wrongly stays so. A retirement is also set aside if 0.5.0 made it on a restored file that is older than the undoing in the same folder.
 
 ## Tried in vain
@@ -33,4 +33,4 @@ Going by the dates for a backup's retirements too. With wrong clocks, 9 of 2,003
 
 ## Test
 
-`TestTheLaterOfDecisionsAndRunsStandsAndEachOutageIsListedOnceOrLiesInAGap` in runtime/store, and `make rollback`.
+`TestTheLaterOfDecisionsAndRunsStandsAndEachOutageIsListedOnceOrLiesInAGap` and `TestAnUndoingAtAnIsolatedCenterIsDatedByItsFileUnlessThatWasCopied` in runtime/store, and `make rollback`.

@@ -50,13 +50,13 @@ func (r *loader) inherit(known register.Table, source Source, standing bool) (en
 	return entries
 }
 
-// writtenBy returns a date that no undoing in the file is later than. One adds no date, so the last that is noted serves only if a clean stop has ended a watch.
-// Otherwise the file's own time must, though copying may have changed that.
+// writtenBy returns a date that no undoing in the file is later than. One adds no date, so that is the file's own time.
+// Where copying has changed that, the last date that is noted serves, if a watch has kept that up.
 func (r *loader) writtenBy(noted int64, source Source, standing bool) int64 {
 	watched := standing || len(r.ledger.rangesWhere(func(s *span) bool { return s.keptUntil != 0 })) > 0
 	modified := max(noted, min(source.Modified.UnixMilli(), r.ledger.clock.unixMilli(r.now)))
 	switch {
-	case !watched || r.ledger.cutAt != 0:
+	case !watched || r.ledger.cutAt != 0, !source.Begun.IsZero() && source.Begun.UnixMilli() <= noted:
 		return modified
 	case source.Crashed:
 		return min(modified, noted+maxRangePause.Milliseconds())

@@ -69,8 +69,8 @@ func (l *Ledger) SetNetwork(tag uint32) {
 // Source is a stored record, and what lay beside it.
 type Source struct {
 	Content io.Reader
-	// Modified, unless it is zero, is the time of day at which that was last written.
-	Modified time.Time
+	// Modified, unless it is zero, is the time of day at which that was last written, and Begun that at which its folder first had one. Copying may have moved both.
+	Modified, Begun time.Time
 	// Crashed: release 0.5.0 has left what it removes at a clean stop.
 	Crashed bool
 	// Network, unless it is zero, stands in for a tag that the content lacks.

@@ -139,3 +139,23 @@ func TestCopyingTheFileOfACleanStopMakesNoUndoingLater(t *testing.T) {
 		t.Errorf("it has the dates %v", dates)
 	}
 }
+
+// An agent of release 0.5.0 that hears nobody notes no time, so only the file's own says until when it may have undone a retirement.
+func TestAnUndoingAtAnIsolatedCenterIsDatedByItsFileUnlessThatWasCopied(t *testing.T) {
+	const undone = 0x0103000000000600
+	noted := time.UnixMilli(1799416491227)
+	written := noted.Add(time.Hour)
+	for begun, wantLate := range map[time.Time]bool{noted.Add(-time.Minute): true, written: false} {
+		dir := t.TempDir()
+		copyFiles(t, "testdata/006bf82/data", dir)
+		must(t, os.Chtimes(filepath.Join(dir, outageName), written, written))
+		must(t, os.Chtimes(filepath.Join(dir, begunOutageName), begun, begun))
+		l := ledger.New()
+		l.Chronicle(everyID)
+		must(t, openFolder(t, dir).Outage("fernmoor", l).Load(written.Add(time.Minute)))
+		table, _ := register.Table{}.With(slices.Values(l.Decisions()))
+		if date := register.DateOf(table.Get(undone)); date < noted.UnixMilli() || date >= written.UnixMilli() != wantLate {
+			t.Errorf("in a folder that began at %v, it is dated %v", begun, time.UnixMilli(date))
+		}
+	}
+}

@@ -120,6 +120,9 @@ func (o *Outage) readCurrent(now time.Time, arriving bool) error {
 	source := ledger.Source{Network: o.folder.rosterNetwork(), Arriving: arriving}
 	source.Restored = o.upgraded || len(o.folder.namesWith(clearedName)) > 0
 	source.Cleared = func() register.Table { return o.readCleared().Table() }
+	if begun, err := os.Stat(o.path(begunOutageName)); err == nil {
+		source.Begun = begun.ModTime()
+	}
 	if sealed, err := os.Open(o.path(o.folder.lastSealed(outageName))); err == nil {
 		defer sealed.Close()
 		source.Sealed = sealed
