@@ -1,6 +1,6 @@
 # A retired gateway stays retired if no disk has its last run
 
-Status: open.
+Status: impossible. It is narrowed for witnesses that know they are cut off.
 
 ## Found by
 
@@ -18,8 +18,15 @@ Sightings are saved after a change of neighbors, and not while all is steady.
 
 ## Fix
 
-None. The far side's disks are the same whether its power failed just before the retirement or long after, and no clock of theirs says for how long it was off.
-Saving every few seconds would narrow that and wear out the flash, but would not close it. It was not built. [A center that saw the run](r108-run-behind-a-cut.md), and stays on, now ends the retirement.
+A gateway that is cut off, and has a neighbor, now saves its sightings every 12 s. From the cut's ninth minute that grows to a fortieth of its length, and at most 15 minutes. So there a run is lost only if it ends within that pause and 5 s of the retirement.
+[A center that saw the run](r108-run-behind-a-cut.md), and stays on, ends the retirement too.
+
+No whole fix exists. The far side's disks are the same whether its power failed just before the retirement or at any time up to its next save, and no clock of theirs says for how long it was off.
+The large side of a cut cannot tell that from an outage, so it would have to save so at all times: 7,200 writes a day on every gateway's flash.
+
+## Cost
+
+About 270 saves in a cut of a day.
 
 ## Tried in vain
 
@@ -27,4 +34,4 @@ Saving every few seconds would narrow that and wear out the flash, but would not
 
 ## Test
 
-`TestARunThatNoWitnessHasSavedOutlastsTheirPowerCut` in protocol/register is marked.
+`TestARunThatNoWitnessHasSavedOutlastsTheirPowerCut` in protocol/register is marked. `TestSightingsAreSavedAgainAndAgainDuringACut` in runtime/node passes.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"hash/crc32"
 	"os"
 	"sync"
@@ -14,11 +15,17 @@ import (
 // A gateway has dozens of witnesses, so one of them still saves soon. Behind a cut it may have only a few.
 const firstSightingPause, cutOffSightingPause, lastSightingPause = 3 * time.Second, 12 * time.Second, 15 * time.Minute
 
+// With no change, the pause grows with the length of a cut, so that one of a day takes about 300 saves.
+const cutPerPause = 40
+
 // sightings is under the node's mutex.
 type sightings struct {
 	// due: a look is planned. The next save comes pause after savedAt.
 	due            bool
 	savedAt, pause time.Duration
+	// cutAt is when the first save of the present cut was made, or zero. again is nil until there has been one.
+	cutAt time.Duration
+	again *time.Timer
 }
 
 // machineClock counts a container's other offset as another boot. The timeline would otherwise leap, for the whole fleet.
@@ -44,6 +51,7 @@ func (n *Node) tendSightings() {
 	n.turn(func() {
 		if d.sightings.due = false; !n.paused && !n.Recalling() && d.sightings.maySave(n.now, n.core.CutOff()) {
 			witnessed = n.core.Witnessed()
+			n.planSightingsInACut()
 		} else {
 			n.noticeSighting()
 		}
@@ -51,6 +59,21 @@ func (n *Node) tendSightings() {
 	if witnessed.Timeline != 0 && d.write(func(*store.Folder) error { return d.saveSightings(witnessed) }) != nil {
 		n.turn(n.noticeSighting)
 	}
+}
+
+// planSightingsInACut has them saved again with no change. The other side may retire a neighbor that runs, and all here may then lose power.
+func (n *Node) planSightingsInACut() {
+	s := &n.disk.sightings
+	if s.again != nil {
+		s.again.Stop()
+	}
+	if !n.core.CutOff() || n.seen.stable == 0 {
+		s.cutAt = 0
+		return
+	}
+	s.cutAt = cmp.Or(s.cutAt, n.now)
+	pause := min(max((n.now-s.cutAt)/cutPerPause, cutOffSightingPause), lastSightingPause)
+	s.again = time.AfterFunc(pause-firstSightingPause, func() { n.turn(n.noticeSighting) })
 }
 
 func (s *sightings) maySave(now time.Duration, cutOff bool) bool {

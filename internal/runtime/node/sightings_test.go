@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
 func TestTheTimelineOutlastsAKilledProcess(t *testing.T) {
@@ -44,4 +47,29 @@ func TestEndlessSightingsSpareTheFlashUnlessCutOff(t *testing.T) {
 			t.Errorf("cut off: %v: %d saves an hour, want %d, and then two soon after a calm", cutOff, inTheSecondHour, want)
 		}
 	}
+}
+
+// A neighbor may be retired beyond the cut at any time, and then lose power together with this witness.
+func TestSightingsAreSavedAgainAndAgainDuringACut(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	start := func(config Config) *Node {
+		config.Keys, config.Listen, config.ExpectGateways = []wire.Key{sha256.Sum256([]byte(dir))}, "127.0.0.1:0", 10
+		n, err := Start(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = n.Kill() })
+		return n
+	}
+	n := start(Config{ID: 1, DataDir: dir, Picture: []skipplus.Range{skipplus.WholeLine}})
+	start(Config{ID: 2, Seeds: []string{n.Address().String()}})
+	await(t, "a sighting from long after the last change is saved", func() (saved bool) {
+		_ = n.disk.write(func(f *store.Folder) error {
+			seen := f.LoadSightings(machineClock()).Sightings
+			saved = len(seen) > 0 && time.Duration(seen[0].Seconds)*time.Second > cutOffSightingPause
+			return nil
+		})
+		return saved
+	})
 }
