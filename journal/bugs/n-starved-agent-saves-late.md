@@ -1,6 +1,6 @@
 # An agent that is short of CPU saves the fleet's size and new neighbors late
 
-Status: open.
+Status: fixed.
 
 ## Found by
 A model that checked the manual against the code.
@@ -12,7 +12,7 @@ By reading. The manual promises that the fleet's size is saved within a second, 
 `putOffSave` leaves a starved processor to the protocol, whatever the save holds.
 
 ## Fix
-None. Exempting these saves is a small change, but in a mass rejoin every gateway has one, on the cores that are fullest. There was no time to measure that.
+A save that has a new size or neighbor is not put off for that. Starved gateways of one process still save one at a time.
 
 ## Cost
 None.
@@ -21,4 +21,4 @@ None.
 Nothing.
 
 ## Test
-`TestAStarvedNodeSavesANewFleetSizeWithinASecond` in runtime/node is marked.
+`TestAStarvedNodePutsOffNoSaveOfANewSizeOrNeighbor` in runtime/node.

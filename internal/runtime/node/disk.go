@@ -70,6 +70,8 @@ type disk struct {
 	planned bool
 	pause   time.Duration
 	putOff  int
+	// pressing: the planned save has a new size or neighbor, which no other disk may have.
+	pressing bool
 	// retryPause is zero unless the last planned save failed.
 	retryPause  time.Duration
 	rateNoticed bool
@@ -147,6 +149,7 @@ func (n *Node) noticeFleet() {
 		return
 	}
 	d.fleet.Store(new(fleet))
+	d.pressing = true
 	n.saveSoon()
 }
 
@@ -197,8 +200,8 @@ func (n *Node) saveAsPlanned() {
 // putOffSave leaves a starved processor, or the last of the power, to the protocol for a while, and reports whether it did.
 func (n *Node) putOffSave() bool {
 	d := n.disk
-	if d.putOff++; !n.starved() && n.afterGoodbyes == nil || d.putOff > maxPutOffs {
-		d.putOff = 0
+	if d.putOff++; (d.pressing || !n.starved()) && n.afterGoodbyes == nil || d.putOff > maxPutOffs {
+		d.putOff, d.pressing = 0, false
 		return false
 	}
 	d.timer.Reset(firstSavePause + rand.N(2*firstSavePause))

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -88,14 +86,25 @@ func TestARosterThatHasOnlyAgedIsSavedDailyAndAtAStop(t *testing.T) {
 	}
 }
 
-func TestAStarvedNodeSavesANewFleetSizeWithinASecond(t *testing.T) {
-	n := &Node{disk: &disk{timer: time.NewTimer(time.Hour)}}
-	defer n.disk.timer.Stop()
-	n.disk.fleet.Store(&gateway.FleetMemory{Size: 50})
-	n.lag.until = time.Hour
-	var shown error
-	if n.putOffSave() {
-		shown = errors.New("the save was put off by a second or more")
+func TestAStarvedNodePutsOffNoSaveOfANewSizeOrNeighbor(t *testing.T) {
+	for name, news := range map[string]func(*Node){
+		"size": func(n *Node) {
+			n.disk.fleet.Store(&gateway.FleetMemory{Size: 50})
+			n.noticeFleet()
+		},
+		"neighbor": func(n *Node) {
+			n.disk.newcomers = newcomers{}
+			n.noticeNeighbor(n.id)
+		},
+	} {
+		dir := t.TempDir()
+		_ = os.WriteFile(filepath.Join(dir, "fleet"), []byte("fernmoor fleet 1 60 0\n"), 0o600)
+		n := startWithOneDark(t, dir)
+		n.turn(func() {
+			n.lag.until, n.disk.pressing = n.now+time.Hour, false
+			if news(n); n.putOffSave() {
+				t.Errorf("the save of a new %s was put off", name)
+			}
+		})
 	}
-	knownbug.Always(t, "n-starved-agent-saves-late", shown)
 }

@@ -47,7 +47,7 @@ func (n *Node) saveNewcomers() {
 	if c.due = c.due || len(c.unlisted) < before; !c.due || c.resting {
 		return
 	}
-	c.resting, c.due = true, false
+	c.resting, c.due, n.disk.pressing = true, false, true
 	n.saveSoon()
 	time.AfterFunc(newcomerPause, func() {
 		n.turn(func() {
