@@ -20,14 +20,14 @@ A model testing that fix on real agents.
 5. The record took in what the watch saw during the doubt.
 
 ## Fix
-1. A gateway in doubt says so in each Standing. No list is complete while its gateway or a neighbor is in doubt. With `expect_gateways`, silent seeds no longer prolong that.
+1. A gateway in doubt says so in each Standing. No list is complete while its gateway or a neighbor is in doubt. For a gateway that remembers its fleet, that takes half of its neighbors. With `expect_gateways`, silent seeds no longer prolong that.
 2. It saves as any other does, with the roster in `interim-roster`.
 3. They are also taken back by the keys that the referees name.
 4. A fleet of under half the folder's size is not taken for its own.
 5. Those gateways are dropped before the files are set aside.
 
 ## Cost
-The last flag of a Standing. A center that is a spare's neighbor has no complete list for the seconds of its hearing.
+The last flag of a Standing. A center with an empty disk beside a spare has no complete list during that one's hearing.
 Ranges do not name the earlier dead during the doubt. A center that runs 0.6.0, or whose neighbors all have empty disks, does not hear of it.
 
 ## Tried in vain

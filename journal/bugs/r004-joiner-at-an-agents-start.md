@@ -1,6 +1,6 @@
 # A gateway that joins as an agent begins to watch can be listed as dark
 
-Status: open. It is fixed for an agent that has been watching for 30 s.
+Status: open. It is fixed for an agent that has been watching for 30 s, and for a join that shows within 5 s.
 
 ## Found by
 
@@ -16,11 +16,11 @@ A roster does not say when it learned an id.
 
 ## Fix
 
-A complete list is compared with the trusted roster of 30 s before, and not of one tick before. Later ids are waited for. An agent that has just begun has no such roster.
+A complete list is compared with the trusted roster of 30 s before, and not of one tick before. Later ids are waited for. An agent that has just begun has no such roster. If its own has grown in the last 5 s, it waits until those have passed.
 
 ## Cost
 
-After a break in the watching, a new id keeps the list incomplete for up to 30 s.
+After a break in the watching, a new id keeps the list incomplete for up to 30 s. After a start with an empty disk, the first list of a range with a dark gateway takes up to 5 s longer.
 
 ## Tried in vain
 
@@ -28,4 +28,4 @@ Not built: waiting 30 s for every id of the first roster. The first `fernmoor ou
 
 ## Test
 
-`TestOneThatTakesSecondsToJoinIsNotDark` in runtime/ledger passes. `TestOneThatJoinsAsTheAgentStartsIsNotDark` is marked.
+`TestOneThatTakesSecondsToJoinIsNotDark` and `TestOneThatJoinsAsTheAgentStartsIsNotDark` in runtime/ledger pass. `TestOneThatJoinsSlowlyAsTheAgentStartsIsNotDark` is marked.

@@ -23,4 +23,5 @@ func (g *Gateway) AdoptRoster(now base.Time, stored Roster) {
 }
 
 // FolderWithheld reports whether this gateway or a neighbor has ids and retirements on its disk that may yet turn out to be the fleet's.
-func (g *Gateway) FolderWithheld() bool { return g.roster.Withheld() }
+// If it remembers its fleet, that takes half of the neighbors.
+func (g *Gateway) FolderWithheld(remembers bool) bool { return g.roster.Withheld(remembers) }

@@ -33,8 +33,8 @@ type Ledger struct {
 	// newcomers are in id order.
 	newcomers []newcomer
 	// rosters are those of the ticks up to rosterTickAt, the oldest first.
-	rosters      []notedRoster
-	rosterTickAt instant
+	rosters                    []notedRoster
+	rosterTickAt, rosterGrewAt instant
 	// serial orders the changes and the openings of watches. Epoch differs once members have been dropped or dates have moved.
 	serial uint64
 	epoch  uint32

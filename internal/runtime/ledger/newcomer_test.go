@@ -44,12 +44,28 @@ func TestOneThatTakesSecondsToJoinIsNotDark(t *testing.T) {
 	}
 }
 
-func TestOneThatJoinsAsTheAgentStartsIsNotDark(t *testing.T) {
+// darkOnceJoinHasTaken has the agent's first list end just as the roster has gained an id.
+func darkOnceJoinHasTaken(t *testing.T, seconds int) string {
 	b := newBench(t, 1)
+	b.SetRosterGrown(b.now)
 	b.search(1, 2)
+	b.run(seconds)
+	if b.Await(listing(1, 2), true, b.now); b.trust().Complete() != (b.dark() != "") {
+		t.Errorf("after %d s, got %q, with %+v", seconds, b.dark(), b.trust())
+	}
+	return b.dark()
+}
+
+func TestOneThatJoinsAsTheAgentStartsIsNotDark(t *testing.T) {
+	if dark := darkOnceJoinHasTaken(t, 4); dark != "" {
+		t.Errorf("got %q", dark)
+	}
+}
+
+func TestOneThatJoinsSlowlyAsTheAgentStartsIsNotDark(t *testing.T) {
 	var shown error
-	if dark := b.dark(); dark == "2 before 0" {
-		shown = errors.New("an id of the first roster is dark at once, though it may be joining")
+	if dark := darkOnceJoinHasTaken(t, 20); dark == "2 before 20" {
+		shown = errors.New("an id of the first roster is dark, though it may still be joining")
 	} else if dark != "" {
 		t.Errorf("got %q", dark)
 	}

@@ -11,13 +11,17 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// joinShowsWithin is how soon after a roster a watch mostly sees a new gateway. A first list waits no longer for the ids that it began with.
+const joinShowsWithin = 5 * time.Second
+
 // Roster yields, in order, the ids of a range that the fleet expects.
 type Roster func(skipplus.Range) iter.Seq[skipplus.ID]
 
 // newcomer is an id that the roster has learned since its range was searched, and that no watch has seen.
 type newcomer struct {
-	id        skipplus.ID
-	learnedAt instant
+	id skipplus.ID
+	// dueAt is when it counts as dark.
+	dueAt instant
 }
 
 // notedRoster is the roster as it was at a tick.
@@ -55,14 +59,29 @@ func (w *Watch) Search(roster Roster, t time.Time) {
 			s.searched, due = true, append(due, r)
 		}
 	}
-	if len(l.rosters) == 0 || now.since(l.rosterTickAt) >= minPause {
-		l.expect(l.unseen(roster, unionOf(due), now), now)
-		return
+	earlier, knownAt := roster, l.rosterGrewAt
+	if len(l.rosters) > 0 && now.since(l.rosterTickAt) < minPause {
+		earlier, knownAt = l.rosters[0].roster, min(knownAt, l.rosters[0].at)
 	}
-	l.expect(l.unseen(l.rosters[0].roster, unionOf(due), now), now)
+	missing := l.unseen(earlier, unionOf(due), now)
+	if now.since(knownAt) >= joinShowsWithin || len(l.inventory) > 0 {
+		l.expect(missing, now)
+	}
 	if len(l.unseen(roster, unionOf(due), now)) > 0 {
 		l.await(roster, true, now)
 	}
+	for _, id := range missing {
+		if i, found := l.searchNewcomers(id); found {
+			l.newcomers[i].dueAt = min(l.newcomers[i].dueAt, knownAt.add(joinShowsWithin))
+		}
+	}
+}
+
+// SetRosterGrown says when the roster last gained an id.
+func (l *Ledger) SetRosterGrown(t time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.rosterGrewAt = instantOf(t)
 }
 
 // Await takes in a roster that has changed, or any while the ledger is [Ledger.Awaiting]. An id that no watch has seen may have
@@ -77,11 +96,11 @@ func (l *Ledger) await(roster Roster, trusted bool, now instant) {
 	var waiting []newcomer
 	var overdue []skipplus.ID
 	for _, id := range l.unseen(roster, l.rangesWhere(func(s *span) bool { return s.searched }), now) {
-		n := newcomer{id, now}
+		n := newcomer{id, now.add(NoticeWithin)}
 		if i, found := l.searchNewcomers(id); found {
 			n = l.newcomers[i]
 		}
-		if trusted && now.since(n.learnedAt) >= NoticeWithin || register.IsRetired(l.register.Get(id).Version) {
+		if trusted && now >= n.dueAt || register.IsRetired(l.register.Get(id).Version) {
 			overdue = append(overdue, id)
 		} else {
 			waiting = append(waiting, n)

@@ -57,7 +57,7 @@ func (n *Node) beginCanvass(c *canvass) {
 
 // retirementsLag reports whether the register has been known to lack something for longer than news takes, or a folder in doubt may have more.
 func (n *Node) retirementsLag() bool {
-	if n.core.FolderWithheld() {
+	if n.core.FolderWithheld(n.remembers) {
 		n.memory.levelAt = base.LongAgo
 	} else if !n.core.RetirementsFetching() {
 		n.memory.levelAt = n.now

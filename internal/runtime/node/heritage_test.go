@@ -82,10 +82,16 @@ func mustShow(t *testing.T, nodes []*node.Node, dark, retired []fernmoor.ID) {
 	}
 }
 
-var oldKey, newKey = wire.Key{1}, wire.Key{2}
+// keyOf returns one of a test's own keys. With a shared one, tests that reuse one another's ports would merge.
+func keyOf(t *testing.T, number byte) wire.Key {
+	key := nodetest.Key(t)
+	key[0] += number
+	return key
+}
 
 func TestSparesFromABenchWithAnotherKeyBringNothingOfIt(t *testing.T) {
 	t.Parallel()
+	oldKey, newKey := keyOf(t, 1), keyOf(t, 2)
 	// The bench retires the id of the fleet's dark gateway.
 	bench, fleet := startKeyedFleet(t, oldKey, 1, 5), startKeyedFleet(t, newKey, 5, 6)
 	dark, retired := bench.loseTwo()
@@ -120,6 +126,7 @@ func TestSparesFromABenchWithAnotherKeyBringNothingOfIt(t *testing.T) {
 
 func TestAFleetThatIsGivenANewKeyAtOnceKeepsItsRecord(t *testing.T) {
 	t.Parallel()
+	oldKey, newKey := keyOf(t, 1), keyOf(t, 2)
 	f := startKeyedFleet(t, oldKey, 1, 5)
 	dark, retired := f.loseTwo()
 	f.stop(0, 1, 2)
@@ -133,6 +140,7 @@ func TestAFleetThatIsGivenANewKeyAtOnceKeepsItsRecord(t *testing.T) {
 // Its folder lists nobody of the fleet, as a bench's would. Only the old key shows that it belongs.
 func TestASiteThatWasOffThroughARotationBringsItsRecord(t *testing.T) {
 	t.Parallel()
+	oldKey, newKey := keyOf(t, 1), keyOf(t, 2)
 	site, fleet := startKeyedFleet(t, oldKey, 1, 5), startKeyedFleet(t, oldKey, 0x10, 5)
 	dark, retired := site.loseTwo()
 	site.stop(0, 1, 2)
@@ -159,6 +167,7 @@ const silentSeed = "127.0.0.1:9"
 
 func TestAFleetInDoubtHidesNoDarkGatewayAndForgetsNoNewcomer(t *testing.T) {
 	t.Parallel()
+	oldKey, newKey := keyOf(t, 1), keyOf(t, 2)
 	f := startKeyedFleet(t, oldKey, 1, 6)
 	dark, retired := f.loseTwo()
 	restart := func(seeds ...string) {
@@ -185,7 +194,8 @@ func TestAFleetInDoubtHidesNoDarkGatewayAndForgetsNoNewcomer(t *testing.T) {
 
 func TestACenterThatWasOnABenchThroughARotationTakesItsRecordBack(t *testing.T) {
 	t.Parallel()
-	benchKey := wire.Key{3}
+	oldKey, newKey := keyOf(t, 1), keyOf(t, 2)
+	benchKey := keyOf(t, 3)
 	fleet, bench := startKeyedFleet(t, oldKey, 1, 5), startKeyedFleet(t, benchKey, 0x10, 4)
 	dark, retired := fleet.loseTwo()
 	fleet.stop(0)

@@ -139,6 +139,7 @@ func (n *Node) notice(event base.Event) {
 		n.noticeKeyring(firstSavePause)
 		return
 	case base.EventRosterChanged:
+		n.noticeRoster()
 		n.saveNewcomers()
 		n.planSave()
 		return // It is no observation.

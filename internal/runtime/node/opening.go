@@ -128,7 +128,7 @@ func (n *Node) inherit(core *gateway.Config, l legacy) {
 	core.Retirements, core.Witnessed, core.Keyring = l.retirements, l.witnessed, l.keyring
 	core.Withholds = func() bool { return n.heritage.doubted() != nil }
 	n.disk.fleet.Store(new(l.fleet))
-	n.disk.newcomers.stored = l.roster
+	n.disk.newcomers.stored, n.memory.rosterIDs = l.roster, l.roster.Known.Len()
 	n.remembers = len(l.peers) > 0 || !l.read
 	// With no seed, it would take itself for a new fleet, and deny all the one that its disk knows of.
 	if !l.read && len(core.Seeds) == 0 {

@@ -42,6 +42,9 @@ type memory struct {
 	idle *time.Timer
 	// compared tells the roster that the ledger last got from any other.
 	compared rosterMark
+	// rosterIDs is the size of the roster, which it has had since rosterGrewAt.
+	rosterIDs    int
+	rosterGrewAt time.Duration
 	// inventoried: there is an inventory, which stands in for the roster.
 	inventoried bool
 	canvass     canvass
@@ -58,6 +61,13 @@ type rosterMark struct {
 	generation uint64
 	ids        int
 	register   register.Summary
+}
+
+// noticeRoster follows any change of it.
+func (n *Node) noticeRoster() {
+	if m := &n.memory; n.core != nil && n.core.Roster().Known.Len() != m.rosterIDs {
+		m.rosterIDs, m.rosterGrewAt = n.core.Roster().Known.Len(), n.now
+	}
 }
 
 // setClock tells the ledger the time of day, and returns the time that it goes by.
@@ -120,7 +130,7 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 	m, now, roster, retirements := &n.memory, steadyNow(), n.core.Roster(), n.retirements()
 	n.dateRegister()
 	// With an old or empty disk, it would list some who are retired, or leave out some who no longer are.
-	trusted := n.retirementsCaughtUp(!tick) && !m.recalling.Load() && !n.core.FolderWithheld() && (m.inventoried || n.core.RosterTrusted())
+	trusted := n.retirementsCaughtUp(!tick) && !m.recalling.Load() && !n.core.FolderWithheld(n.remembers) && (m.inventoried || n.core.RosterTrusted())
 	if d := n.heritage.doubted(); d != nil {
 		roster = d.roster
 	}
@@ -133,12 +143,15 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 	mark := rosterMark{roster.Generation, roster.Known.Len(), retirements.Summary()}
 	changed := mark != m.compared
 	m.compared = mark
-	lagging := n.retirementsLag()
+	lagging, grewAt := n.retirementsLag(), m.rosterGrewAt
 	m.scribe.post(func() {
 		n.setClock()
 		m.ledger.Tick(now)
 		m.ledger.Follow(retirements, now)
 		m.ledger.SetLagging(lagging)
+		if grewAt != 0 {
+			m.ledger.SetRosterGrown(steadyAt(grewAt))
+		}
 		for _, f := range unsearched {
 			f.notes.Search(roster.Known.Within, now)
 		}

@@ -92,8 +92,8 @@ func TestAFileThatCannotBeSavedHoldsUpNoOther(t *testing.T) {
 func retireUnderOneKey(t *testing.T) node.Config {
 	t.Helper()
 	const dark = 0x99
-	first := nodetest.Fleet(t, 3, node.Config{Keys: []wire.Key{{1}}})
-	config := node.Config{ID: dark, Keys: []wire.Key{{1}}, Seeds: nodetest.Seeds(first[0])}
+	first := nodetest.Fleet(t, 3, node.Config{Keys: []wire.Key{keyOf(t, 1)}})
+	config := node.Config{ID: dark, Keys: []wire.Key{keyOf(t, 1)}, Seeds: nodetest.Seeds(first[0])}
 	gone := nodetest.Start(t, config)
 	config.ID, config.DataDir, config.Picture = 1, t.TempDir(), []fernmoor.Range{fernmoor.Prefix(0, 0)}
 	g := (*fernmoor.Gateway)(nodetest.Start(t, config))
@@ -105,7 +105,7 @@ func retireUnderOneKey(t *testing.T) node.Config {
 		return count == 1 || err != nil
 	})
 	must(t, g.Close())
-	config.Keys, config.Seeds = []wire.Key{{2}}, nil
+	config.Keys, config.Seeds = []wire.Key{keyOf(t, 2)}, nil
 	return config
 }
 
