@@ -65,13 +65,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot tell who is dark. 'fernmoor outage 0/0' there says why."
 
-      # In the worst storms the counts are absent. Then the gateways in reach are set against the last total.
+      # In the worst storms the counts are absent. Then the gateways in reach, which are known to a fifth, are set against the last total.
       - alert: FernmoorManyGatewaysDark
         expr: >
           sum by (job, instance) (last_over_time(fernmoor_dark_gateways[10m]))
             > 0.1 * last_over_time(sum by (job, instance) (fernmoor_district_gateways{state!="retired"})[10m:1m])
           or sum by (job, instance) (last_over_time(fernmoor_reachable_gateways[10m]) and last_over_time(fernmoor_picture_complete[10m]) == 0)
-            < 0.9 * last_over_time(sum by (job, instance) (fernmoor_district_gateways{state!="retired"})[3d:5m])
+            < 0.75 * last_over_time(sum by (job, instance) (fernmoor_district_gateways{state!="retired"})[3d:5m])
         for: 5m
         labels: {severity: page}
         annotations:

@@ -269,21 +269,21 @@ Some came from the fixes above, and were in no release.
 
 | Bug | Status |
 |---|---|
-| [A retired gateway stays retired if no disk has its last run](r001-run-that-no-disk-has.md) | open |
+| [A retired gateway stays retired if no disk has its last run](r001-run-that-no-disk-has.md) | impossible |
 | [A leap of the timeline could undo a retirement](r002-leap-undoes-a-retirement.md) | fixed |
 | [A gateway that joins as an agent begins to watch can be listed as dark](r004-joiner-at-an-agents-start.md) | open |
 | [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | open |
 | [A blackout could forget a gateway that had joined in the last 30 s](r006-newcomer-within-30-s.md) | fixed |
 | [A gateway that returned and died beyond a cut kept its old date](r008-return-beyond-a-cut.md) | fixed |
-| [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | open |
+| [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | impossible |
 | [A new site that lacks its fleet can deny it with no mark](r023-site-without-its-fleet-is-unmarked.md) | open |
 | [A size that garbage had swelled outlasted a restart](r024-early-garbage-outlasts-a-restart.md) | fixed |
 | [A small fleet stayed marked for a day after a merge without its old tie](r024-merged-small-fleet-stays-marked.md) | fixed |
 | [`silent_ms` counted from the start of a block](r025-silence-counted-from-a-block.md) | fixed |
 | [A synced watch could miss a conflict](r026-synced-watch-misses-a-conflict.md) | fixed |
-| [A client denies what an isolated agent would find over a slow link](r027-isolated-agent-finds-slowly.md) | impossible |
+| [A client denied what an isolated agent would find over a slow link](r027-isolated-agent-finds-slowly.md) | fixed |
 | [A client took its own delays for an agent's silence](r028-own-delay-passes-for-silence.md) | fixed |
-| [Held downs came out for a crowd that had returned during a fade](r029-crowd-of-held-downs.md) | fixed |
+| [Held downs came out for gateways that had returned during a fade](r029-crowd-of-held-downs.md) | fixed |
 | [The audit exited 0 over a dead gateway that a remark named](r032-audit-passes-a-mentioned-id.md) | fixed |
 | [With a fleet key, a member could retire a running gateway for good](r034-last-version-with-a-fleet-key.md) | fixed |
 | [Old copies and lost disks miss revocations](r040-old-copies-miss-revocations.md) | open |
@@ -317,7 +317,7 @@ Some came from the fixes above, and were in no release.
 | [A confirmed revocation never reached the fleet](r118-confirmed-revocation-is-lost.md) | fixed |
 | [`revoke` exited 0 while the gateway stayed in](r120-revoke-misses-a-certificate.md) | fixed |
 | [A revocation while the authority is being replaced splits the fleet](r121-authority-change-splits-the-fleet.md) | open |
-| [A rotation of the fleet key stranded gateways that have only credentials](r122-rotation-strands-a-gateway.md) | open |
+| [A rotation of the fleet key stranded gateways that have only credentials](r122-rotation-strands-a-gateway.md) | fixed |
 | [A bad line of the callers file kept a withdrawn token working](r123-bad-line-keeps-a-withdrawn-token.md) | fixed |
 | [An empty `--prefix` or `--expires` made a token with no limit](r124-empty-limits.md) | fixed |
 | [`token` damaged a callers file in UTF-16](r125-token-damages-utf16.md) | fixed |
@@ -348,42 +348,58 @@ Some came from the fixes above, and were in no release.
 | [A crowd of new gateways jammed its seeds](r149-crowd-jams-the-key-exchange.md) | fixed |
 | [After a missed key, a heal waited for further knocks](r151-heal-waits-after-a-missed-key.md) | fixed |
 | [Revocations in a row keep the stolen group key in use](r152-revocations-in-a-row-keep-the-key.md) | open |
+| [A bench's revocation ended the fleet's key file on a spare](n-bench-ends-the-fleets-key-file.md) | fixed |
+| [A connection that broke inside a line ended a batch or a stream](n-break-inside-a-line.md) | fixed |
 | [One large revocation split the fleet by key](n-bulk-revocation-splits-the-fleet.md) | fixed |
-| [A callers file that breaks off within its last line can lift that token's limits](n-callers-file-cut-after-a-hash.md) | open |
+| [A callers file that breaks off within its last line can lift that token's limits](n-callers-file-cut-after-a-hash.md) | fixed |
 | [Several checks passed while a promise was broken](n-checks-excuse-too-much.md) | fixed |
-| [The earlier of two decisions can stand if each side of a cut loses power](n-crossing-after-two-power-cuts.md) | open |
+| [The earlier of two decisions can stand if each side of a cut loses power](n-crossing-after-two-power-cuts.md) | impossible |
 | [A picture's cursor missed an undoing for a gateway that had left the inventory](n-cursor-misses-a-hidden-undoing.md) | fixed |
 | [Damage to the history's newest events lost an outage with no gap](n-damaged-last-events-leave-no-gap.md) | fixed |
 | [With certificates, unplugging a twin had the survivor's feeder refused for 27 s](n-dead-twin-holds-up-the-survivor.md) | fixed |
+| [An agent that had lost all UDP did not find its own gateway](n-deaf-agent-does-not-find-itself.md) | fixed |
 | [Bits that decayed in an open history left its events wrong](n-decayed-history-is-never-restated.md) | fixed |
 | [A denial gave the address from before a move as the last](n-denial-gives-an-old-address.md) | fixed |
 | [Two names that the documents gave did not exist](n-documented-names-are-missing.md) | fixed |
 | [Folders in doubt hid dark gateways, and a visit to a bench cost a center its record](n-doubted-folders-hide-the-dark.md) | fixed |
+| [A feeder whose links narrow under load jammed for 10 to 15 s](n-feeder-that-narrows-jams.md) | fixed |
 | [A dual-stack gateway stayed at the address of an IP version that had failed](n-found-at-a-dead-ip-version.md) | fixed |
 | [A history with no room for a copy was not trimmed](n-full-disk-stops-trimming.md) | fixed |
-| [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | open |
+| [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | fixed |
 | [A gateway that returns or joins behind a tie is denied](n-joiner-behind-a-tie-is-denied.md) | open |
 | [A slow disk forgot every revocation](n-late-disk-forgets-revocations.md) | fixed |
 | [A start on slow disks forgot the dark for good](n-late-disk-forgets-the-dark.md) | fixed |
 | [A link-local address for clients on a missing interface ended the agent](n-link-local-address-for-clients.md) | fixed |
 | [With a utility's own CA, one blocked pair had lookups refused for 10 to over 33 s](n-long-chain-refused-across-a-blocked-pair.md) | fixed |
 | [With a utility's own CA, a slow gateway jammed as it joined](n-long-chains-jam-a-slow-gateway.md) | fixed |
+| [A long outage list never crossed a slow link](n-long-outage-list-never-crosses.md) | fixed |
 | [A listing never crossed a narrow link](n-long-page-never-crosses-a-narrow-link.md) | fixed |
 | [One range with profiles crashed a feeder's agents on IPv6](n-long-profiles-crash-ipv6-agents.md) | fixed |
 | [A rollback, or one damaged line, took long profiles from stored events](n-long-profiles-lost-from-the-history.md) | fixed |
+| [An alert paged for dark gateways while all ran](n-low-estimate-pages-for-dark-gateways.md) | fixed |
+| [A merged outage list was complete with most of a running fleet as dark](n-marked-denials-complete-an-outage.md) | fixed |
 | [Outage lists, batches and retirements went by one agent of several](n-merged-lists-pass-over-an-agent.md) | fixed |
 | [An agent of several gateways that could not send reported the fleet as down](n-mute-site-reports-all-down.md) | fixed |
 | [A new watch of a dark feeder was synced without a gateway that had returned](n-new-watch-of-a-dark-feeder-asks-nobody.md) | fixed |
 | [With certificates, an old watch called clean stops silent](n-old-watch-calls-goodbyes-silent.md) | fixed |
 | [Any client's watch set or cleared `partitioned` for the whole outage list](n-one-watchs-mark-stands-for-all.md) | fixed |
+| [A blink of the client's own link ruled its second agent out](n-own-link-rules-an-agent-out.md) | fixed |
 | [Traces and the bounds in replies named ids beyond a token's prefix](n-prefix-token-sees-other-ids.md) | fixed |
+| [A dead agent behind a proxy whose 503 is JSON stopped all denials](n-proxys-json-passes-for-the-agent.md) | fixed |
+| [A reboot with a full disk stopped forwarding](n-reboot-on-a-full-disk-stops-forwarding.md) | fixed |
+| [A renewal in one half of a partition lost a revocation of the other](n-renewal-in-half-a-fleet.md) | fixed |
+| [The cursor of a reset was taken after a trim](n-reset-cursor-outlasts-a-trim.md) | fixed |
 | [What is left of several fixed bugs, with no test yet](n-rests-that-have-no-test.md) | untested |
 | [Lists took no account of retirements that were still to be fetched](n-retired-list-before-the-fetch.md) | fixed |
 | [A gateway that returned beyond a cut got a false length, shown as exact](n-return-beyond-a-cut-is-exact.md) | fixed |
+| [Some fetches of revocations were not encrypted](n-revocations-fetched-in-the-open.md) | fixed |
 | [After a rollout beside a tie, a dead gateway is refused](n-rollout-beside-a-tie-refuses-the-dead.md) | open |
-| [An agent that is short of CPU saves the fleet's size and new neighbors late](n-starved-agent-saves-late.md) | open |
+| [A large batch behind a deep queue got that agent's gateways denied](n-stalled-answer-passes-for-silence.md) | fixed |
+| [An agent that is short of CPU saves the fleet's size and new neighbors late](n-starved-agent-saves-late.md) | fixed |
+| [What a stolen revoker signed after step 3 did not lapse](n-stolen-revokers-work-stays.md) | fixed |
 | [A streamed range outlasted its --timeout](n-stream-outlasts-its-timeout.md) | fixed |
-| [A first lookup misses the twin at a distant agent that is cut off](n-twin-at-a-distant-agent.md) | impossible |
+| [A first lookup missed the twin at a distant agent that was cut off](n-twin-at-a-distant-agent.md) | fixed |
 | [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | open |
+| [Two agents that no longer watched retired nothing](n-unwatching-agents-retire-nothing.md) | fixed |
 | [As a block begins, gateways behind a slow or narrow pair are denied for seconds](n-weak-pair-is-proved-too-late.md) | open |
 | [A whole fleet can mark its answers `partitioned`](n-whole-fleet-is-marked.md) | open |

@@ -105,6 +105,9 @@ tests:
       - {series: 'fernmoor_dark_gateways{instance="most"}', values: 0x4 stale}
       - {series: 'fernmoor_picture_complete{instance="most"}', values: 1x4 0x9}
       - {series: 'fernmoor_reachable_gateways{instance="most"}', values: 100x4 55x9}
+      - {series: 'fernmoor_district_gateways{instance="low estimate",state="running"}', values: 100x4 stale}
+      - {series: 'fernmoor_picture_complete{instance="low estimate"}', values: 1x4 0x9}
+      - {series: 'fernmoor_reachable_gateways{instance="low estimate"}', values: 80x14}
     promql_expr_test:
       - eval_time: 16m
         expr: 'count by (instance) (ALERTS{alertstate="firing",severity="page"})'
