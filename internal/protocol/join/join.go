@@ -133,7 +133,7 @@ func (j *Join) acknowledge(spread base.Time) {
 	if !j.Self.Joined && contact.Despairing(j.Contacts) {
 		w.sureAt = max(w.sureAt, now+j.Tenure.Repair()) // it may be in a fade, and come back with its tenure
 	}
-	if j.Self.Joined || j.Tenure.Place.Since() == base.Never || now < w.listedAt || j.Tenure.Place.Contested() || j.Tenure.Place.Unheld() {
+	if j.Self.Joined || j.Tenure.Place.Since() == base.Never || now < w.listedAt || j.Tenure.Place.Contested() || j.Tenure.Place.Unheld() || j.Tenure.Vetoes.Unannounced() {
 		return
 	}
 	wait := j.Tenure.Repair()

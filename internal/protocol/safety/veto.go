@@ -26,6 +26,10 @@ const (
 	GrownBlock = LongestVeto
 	// TieRemembered is how long its losses are kept after its word has lapsed, in case that resumes.
 	TieRemembered = 4 * LongestVeto
+	// ArrivalLasts is the lease of a gateway that has joined behind it. Each of two ways may keep a renewal for half of VetoEvery.
+	ArrivalLasts = VetoLasts + VetoEvery
+	// ArrivalTakes lets the first such veto be lost, and the second spread.
+	ArrivalTakes = VetoEvery + time.Second
 )
 
 // Bridge is how long after a block's first missed try its vetoes may come, if the only bridge has this round trip.

@@ -14,8 +14,6 @@ import (
 
 const (
 	maxInquests = 24
-	// An inquest passes through inquestHops ways at most.
-	inquestHops = 3
 	// askEvery is the time between two questions about one gateway.
 	askEvery = 2 * reviewEvery
 )
@@ -105,21 +103,11 @@ func (v *Vetoes) triedInVain(q *inquest) bool {
 }
 
 func (v *Vetoes) passInquest(q *inquest, hops uint8) {
-	if hops >= inquestHops || (v.Self.Now-q.passedAt).Abs() < askEvery {
+	if hops >= wayHops || (v.Self.Now-q.passedAt).Abs() < askEvery {
 		return
 	}
 	q.passedAt = v.Self.Now
-	for _, w := range v.across {
-		if w.ID != v.Self.ID && !v.Port.Relays(w.Address) {
-			v.Pacer.Post(pacer.Notices, w.Address, &wire.Inquest{Subject: q.Pointer, Hops: hops + 1})
-		}
-	}
-	if v.hasEnds() {
-		for _, end := range v.ends {
-			v.Pacer.Post(pacer.Notices, end, &wire.Inquest{Subject: q.Pointer, Hops: inquestHops})
-		}
-	}
-	v.Self.RepairSoon()
+	v.tellWays(&wire.Inquest{Subject: q.Pointer, Hops: hops + 1}, &wire.Inquest{Subject: q.Pointer, Hops: wayHops})
 }
 
 // OnInquest takes in a question, or the answer of one whose own tries have all failed.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -13,6 +14,8 @@ import (
 const (
 	// So many ways are known at most, and a search asks so many.
 	maxWays, askedWays = 8, 3
+	// Word for every side of a tie passes through wayHops ways at most.
+	wayHops = 3
 	// wayEvery is how often word of each way is passed on.
 	wayEvery = safety.TieRemembered / 4
 )
@@ -46,6 +49,21 @@ func (v *Vetoes) noteEnds(near, far netip.AddrPort) {
 }
 
 func (v *Vetoes) hasEnds() bool { return (v.Self.Now - v.endsAt).Abs() < 2*safety.TieRemembered }
+
+// tellWays sends one message to the other ways. If this gateway is one, it sends another to its two ends.
+func (v *Vetoes) tellWays(toWays, toEnds wire.Message) {
+	for _, w := range v.across {
+		if w.ID != v.Self.ID && !v.Port.Relays(w.Address) {
+			v.Pacer.Post(pacer.Notices, w.Address, toWays)
+		}
+	}
+	if v.hasEnds() {
+		for _, end := range v.ends {
+			v.Pacer.Post(pacer.Notices, end, toEnds)
+		}
+	}
+	v.Self.RepairSoon()
+}
 
 // ManyWays reports whether more reach across than are kept.
 func (v *Vetoes) ManyWays() bool { return len(v.across) >= maxWays }

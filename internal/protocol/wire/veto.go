@@ -19,6 +19,8 @@ type Veto struct {
 	Bridged, Beyond bool
 	// Walled: the bridge has seen many on both sides.
 	Walled bool
+	// Arrived: they have joined since a tie began, and the ways lodge it on every side.
+	Arrived bool
 	// Age is how long the block has been known, if Beyond, and how old the testimony is, if Bridged.
 	Age Span
 	// Bridge, if Bridged, has given the testimony.
@@ -36,7 +38,7 @@ type Named struct {
 
 func (m *Veto) fields(c *codec) {
 	integer(c, &m.Lasts, 1)
-	c.flags(&m.Awaited, &m.Bridged, &m.Beyond, &m.Untried, &m.Walled)
+	c.flags(&m.Awaited, &m.Bridged, &m.Beyond, &m.Untried, &m.Walled, &m.Arrived)
 	integer(c, &m.Age, 1)
 	integer(c, &m.Hops, 1)
 	c.named(&m.Named)

@@ -1,0 +1,54 @@
+package search_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// arrive starts three new gateways on one side of a block. From the moment that each is acknowledged, the other side asks about it.
+func (d blockedDistrict) arrive(t *testing.T, seed uint64, side int) (requests []districtRequest) {
+	t.Helper()
+	world, random := sim.NewWorld(sim.Settings{Seed: seed}), rand.New(rand.NewPCG(seed, 0))
+	sides, ends := d.block(t, world, random)
+	world.RunFor(20 * time.Second)
+	var joiners []*sim.Node
+	near, far := allBut(sides[side], ends...), sides[1-side]
+	for _, i := range random.Perm(len(near))[:3] {
+		joiners = append(joiners, world.Add(near[i].ID()+2, sim.FieldLink))
+		joiners[len(joiners)-1].Start(near[i].Address())
+	}
+	world.Block(joiners, far)
+	world.Block(far, joiners)
+	for began := world.Now(); world.Now() < began+d.lasts; world.RunFor(d.gap) {
+		if n := joiners[random.IntN(len(joiners))]; n.Status().Joined {
+			r := districtRequest{Call: sim.LookupCall(n.ID()), origin: far[random.IntN(len(far))], askedAt: world.Now() - began, living: 1}
+			if random.IntN(4) == 0 {
+				r.Call = sim.RangeCall(skipplus.Range{From: n.ID() - 1, To: n.ID() + 1})
+			}
+			r.Timeout, requests = 10*time.Second, append(requests, r)
+			r.origin.Ask(0, r.Call)
+		}
+	}
+	world.RunFor(11 * time.Second)
+	return requests
+}
+
+func TestAGatewayThatJoinsBehindATieIsNotDenied(t *testing.T) {
+	t.Parallel()
+	for _, tie := range []tieKind{onePair, bridgeInside, bridgeOutside} {
+		for side := range 2 {
+			t.Run(fmt.Sprintf("tie %d, side %d", tie, side), func(t *testing.T) {
+				t.Parallel()
+				requests := districtOf36(40*time.Second, blockedDistrict{tie: tie}).arrive(t, 1, side)
+				if err := denials(requests); err != nil || len(requests) == 0 {
+					t.Errorf("of %d: %v", len(requests), err)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package veto
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// batchEvery is how often a way passes on the renewals that it has gathered.
+	batchEvery = safety.VetoEvery / 2
+	// In a fleet of over fewEnough, a rollout on the large side would fill the ways' links with renewals.
+	fewEnough = 2 * maxLeases
+)
+
+// arrivals are the gateways that have found their places since a tie began. The far side has not lost those, so the tie does not cover them.
+// Each keeps sending a veto on its own id through the ways, which lodge it on every side.
+type arrivals struct {
+	// This gateway has sent its own since a time, or never, and last did at announcedAt.
+	announcedSince, announcedAt base.Time
+	// arrived have sent theirs through this one, which last passed some on at batchedAt.
+	arrived   []arrival
+	batchedAt base.Time
+}
+
+type arrival struct {
+	id skipplus.ID
+	// It last spoke at a time, and that word came so many hops.
+	at   base.Time
+	hops uint8
+	// due: that has yet to be passed on.
+	due bool
+}
+
+// Announce renews this gateway's veto on its own id, if it needs one. It found its place at a time, or has yet to.
+func (v *Vetoes) Announce(placedAt base.Time) {
+	now := v.Self.Now
+	if !v.needsVeto(min(placedAt, now)) {
+		v.announcedSince = base.Never
+		return
+	}
+	if v.announcedSince = min(v.announcedSince, now); (now - v.announcedAt).Abs() >= safety.VetoEvery {
+		v.announcedAt = now
+		m := &wire.Veto{Arrived: true, Lasts: wire.SpanOf(safety.ArrivalLasts), Named: []wire.Named{{ID: v.Self.ID}}}
+		if v.tellWays(m, m); len(v.across) == 0 || now-v.announcedSince < safety.TieRemembered {
+			v.tellFew(m) // it hears of a tie long before it has heard of every way
+		}
+	}
+	v.Self.RepairBy(v.announcedAt + safety.VetoEvery)
+}
+
+// tellFew sends a message to a few neighbors on this side.
+func (v *Vetoes) tellFew(m wire.Message) {
+	left := fewWays
+	for _, i := range v.Self.Random.Perm(len(v.Table.Neighbors)) {
+		if n := v.Table.Neighbors[i]; left > 0 && !n.Joining && !n.Doubted() && !v.Port.Relays(n.Address) {
+			v.Pacer.Post(pacer.Notices, n.Address, m)
+			left--
+		}
+	}
+}
+
+// needsVeto reports whether the far side of a tie may take this gateway for absent. One that is cut off marks such answers.
+func (v *Vetoes) needsVeto(placedAt base.Time) bool {
+	return v.TiedBefore(placedAt+safety.SameBlock) && (v.Self.Listed <= fewEnough || v.Self.Now-placedAt < safety.TieRemembered || v.CutOff())
+}
+
+// Unannounced reports whether this gateway's first veto may still be on its way.
+func (v *Vetoes) Unannounced() bool {
+	return v.Tied() && v.Self.Now-safety.ArrivalTakes < v.announcedSince && v.announcedSince != base.Never
+}
+
+// onArrived gathers such vetoes. A gateway's first goes on at once.
+func (v *Vetoes) onArrived(m *wire.Veto) {
+	for _, named := range m.Named {
+		word := arrival{id: named.ID, at: v.Self.Now - named.Ago.Duration(), hops: m.Hops, due: true}
+		i := slices.IndexFunc(v.arrived, func(a arrival) bool { return a.id == named.ID })
+		switch {
+		case i < 0 && len(v.arrived) < fewEnough:
+			v.arrived, v.batchedAt = append(v.arrived, word), base.LongAgo
+		case i >= 0 && word.at > v.arrived[i].at+batchEvery:
+			v.arrived[i] = word
+		}
+	}
+}
+
+// reviewArrivals lodges the vetoes that have come on this side, and sends them on to the others.
+func (v *Vetoes) reviewArrivals() {
+	now := v.Self.Now
+	if !slices.ContainsFunc(v.arrived, func(a arrival) bool { return a.due }) {
+		return
+	}
+	if (now - v.batchedAt).Abs() < batchEvery {
+		v.Self.RepairBy(v.batchedAt + batchEvery)
+		return
+	}
+	v.batchedAt = now
+	v.auditArrivals()
+	var byHops [wayHops + 1][]wire.Named
+	for i := range v.arrived {
+		if a, hops := &v.arrived[i], min(v.arrived[i].hops, wayHops); a.due {
+			a.due, byHops[hops] = false, append(byHops[hops], wire.Named{ID: a.id, Ago: wire.SpanOf(now - a.at)})
+		}
+	}
+	for hops, all := range byHops {
+		for named := range slices.Chunk(all, maxNamed) {
+			here := wire.Veto{Lasts: wire.SpanOf(safety.ArrivalLasts), Named: named}
+			toWays := wire.Veto{Lasts: here.Lasts, Named: named, Arrived: true, Hops: uint8(hops) + 1}
+			toEnds := toWays
+			if toEnds.Hops = wayHops; hops < wayHops && (hops == 0 || v.isWay()) {
+				v.tellWays(&toWays, &toEnds)
+			}
+			v.spread(&here, v.Self.ID)
+		}
+	}
+}
+
+func (v *Vetoes) auditArrivals() {
+	now := v.Self.Now
+	v.arrived = append([]arrival(nil), slices.DeleteFunc(v.arrived, func(a arrival) bool { return a.at > now || a.at < now-safety.ArrivalLasts })...)
+}
