@@ -80,7 +80,7 @@ func TestADeathAddsNoStrangerToTheRangeOfAGatewayThatHearsAcrossItsCut(t *testin
 	r.Lose(lower, overlay.Silent)
 	r.Lose(edge, overlay.Departed)
 	for range long / moment / 2 {
-		vetoes.OnWord(repairtest.From(lower).Pointer, repairtest.From(near).Address)
+		vetoes.OnWord(repairtest.From(lower).Pointer, repairtest.From(near).Address, 0)
 		vetoes.Review(pacer.ReservedRepair)
 		r.Pass(moment)
 	}

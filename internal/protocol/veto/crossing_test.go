@@ -118,7 +118,7 @@ func TestVetoesOutlastTheSilenceOfAWeakBridge(t *testing.T) {
 func TestWordOfALostGatewayIsFollowedUpWithPleas(t *testing.T) {
 	for id, want := range map[skipplus.ID]bool{right[0]: true, right[1]: false, stranger: false} {
 		r := bereft(right[0])
-		r.OnWord(coretest.Peer(id), coretest.Peer(bridge).Address)
+		r.OnWord(coretest.Peer(id), coretest.Peer(bridge).Address, 0)
 		if asked := repairtest.Receivers(r.pleas(safety.VetoEvery, idle)); slices.Contains(asked, bridge) != want {
 			t.Errorf("after word of %d it asked %d", id, asked)
 		}
@@ -143,7 +143,7 @@ func TestWordFromAcrossACutCoversAllThatWereLost(t *testing.T) {
 	for _, cutOff := range []bool{false, true} {
 		r := bereft(right[0])
 		r.CutOff = func() bool { return cutOff }
-		r.pass(4*step, func() { r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address) })
+		r.pass(4*step, func() { r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address, 0) })
 		if now := r.Stack.Self.Now; r.Covers(left[0]+1, now-time.Minute, base.LongAgo) != cutOff || r.Covers(left[0]+1, now, now) {
 			t.Errorf("cut off %v: it should cover just those that have not answered since", cutOff)
 		}
@@ -193,7 +193,7 @@ func TestWordFromAcrossACutHoldsLongerAsTheCutAges(t *testing.T) {
 	}{{time.Second, 2 * safety.VetoLasts, true}, {time.Second, 13 * time.Second, false}, {time.Minute, 13 * time.Second, true}, {time.Minute, safety.LongestVeto + step, false}} {
 		r := bereft(right[0])
 		r.CutOff = func() bool { return true }
-		r.pass(c.stood, func() { r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address) })
+		r.pass(c.stood, func() { r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address, 0) })
 		if r.pass(c.silent, idle); r.Stranded() != c.want {
 			t.Errorf("%+v: it is stranded: %v", c, !c.want)
 		}
@@ -206,7 +206,7 @@ func TestWordFromAcrossACutHoldsLongerAsTheCutAges(t *testing.T) {
 
 func TestVetoesAreLodgedWithinAFadeOfTheFirstWordAcrossABlock(t *testing.T) {
 	r := bereft(right[0])
-	r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address)
+	r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address, 0)
 	for range safety.LongestFade/step - 2 { // the bridge and the way there take a step each
 		if len(r.pleas(step, idle)) > 0 {
 			r.testimony(wire.Testimony{}, 0, right[0])

@@ -52,10 +52,10 @@ func (v *Vetoes) hasProof() bool {
 	return v.showsStranding() || slices.ContainsFunc(v.detours, func(d detour) bool { return d.proves() })
 }
 
-// OnRelayed notes that a relay has brought a gateway's own datagram.
-func (v *Vetoes) OnRelayed(origin, way wire.Pointer) {
+// OnRelayed notes that a relay has brought a gateway's own datagram, which it had kept for a while.
+func (v *Vetoes) OnRelayed(origin, way wire.Pointer, waited base.Time) {
 	now := v.Self.Now
-	v.OnWord(origin, way.Address)
+	v.OnWord(origin, way.Address, waited)
 	if i := slices.IndexFunc(v.detours, func(d detour) bool { return d.Pointer == origin }); i >= 0 {
 		if d := &v.detours[i]; d.way != way {
 			d.way, d.waySince = way, now

@@ -1,8 +1,6 @@
 package veto
 
 import (
-	"slices"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
@@ -37,11 +35,17 @@ func (v *Vetoes) reviewDistant() {
 	if !v.Detector.Doubting() || v.weak() || v.count((*overlay.Neighbor).Accused) < wallCrossings {
 		return
 	}
-	var least base.Time
-	if slices.ContainsFunc(v.crossings, func(c crossing) bool { return c.unanswered() && (c.hears || c.firstHeardAt != base.Never) }) {
-		least = safety.VetoLasts // it has word from across, and the proof takes longer than a verdict
+	wordAt := base.LongAgo
+	for i := range v.crossings {
+		if c := &v.crossings[i]; c.unanswered() && (c.hears || c.firstHeardAt != base.Never) {
+			wordAt = max(wordAt, c.livedAt)
+		}
 	}
 	for _, n := range v.Table.Neighbors {
+		var least base.Time
+		if wordAt > n.Challenge().FirstAt {
+			least = safety.VetoLasts // it has had word from across since, and the proof takes longer than a verdict
+		}
 		age, takes := v.Self.Now-n.Challenge().FirstAt, max(safety.Bridge(n.Slowest()), least)
 		if v.Tied() && !v.Explains(Loss{At: v.Self.Now, DirectAt: n.DirectAt}) {
 			takes = safety.GrownBlock

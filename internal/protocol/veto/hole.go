@@ -77,7 +77,8 @@ func (v *Vetoes) onWalled(m *wire.Veto) {
 			word.Age, word.Named = max(word.Age, wire.SpanOf(v.Self.Now-l.missedAt)), append(word.Named, named)
 		}
 	}
-	if len(word.Named) > 0 {
+	// One alone may be on a radio that has jammed before it could say so.
+	if len(word.Named) >= wallCrossings || len(word.Named) > 0 && word.Age.Duration() < safety.VetoLasts {
 		v.spreadBeyond(&word, v.Self.ID, nil)
 	}
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"net/netip"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -26,7 +27,17 @@ type Relay struct {
 	// Busy: the messages have waited for the relay's budget. 0.5.0 never says so.
 	Busy     bool
 	Messages []byte
+	Queued
 }
+
+// Queued is part of word of a gateway that another passes on.
+type Queued struct {
+	// Waited is how long that one's queue has kept it. Releases up to 0.6.0 do not say.
+	Waited Span
+}
+
+// Wait adds to that time.
+func (q *Queued) Wait(d time.Duration) { q.Waited = SpanOf(q.Waited.Duration() + d) }
 
 // MaxRelayBytes is the most that a Relay with only one of To and From adds to its messages.
 const MaxRelayBytes = MaxFrameBytes + 1 + 1 + 8 + 19 + BootBytes + 4 + 2
@@ -43,6 +54,7 @@ func (m *Relay) fields(c *codec) {
 		m.From, m.Boot, m.Counter = Pointer{}, 0, 0
 	}
 	c.blob(&m.Messages, MaxPayloadBytes)
+	integer(c, &m.Waited, 1)
 }
 
 // HoldsRelay reports whether one of some well-formed messages is a Relay.
@@ -78,11 +90,13 @@ type Sought struct {
 	Answering bool
 	// Stray: By seeks the receiver as a seed that has never answered it. So it may not be the run that the receiver holds.
 	Stray bool
+	Queued
 }
 
 func (m *Sought) fields(c *codec) {
 	c.pointer(&m.By)
 	c.flags(&m.Answering, &m.Stray)
+	integer(c, &m.Waited, 1)
 }
 
 // Dial comes through a relay, and asks for a Dial with Back both by that way and directly.
