@@ -36,6 +36,10 @@ const (
 // An accusation and its answer take a call's trips. The rest is for the accusation to be made, and the vetoes to spread.
 func Bridge(roundTrip time.Duration) time.Duration { return VetoEvery + callTrips*roundTrip }
 
+// SlowEnd is how long after that try word may come of a silent gateway with this round trip, if only one neighbor still reaches it.
+// It must miss several tries before it is sought. No storm waits longer for that than for the slowest bridge.
+func SlowEnd(roundTrip time.Duration) time.Duration { return Bridge(min(2*roundTrip, LongestRoundTrip)) }
+
 // An inquest into a gateway that a tie may hide.
 const (
 	// InquestAfter is how old its loss must be. By then the ways across any other block of the same moment are known too.

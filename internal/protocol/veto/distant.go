@@ -8,8 +8,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// retellAfter is how much later a word must end to be news. Each is kept that much longer.
-const retellAfter = 2 * safety.VetoEvery
+const (
+	// retellAfter is how much later a word must end to be news. Each is kept that much longer.
+	retellAfter = 2 * safety.VetoEvery
+	// From this round trip on, the end of a pair is heard of only after the verdicts on those behind it.
+	slowEnd = safety.UsualRoundTrip / 2
+)
 
 // distantWait follows several losses beside a slow gateway, which may be a bridge to all who fell silent with them.
 // Until its word can have come, a block looks just like a power cut. Only that one's neighbors know of it, so they tell the rest.
@@ -47,12 +51,46 @@ func (v *Vetoes) reviewDistant() {
 			least = safety.VetoLasts // it has had word from across since, and the proof takes longer than a verdict
 		}
 		age, takes := v.Self.Now-n.Challenge().FirstAt, max(safety.Bridge(n.Slowest()), least)
+		if slow := n.RoundTrip(); slow >= slowEnd && n.Probing() && age > slow {
+			v.awaitUntil(n.Challenge().FirstAt, n.Challenge().FirstAt+safety.SlowEnd(slow))
+		}
 		if v.Tied() && !v.Explains(Loss{At: v.Self.Now, DirectAt: n.DirectAt}) {
 			takes = safety.GrownBlock
 		}
 		if (n.PresumedDead() || least > 0) && n.Accused() && n.Probing() && takes > max(age, safety.Verdict) {
-			v.awaitBridge(wire.Tie{Awaited: true, Hops: 1, Lasts: wire.SpanOf(takes - age), AgeTenths: tenths(age)}, v.Self.ID, true)
+			v.awaitUntil(n.Challenge().FirstAt, n.Challenge().FirstAt+takes)
 		}
+	}
+}
+
+// awaitSlowProof goes on waiting while word keeps coming over a slow link. The proof of a tie must cross that several times.
+func (v *Vetoes) awaitSlowProof() {
+	for i := range v.crossings {
+		c := &v.crossings[i]
+		if c.slowest < slowEnd || c.answered || v.lossesSince(c.missedAt-safety.SameBlock) < wallCrossings {
+			continue
+		}
+		grace := safety.VetoEvery
+		if c.livedAt > c.since+c.slowest {
+			grace = safety.VetoLasts // the first direct try has had its time
+		}
+		v.awaitUntil(c.missedAt, max(c.since, c.livedAt)+c.slowest+grace)
+	}
+}
+
+func (v *Vetoes) lossesSince(at base.Time) (count int) {
+	for i := range v.leases {
+		if v.leases[i].missedAt > at {
+			count++
+		}
+	}
+	return count
+}
+
+// awaitUntil has the losses that began at one time held until another.
+func (v *Vetoes) awaitUntil(began, until base.Time) {
+	if now := v.Self.Now; until > began+safety.Verdict {
+		v.awaitBridge(wire.Tie{Awaited: true, Hops: 1, Lasts: wire.SpanOf(min(until, began+safety.GrownBlock) - now), AgeTenths: tenths(now - began)}, v.Self.ID, true)
 	}
 }
 
