@@ -46,11 +46,9 @@ func TestAFeedersFadeMarksNoAnswer(t *testing.T) {
 		ask(5 * time.Second)
 	}
 	world.Await(calls...)
-	var shown error
 	for _, c := range calls {
 		if c.Answer.Partitioned {
-			shown = fmt.Errorf("%v marked an answer at %v", c.Origin.ID(), c.Ended)
+			t.Errorf("%v marked an answer at %v", c.Origin.ID(), c.Ended)
 		}
 	}
-	knownbug.Sometimes(t, falseMark, shown)
 }

@@ -19,6 +19,9 @@ type Mark struct {
 	// cutAt is when the count fell under half. deep: it has been far under, or for longer than it dips in a storm.
 	cutAt base.Time
 	deep  bool
+	// fading: the count fell at fellAt, and a fade may still explain that.
+	fading bool
+	fellAt base.Time
 	// healedAt is when the count came back, and stirredAt when repair was last seen at work since.
 	healedAt, stirredAt base.Time
 	// markedAt is the last review at which the mark held.
@@ -50,18 +53,19 @@ const (
 
 // NewMark returns the mark of a gateway that has not been cut off in this run.
 func NewMark(self *base.Self, reach func() Reach, repair Repair) Mark {
-	return Mark{self: self, reach: reach, repair: repair, markedAt: base.LongAgo, toldAt: base.LongAgo, reviewedAt: base.LongAgo}
+	return Mark{self: self, reach: reach, repair: repair, fellAt: base.Never, markedAt: base.LongAgo, toldAt: base.LongAgo, reviewedAt: base.LongAgo}
 }
 
 // Since reports whether the gateway has been marked at any moment since a time.
+// What may be a fade does not count. An answer that leaves somebody out must go by CutOff too.
 func (m *Mark) Since(began base.Time) bool {
-	return m.CutOff() || began <= m.markedAt || began <= m.toldAt+m.repair.Link().Repair()
+	return m.CutOff() && !m.fading || began <= m.markedAt || began <= m.toldAt+m.repair.Link().Repair()
 }
 
 // CutOff reports whether the gateway is marked by its own count or its neighbors'. Only that goes into its reports, so marks cannot go round in a circle.
 func (m *Mark) CutOff() bool {
 	// The neighbors leave out mere suspects. So their word alone begins no cut, and lapses soon after it ends.
-	return m.review(true).NearHalf && m.self.Joined || m.markedAt == m.self.Now
+	return m.review(true).NearHalf && m.self.Joined || m.fading || m.markedAt == m.self.Now
 }
 
 // Nearly reports whether the gateway's own count is so near to half that another's word of a cut tips it.
@@ -105,7 +109,7 @@ func (m *Mark) Advance() base.Time {
 
 // due reports whether there is anything to review. Counting is too dear to do at every turn.
 func (m *Mark) due() bool {
-	return m.stage >= healing || m.self.Joined && m.changes != m.self.Counters.NeighborChanges
+	return m.stage >= healing || m.fading || m.self.Joined && m.changes != m.self.Counters.NeighborChanges
 }
 
 // review takes a count. In a storm some counts dip below half, so one that nobody has asked for must be lower to begin a mark.
@@ -115,7 +119,12 @@ func (m *Mark) review(asked bool) Reach {
 	m.reviewedAt, m.changes = now, m.self.Counters.NeighborChanges
 	farUnder := 3*reach.Now < reach.Before
 	believed := asked || m.stage != whole || farUnder
+	if m.fellAt = min(m.fellAt, now); !reach.Unjudged {
+		m.fellAt = base.Never
+	}
+	m.fading = m.stage == whole && m.self.Joined && reach.Unjudged && now < m.fellAt+safety.Verdict
 	switch {
+	case m.fading:
 	case reach.Partitioned() && believed && m.self.Joined: // every start begins alone
 		if m.stage == whole {
 			m.cutAt, m.deep = now, false
@@ -132,7 +141,7 @@ func (m *Mark) review(asked bool) Reach {
 	if m.markedAt > now {
 		m.markedAt = base.LongAgo // junk
 	}
-	if m.reviewWord(reach); reach.NearHalf && m.self.Joined {
+	if m.reviewWord(reach); reach.NearHalf && m.self.Joined && !m.fading {
 		m.toldAt = now
 	}
 	if m.stage == cut || m.stage == healing && now < m.stirredAt+link.Repair() {

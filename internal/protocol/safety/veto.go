@@ -38,7 +38,12 @@ func Bridge(roundTrip time.Duration) time.Duration { return VetoEvery + callTrip
 
 // SlowEnd is how long after that try word may come of a silent gateway with this round trip, if only one neighbor still reaches it.
 // It must miss several tries before it is sought. No storm waits longer for that than for the slowest bridge.
-func SlowEnd(roundTrip time.Duration) time.Duration { return Bridge(min(2*roundTrip, LongestRoundTrip)) }
+func SlowEnd(roundTrip time.Duration) time.Duration {
+	return Bridge(min(2*roundTrip, LongestRoundTrip))
+}
+
+// SlowTie is how long the proof of a tie may take if it must cross such a link: for the end to be sought, to seek in turn, and to testify.
+func SlowTie(roundTrip time.Duration) time.Duration { return min(Bridge(3*roundTrip), GrownBlock) }
 
 // An inquest into a gateway that a tie may hide.
 const (

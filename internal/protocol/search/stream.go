@@ -121,7 +121,7 @@ func (st streamer) addUnheard(s *search, w *waiter, news *Answer) {
 		}
 		if verdict := st.View.Merge.Judge(skipplus.Only(e.ID), merge.Nobody); !open[e.ID] && mayDeny && verdict != merge.Withheld {
 			w.told[e.ID], news.Silent = toldDown, append(news.Silent, s.lastSeen(e))
-			news.Partitioned = news.Partitioned || verdict == merge.Marked
+			news.Partitioned = news.Partitioned || verdict == merge.Marked || st.View.CutOff()
 		} else if w.told[e.ID] == toldNothing {
 			w.told[e.ID], news.Waiting = toldWaiting, append(news.Waiting, s.lastSeen(e))
 		}

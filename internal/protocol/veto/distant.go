@@ -45,10 +45,11 @@ func (v *Vetoes) reviewDistant() {
 			wordAt = max(wordAt, c.livedAt)
 		}
 	}
+	beyond := v.proofBeyond()
 	for _, n := range v.Table.Neighbors {
-		var least base.Time
+		least := beyond
 		if wordAt > n.Challenge().FirstAt {
-			least = safety.VetoLasts // it has had word from across since, and the proof takes longer than a verdict
+			least = max(least, safety.VetoLasts) // it has had word from across since, and the proof takes longer than a verdict
 		}
 		age, takes := v.Self.Now-n.Challenge().FirstAt, max(safety.Bridge(n.Slowest()), least)
 		if slow := n.RoundTrip(); slow >= slowEnd && n.Probing() && age > slow {
@@ -61,6 +62,19 @@ func (v *Vetoes) reviewDistant() {
 			v.awaitUntil(n.Challenge().FirstAt, n.Challenge().FirstAt+takes)
 		}
 	}
+}
+
+// proofBeyond is how long a side that is cut off waits for a distant neighbor that still answers. If that is one end of a pair, this side has no sign of it.
+func (v *Vetoes) proofBeyond() (takes base.Time) {
+	for _, n := range v.Table.Neighbors {
+		if n.RoundTrip() >= distant && !n.Slowed && !n.Missing(v.Self.Now) {
+			takes = max(takes, safety.SlowTie(n.RoundTrip()))
+		}
+	}
+	if takes == 0 || !v.CutOff() {
+		return 0
+	}
+	return takes
 }
 
 // awaitSlowProof goes on waiting while word keeps coming over a slow link. The proof of a tie must cross that several times.
