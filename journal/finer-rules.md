@@ -65,6 +65,11 @@ While it stands, those losses are not denied, and no range grows. A gateway that
 The word names the *ways* that carried the proof. A keeper asks them to search for a gateway that gives no answer, and after 10 s to hold an *inquest*. Each way tries the last address, and has two gateways on either side do so. The id may be denied while every way has just said that all those tries fail.
 
 Until there can be proof, several losses at once are held: for 1.5 s and two round trips of a slow gateway beside them, for 5 s after any word from across, and for 15 s beside a tie.
+A gateway with a round trip of half a second or more may be one end of a pair. While it is silent too, they are held for four of those, up to 7.5 s in all. While word comes of it or through it, they are held for up to 15 s. A side that is cut off waits six round trips of a distant neighbor.
+
+A gateway that finds its place after the block began is an *arrival*, which the far side has not lost. It sends a veto on its own id to the ways every 1.5 s, and they lodge it on every side. In a fleet of over 1,024, one on the large side does so for a minute only.
+
+Word of another gateway says how long it was queued. Word from before the first direct try proves nothing.
 
 Beside release 0.5.0, which knows no vetoes, a bridge also tells of a *wall*. That holds up all denials within three hops or more, until 10 s after the last word of it.
 
@@ -150,6 +155,8 @@ A second agent that is not on this machine and falls silent may add about 2 s, s
 A size from another network, or from another gateway's disk, does not excuse silent seeds. Nor does one without a roster, if no seed answers. One from a bench with the same network and ids may, so delete the data folder after a bench. A name with both IPv4 and IPv6 addresses is one seed.
 An answer is also marked if it rests on the denial of a gateway that is cut off, or if most neighbors count under three fifths of a fleet of over 16. While verdicts are pending, a third of them are enough. So both sides of a nearly even split mark theirs. With a fifth of the fleet off no answer is marked, but for 1 or 2% of the first denials in a small fleet on poor links. With a third, a few are, or most on poor links.
 If a separate fleet is heard but cannot be reached, answers that leave out its gateways are marked too, with no warning.
+
+For 3 s after a whole fleet's count has fallen, and until a verdict, only answers that leave out an id of the roster are marked. So a fade marks none.
 
 After a heal the warning ends at once, and the mark once repair has rested for about 3 s. A request that began under the mark keeps it.
 Near half, the warning goes by [an estimate](being-cut-off.md), and can be wrong either way. `/readyz` stays 200, because the gateway's own side still finds it.

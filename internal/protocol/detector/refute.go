@@ -62,7 +62,7 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 	h.accusations = slices.DeleteFunc(h.accusations, func(a accusation) bool {
 		if a.suspect == n.ID {
 			n.Contradict(h.self.Now)
-			h.passWord(a.by, &wire.Sought{By: n.Pointer, Answering: true})
+			h.passWord(a.by, &wire.Sought{By: n.Pointer, Answering: true, Queued: n.Queued()})
 		}
 		return a.suspect == n.ID
 	})

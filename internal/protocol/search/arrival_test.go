@@ -52,3 +52,31 @@ func TestAGatewayThatJoinsBehindATieIsNotDenied(t *testing.T) {
 		}
 	}
 }
+
+// healInPart cuts a district off wholly, and then leaves it its tie. Both sides ask about each other once that has stood for a while.
+func (d blockedDistrict) healInPart(t *testing.T, seed uint64, cutFor time.Duration) (requests []districtRequest) {
+	t.Helper()
+	world, random := sim.NewWorld(sim.Settings{Seed: seed}), rand.New(rand.NewPCG(seed, 0))
+	sides, _ := d.block(t, world, random)
+	heal := world.Partition(sides[0])
+	world.RunFor(cutFor)
+	heal()
+	began := world.Now()
+	for world.RunFor(calmAfter); world.Now() < began+d.lasts; world.RunFor(3 * d.gap) {
+		near, far := sides[len(requests)%2], sides[1-len(requests)%2]
+		r := districtRequest{Call: sim.LookupCall(far[random.IntN(len(far))].ID()), origin: near[random.IntN(len(near))], askedAt: world.Now() - began, living: 1}
+		r.Timeout, requests = 10*time.Second, append(requests, r)
+		r.origin.Ask(0, r.Call)
+	}
+	world.RunFor(11 * time.Second)
+	return requests
+}
+
+func TestADistrictThatGetsOneLinkBackIsNotDenied(t *testing.T) {
+	t.Parallel()
+	for seed, cutFor := range []time.Duration{20 * time.Second, 90 * time.Second} {
+		if err := denials(districtOf36(time.Minute, blockedDistrict{}).healInPart(t, uint64(seed+1), cutFor)); err != nil {
+			t.Errorf("after a cut of %v: %v", cutFor, err)
+		}
+	}
+}

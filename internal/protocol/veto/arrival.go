@@ -17,7 +17,7 @@ const (
 	fewEnough = 2 * maxLeases
 )
 
-// arrivals are the gateways that have found their places since a tie began. The far side has not lost those, so the tie does not cover them.
+// arrivals are the gateways that have found their places since a tie began, or were cut off long before. The far side has not lost those, so the tie does not cover them.
 // Each keeps sending a veto on its own id through the ways, which lodge it on every side.
 type arrivals struct {
 	// This gateway has sent its own since a time, or never, and last did at announcedAt.
@@ -66,6 +66,9 @@ func (v *Vetoes) tellFew(m wire.Message) {
 
 // needsVeto reports whether the far side of a tie may take this gateway for absent. One that is cut off marks such answers.
 func (v *Vetoes) needsVeto(placedAt base.Time) bool {
+	if slices.ContainsFunc(v.ties, func(t tie) bool { return v.Self.Now < t.until && t.endsCut() }) {
+		return true
+	}
 	return v.TiedBefore(placedAt+safety.SameBlock) && (v.Self.Listed <= fewEnough || v.Self.Now-placedAt < safety.TieRemembered || v.CutOff())
 }
 

@@ -92,7 +92,9 @@ func (v *Vetoes) HeardFrom(from *session.Sender) {
 	}
 }
 
-func heardAt(n *overlay.Neighbor) base.Time { return max(n.HeardAt(), n.SentAt) }
+func heardAt(n *overlay.Neighbor) base.Time {
+	return max(n.HeardAt(), n.SentAt) - n.Queued().Waited.Duration()
+}
 
 // reviewComplaints drops those that are old, and notes whether this gateway is a bridge.
 func (v *Vetoes) reviewComplaints() {

@@ -37,6 +37,8 @@ type detour struct {
 	roundAt                  base.Time
 	// hidden are its neighbors that have not answered, in the order in which they are tried. The first has missed so many tries.
 	hidden []hiddenOne
+	// open: most of this side reaches it.
+	open bool
 }
 
 type hiddenOne struct {
@@ -45,7 +47,7 @@ type hiddenOne struct {
 }
 
 func (d *detour) proves() bool {
-	return d.lastHeard >= proofRounds && d.heard >= heardRounds && len(d.hidden) > 0 && d.hidden[0].tries >= proofRounds-soloRounds
+	return !d.open && d.lastHeard >= proofRounds && d.heard >= heardRounds && len(d.hidden) > 0 && d.hidden[0].tries >= proofRounds-soloRounds
 }
 
 func (v *Vetoes) hasProof() bool {
@@ -54,7 +56,10 @@ func (v *Vetoes) hasProof() bool {
 
 // OnRelayed notes that a relay has brought a gateway's own datagram, which it had kept for a while.
 func (v *Vetoes) OnRelayed(origin, way wire.Pointer, waited base.Time) {
-	now := v.Self.Now
+	now, n := v.Self.Now, v.Table.Neighbors.At(origin)
+	if n != nil {
+		n.RelayedAt, n.RelayedAfter = now, wire.SpanOf(waited)
+	}
 	v.OnWord(origin, way.Address, waited)
 	if i := slices.IndexFunc(v.detours, func(d detour) bool { return d.Pointer == origin }); i >= 0 {
 		if d := &v.detours[i]; d.way != way {
@@ -62,7 +67,6 @@ func (v *Vetoes) OnRelayed(origin, way wire.Pointer, waited base.Time) {
 		}
 		return
 	}
-	n := v.Table.Neighbors.At(origin)
 	if n == nil || !v.Self.Joined || v.alone.Has(n.ID) {
 		return
 	}
@@ -120,6 +124,7 @@ func (v *Vetoes) playRound(d *detour) {
 	if n != nil {
 		v.Detector.Probe(n)
 	}
+	d.open = n != nil && v.mostReach(n)
 	if d.rounds = min(d.rounds, 2*proofRounds) + 1; d.rounds > soloRounds {
 		v.tryHidden(d, n)
 	}
@@ -129,6 +134,22 @@ func (v *Vetoes) playRound(d *detour) {
 	if d.heard, d.lastHeard = min(d.heard, heardRounds)+1, d.rounds; d.proves() {
 		v.offerTie(d)
 	}
+}
+
+// mostReach reports whether most of the neighbors on this side that should hold another one do so, and need no relay for anybody.
+// A block that so many cross hides nobody.
+func (v *Vetoes) mostReach(far *overlay.Neighbor) bool {
+	should, do := 0, 0
+	for _, n := range v.Table.Neighbors {
+		switch {
+		case n == far || n.Doubted() || v.Port.Relays(n.Address):
+		case v.Table.Hints.Holds(n.Slot, far.ID) && !n.Blocked:
+			should, do = should+1, do+1
+		case v.Table.Selects(n, far):
+			should++
+		}
+	}
+	return do > splitPairs && 3*do >= 2*should
 }
 
 // tryHidden calls the neighbors of a detour's gateway directly. That is also given as a neighbor, or nil.

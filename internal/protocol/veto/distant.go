@@ -52,10 +52,10 @@ func (v *Vetoes) reviewDistant() {
 			least = max(least, safety.VetoLasts) // it has had word from across since, and the proof takes longer than a verdict
 		}
 		age, takes := v.Self.Now-n.Challenge().FirstAt, max(safety.Bridge(n.Slowest()), least)
-		if slow := n.RoundTrip(); slow >= slowEnd && n.Probing() && age > slow {
+		if slow := v.distance(n); slow >= slowEnd && n.Probing() && age > slow {
 			v.awaitUntil(n.Challenge().FirstAt, n.Challenge().FirstAt+safety.SlowEnd(slow))
 		}
-		if v.Tied() && !v.Explains(Loss{At: v.Self.Now, DirectAt: n.DirectAt}) {
+		if v.seconded() && !v.Explains(Loss{At: v.Self.Now, DirectAt: n.DirectAt}) {
 			takes = safety.GrownBlock
 		}
 		if (n.PresumedDead() || least > 0) && n.Accused() && n.Probing() && takes > max(age, safety.Verdict) {
@@ -64,11 +64,19 @@ func (v *Vetoes) reviewDistant() {
 	}
 }
 
+// distance is a neighbor's round trip, or zero if a full link at either end may explain that. A storm fills many, and those testify unasked.
+func (v *Vetoes) distance(n *overlay.Neighbor) base.Time {
+	if n.Slowed || v.Pacer.Slowed() || v.swamped() {
+		return 0
+	}
+	return min(n.RoundTrip(), n.Slack())
+}
+
 // proofBeyond is how long a side that is cut off waits for a distant neighbor that still answers. If that is one end of a pair, this side has no sign of it.
 func (v *Vetoes) proofBeyond() (takes base.Time) {
 	for _, n := range v.Table.Neighbors {
-		if n.RoundTrip() >= distant && !n.Slowed && !n.Missing(v.Self.Now) {
-			takes = max(takes, safety.SlowTie(n.RoundTrip()))
+		if v.distance(n) >= distant && !n.Missing(v.Self.Now) {
+			takes = max(takes, safety.SlowTie(v.distance(n)))
 		}
 	}
 	if takes == 0 || !v.CutOff() {

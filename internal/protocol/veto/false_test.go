@@ -1,6 +1,7 @@
 package veto_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -89,5 +90,21 @@ func TestVetoesAreRenewedWhileABlockLastsAndNotAfter(t *testing.T) {
 	r.pass(2*safety.VetoEvery, heard)
 	if named := r.pass(safety.VetoLasts, heard); len(named) > 0 {
 		t.Errorf("after the repair it named %d", named)
+	}
+}
+
+func TestAGatewayThatManyNeighborsStillHoldKeepsNoHoleOpen(t *testing.T) {
+	for holders, want := range map[int]bool{1: true, len(left): false} {
+		r, lost := bereft(right[0]), right[0]
+		r.wait(safety.VetoLasts)
+		for i, id := range slices.Concat(left, right[1:]) {
+			if r.speak(id, lost); i < holders {
+				r.speak(id)
+			}
+		}
+		r.told(lost, 0, wire.Veto{Bridged: true, Walled: true})
+		if r.Covers(lost+1, r.Stack.Self.Now, base.LongAgo) != want {
+			t.Errorf("with %d holders, a hole: %v", holders, !want)
+		}
 	}
 }

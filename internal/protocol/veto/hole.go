@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -73,14 +74,21 @@ func (v *Vetoes) onWalled(m *wire.Veto) {
 	}
 	word := wire.Veto{Lasts: m.Lasts, Walled: true}
 	for _, named := range m.Named {
-		if l := v.find(named.ID); l != nil && l.unexplained {
+		if l := v.find(named.ID); l != nil && l.unexplained && !v.heldHere(l) {
 			word.Age, word.Named = max(word.Age, wire.SpanOf(v.Self.Now-l.missedAt)), append(word.Named, named)
 		}
 	}
-	// One alone may be on a radio that has jammed before it could say so.
-	if len(word.Named) >= wallCrossings || len(word.Named) > 0 && word.Age.Duration() < safety.VetoLasts {
+	if len(word.Named) > 0 {
 		v.spreadBeyond(&word, v.Self.ID, nil)
 	}
+}
+
+// heldHere reports whether several neighbors still hold a gateway, long after it was lost here. Its radio may have jammed before it could say so.
+func (v *Vetoes) heldHere(l *lease) bool {
+	holds := func(n *overlay.Neighbor) bool {
+		return !n.Doubted() && !v.Port.Relays(n.Address) && v.Table.Hints.Holds(n.Slot, l.id)
+	}
+	return v.Self.Now > l.missedAt+safety.VetoLasts && v.count(holds) > splitPairs
 }
 
 // hasLost reports whether this gateway has itself tried another in vain.

@@ -66,15 +66,15 @@ func (v *Vetoes) isWay() bool {
 	return slices.ContainsFunc(v.across, func(w way) bool { return w.ID == v.Self.ID })
 }
 
-// Unreached reports whether every way has just said that a gateway answers on none of its sides.
+// Unreached reports whether every other way has just said that a gateway answers on none of its sides.
 func (v *Vetoes) Unreached(id skipplus.ID) bool {
 	q := v.findInquest(id)
 	if q == nil || len(v.across) == 0 || !v.Tied() {
 		return false
 	}
 	silent := v.silentWays(q)
-	return !slices.ContainsFunc(v.across, func(w way) bool {
-		return !slices.ContainsFunc(silent, func(named wire.Named) bool { return named.ID == w.ID })
+	return len(silent) > 0 && !slices.ContainsFunc(v.across, func(w way) bool {
+		return w.ID != id && !slices.ContainsFunc(silent, func(named wire.Named) bool { return named.ID == w.ID })
 	})
 }
 
