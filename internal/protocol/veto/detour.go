@@ -149,7 +149,7 @@ func (v *Vetoes) mostReach(far *overlay.Neighbor) bool {
 			should++
 		}
 	}
-	return do > splitPairs && 3*do >= 2*should
+	return do >= fewWays && 3*do >= 2*should
 }
 
 // tryHidden calls the neighbors of a detour's gateway directly. That is also given as a neighbor, or nil.
