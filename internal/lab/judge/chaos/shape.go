@@ -33,7 +33,7 @@ func Shapes() []Shape { return []Shape{Faults, Merges, Heals, ColdStarts, Bridge
 // faultsWeight makes seven runs in ten of the shape Faults, if all are allowed.
 const faultsWeight = 7
 
-// rareShapes each take one seed in rareOneIn. Each has a draw of its own, so the other seeds keep their runs.
+// rareShapes each have one seed in rareOneIn. Each has a draw of its own, so the other seeds keep their runs.
 var rareShapes = []Shape{Bridges, Ties}
 
 const rareOneIn = 25
@@ -49,12 +49,20 @@ func ShapeOf(seed uint64, allowed []Shape) Shape {
 	if len(lots) == 0 {
 		lots = allowed
 	}
-	for i, shape := range rareShapes {
-		if slices.Contains(allowed, shape) && rand.New(rand.NewPCG(seed, uint64(i)+1)).IntN(rareOneIn) == 0 {
-			return shape
-		}
+	if drawsRare(Bridges, seed, allowed) {
+		return Bridges
 	}
 	return pick(rand.New(rand.NewPCG(seed, 0)), lots)
+}
+
+// AddsTie reports whether a search plays a seed a second time, with the shape Ties.
+func AddsTie(seed uint64, allowed []Shape) bool {
+	return drawsRare(Ties, seed, allowed) && ShapeOf(seed, allowed) != Ties
+}
+
+func drawsRare(shape Shape, seed uint64, allowed []Shape) bool {
+	stream := uint64(slices.Index(rareShapes, shape)) + 1
+	return slices.Contains(allowed, shape) && rand.New(rand.NewPCG(seed, stream)).IntN(rareOneIn) == 0
 }
 
 func idsOf(machines []*machine) (ids []skipplus.ID) {

@@ -13,7 +13,7 @@ func TestSeedsKeepTheirRuns(t *testing.T) {
 		want      string
 	}{
 		{[]Variety{Links, Pairs, Watchers}, "6d6734e94a45a243"},
-		{[]Variety{Walls}, "e62e8cc16d5b1f4c"},
+		{[]Variety{Walls}, "0087df50cb557efd"},
 	} {
 		digest := sha256.New()
 		for seed := range uint64(40) {
@@ -29,11 +29,17 @@ func TestEachShapeGetsItsShare(t *testing.T) {
 	counts := map[Shape]int{}
 	for seed := range uint64(1000) {
 		counts[ShapeOf(seed, Shapes())]++
+		if AddsTie(seed, Shapes()) {
+			counts[Ties]++
+		}
+		if before := ShapeOf(seed, []Shape{Faults, Merges, Heals, ColdStarts, Bridges}); ShapeOf(seed, Shapes()) != before {
+			t.Fatalf("seed %d has lost its run of %s to a tie", seed, before)
+		}
 		if got := ShapeOf(seed, []Shape{Heals}); got != Heals {
 			t.Fatalf("seed %d has the shape %s, which was not allowed", seed, got)
 		}
 	}
-	for shape, want := range map[Shape]int{Faults: 700, Merges: 100, Heals: 100, ColdStarts: 100} {
+	for shape, want := range map[Shape]int{Faults: 700, Merges: 100, Heals: 100, ColdStarts: 100, Ties: 41} {
 		if got := counts[shape]; got < want-40 || got > want+40 {
 			t.Errorf("%d runs in 1,000 are %s, want about %d", got, shape, want)
 		}

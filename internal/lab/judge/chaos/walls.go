@@ -16,7 +16,7 @@ func (p *plan) planWalls(seed uint64) {
 	p.mode, p.varieties, p.plotted = Clean, []Variety{Links, Pairs}, true
 	switch {
 	case seed%12 == 3:
-		p.mode = Garbage // no bridge carries all that is asked, so refusals are not judged
+		p.mode = Garbage // that draws poor links too
 		p.planLastingWall()
 	case seed%3 == 1:
 		p.mode = Garbage
@@ -31,6 +31,7 @@ func (p *plan) planWalls(seed uint64) {
 		p.planFleetOf(3 + p.random.IntN(4))
 		p.planSlowRelay(func(t *troublemaker) []*machine { return t.machines[1:] })
 	}
+	p.mode = Clean // none plants garbage, so every promise holds
 	p.finish()
 }
 

@@ -34,12 +34,14 @@ type Call struct {
 	Origin       *Node
 	Began, Ended time.Duration
 	Answer       search.Answer
-	// Aborted says that the origin was off, lost power, or was paused and missed the deadline.
+	// Aborted says that the origin was off, lost power, or missed the deadline.
 	Aborted bool
 	// Finished is set along with the call of Done.
 	Finished bool
 
 	ended bool
+	// dueAt is the deadline that the core was given.
+	dueAt time.Duration
 	// lingers says that an event or the core may still refer to the call after its end, so it cannot be used again.
 	lingers bool
 	// client is set for a request of a scenario.
@@ -106,7 +108,7 @@ func (n *Node) begin(call *Call) {
 			// Otherwise the wait for a turn would make the answer late twice over.
 			timeout = max(call.Began+timeout-n.now, time.Millisecond)
 		}
-		switch {
+		switch call.dueAt = n.now + timeout; {
 		case call.Inquiry != nil:
 			call.Inquiry.Tag = tag
 			n.core.Inquire(n.clock(), *call.Inquiry)

@@ -56,6 +56,9 @@ func (d driver) Answer(answer search.Answer) {
 		return
 	}
 	delete(d.calls, answer.Tag)
+	if d.missedTurnFor(call) {
+		d.abort(call)
+	}
 	if !call.ended {
 		call.Answer = answer
 		d.end(call)

@@ -53,8 +53,8 @@ type Load struct {
 // process is the work that a gateway has yet to get the CPU for.
 type process struct {
 	machine *Machine
-	// turnAt is never, unless the process is next to run.
-	turnAt time.Duration
+	// turnAt is never, unless the process is next to run. Its last whole turn was at workedAt.
+	turnAt, workedAt time.Duration
 	// waitingSince is never, unless it is among the machine's waiting. preempted says that it has not slept since its last turn.
 	waitingSince time.Duration
 	preempted    bool
@@ -96,6 +96,13 @@ func (w *World) Steal(group []*Node, share float64) (unsteal func()) {
 
 // waitsForCPU reports whether the gateway works only in its turns.
 func (n *Node) waitsForCPU() bool { return n.process.machine != nil && n.process.machine.speed > 0 }
+
+// missedTurnFor reports whether the process has had a turn since a call's deadline, or has slept past that.
+// The record has no turns, so its checker must allow every answer the longest stall. Such an answer therefore counts as none.
+func (n *Node) missedTurnFor(call *Call) bool {
+	p, lateAt := &n.process, call.dueAt+time.Millisecond
+	return n.waitsForCPU() && (p.workedAt > lateAt || !p.preempted && p.waitingSince != never && p.waitingSince > lateAt)
+}
 
 // wantTurn queues the process, unless it is queued.
 func (n *Node) wantTurn(since time.Duration) {
@@ -166,5 +173,6 @@ func (n *Node) work(slice time.Duration) time.Duration {
 	}
 	p.unread, p.actions, p.timerAt = slices.Delete(p.unread, 0, batch), nil, never
 	n.advance()
+	p.workedAt = n.now
 	return cost + datagramCost*(time.Duration(batch)+time.Duration(n.measured.Datagrams-sentBefore))
 }
