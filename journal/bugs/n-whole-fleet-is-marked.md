@@ -1,19 +1,24 @@
-# A whole fleet can mark its answers `partitioned`
+# A small new fleet stays marked once a founder with a wrong seed has gone
 
-Status: open.
+Status: impossible. It is the price of [keeping a site's mark](r023-site-without-its-fleet-is-unmarked.md): on 0.6.0, growth or a restart cleared it.
 
 ## Found by
 A model testing the core's fixes on real agents.
 
-## How it showed
-- A founder of a fleet of 11 had a mistyped seed, and was taken away. All stayed marked, also after a restart. This came with [keeping a site's mark](r023-site-without-its-fleet-is-unmarked.md): on 0.6.0, growth or a restart cleared it.
-- A feeder of a fleet of 30 faded for 1.3 s. For about 3 s, some answers were marked: 9 and 14 of 2,525, against 10 and 10 on 0.6.0.
+## How it shows
+One of four founders had a mistyped seed, and was stopped and taken away. The fleet grew to 11, and all stayed marked, also after a restart. That ends after a day, at 17 gateways, or with `expect_gateways`.
 
-## Cause
-The first has the same datagrams as a site whose only tie to its fleet has died. The second is not traced.
+## Two runs that cannot be told apart
+A few gateways found a fleet, and one of them has a further seed S that never answers. That one stops cleanly, and the fleet then grows and restarts.
 
-## Fix
-None. The first ends after a day, at 17 gateways, or with `expect_gateways`. Undoing its cause would bring back denials with no mark.
+- In run A, S is a slip, and nothing runs there.
+- In run B, the utility's fleet runs at S, behind a block.
+
+No datagram comes from S in either, so all give the same answers in both. In A a mark is false. In B, P8 forbids a denial without one, since the origin has marked an answer and lacks three quarters of its fleet.
+`TestASmallSiteThatDoublesAndRestartsWithoutItsTieStaysMarked` is run B, with the clean stop. So no rule about goodbyes, growth or restarts passes both. We keep the mark, since a denial without it is the worse error.
+
+## Not tried
+The operator could say that the founder is gone for good, by retiring it. `expect_gateways` already says as much.
 
 ## Test
-`census/falsemark_test.go` marks both.
+`TestANewFleetLosesItsMarkOnceTheGatewayWithAWrongSeedHasGone` is expected to fail.

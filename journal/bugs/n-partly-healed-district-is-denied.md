@@ -1,0 +1,25 @@
+# A district that was cut off, and got one link back, stayed denied
+
+Status: fixed. 0.5.0 and 0.6.0 have it too.
+
+## Found by
+A model checking its record of real agents against the promises.
+
+## How it showed
+12 of 36 were cut off for 30 s, and then one pair reached across again. From 35 s later, 11 to 27% of the large side's requests about the district were denied, with no mark.
+
+## Cause
+During the cut each side had given the other up. A [tie](r129-tied-district-is-denied.md) covers only the losses of the last 15 s, and repair through one pair does not bring all back.
+
+## Fix
+The audits note when a gateway was cut off. If a tie is proved long after that, it dates the block by the cut, and so denies none of the far side. It also [has itself vetoed there](n-joiner-behind-a-tie-is-denied.md), as a joiner does.
+Of 21 simulated fleets, cut for 10, 20 or 90 s, 15 denied, and now none does.
+
+## Cost
+Each gateway of the district sends each way a small datagram every 1.5 s. After a long cut the district has forgotten its losses, and so [refuses the dead](n-rollout-beside-a-tie-refuses-the-dead.md) whose addresses it lacks.
+
+## Tried in vain
+Dating the cut by the mark. An idle gateway that reaches a third of its fleet begins none.
+
+## Test
+`TestADistrictThatGetsOneLinkBackIsNotDenied`.
