@@ -17,6 +17,7 @@ Of 21 simulated fleets, cut for 10, 20 or 90 s, 15 denied, and now none does.
 
 ## Cost
 Each gateway of the district sends each way a small datagram every 1.5 s. After a long cut the district has forgotten its losses, and so [refuses the dead](n-rollout-beside-a-tie-refuses-the-dead.md) whose addresses it lacks.
+One field link carries the renewals of about 1,000, so a larger side sends none. It is then denied as before, if only a few links reach it: see [busy bridges](k36-bridge-denies-healthy-gateways.md).
 
 ## Tried in vain
 Dating the cut by the mark. An idle gateway that reaches a third of its fleet begins none.

@@ -32,6 +32,9 @@ const (
 	ArrivalTakes = VetoEvery + time.Second
 )
 
+// MostArrivals is how many such leases one field link can keep renewed.
+const MostArrivals = 1024
+
 // Bridge is how long after a block's first missed try its vetoes may come, if the only bridge has this round trip.
 // An accusation and its answer take a call's trips. The rest is for the accusation to be made, and the vetoes to spread.
 func Bridge(roundTrip time.Duration) time.Duration { return VetoEvery + callTrips*roundTrip }

@@ -10,12 +10,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-const (
-	// batchEvery is how often a way passes on the renewals that it has gathered.
-	batchEvery = safety.VetoEvery / 2
-	// In a fleet of over fewEnough, a rollout on the large side would fill the ways' links with renewals.
-	fewEnough = 2 * maxLeases
-)
+// batchEvery is how often a way passes on the renewals that it has gathered.
+const batchEvery = safety.VetoEvery / 2
 
 // arrivals are the gateways that have found their places since a tie began, or were cut off long before. The far side has not lost those, so the tie does not cover them.
 // Each keeps sending a veto on its own id through the ways, which lodge it on every side.
@@ -64,12 +60,13 @@ func (v *Vetoes) tellFew(m wire.Message) {
 	}
 }
 
-// needsVeto reports whether the far side of a tie may take this gateway for absent. One that is cut off marks such answers.
+// needsVeto reports whether the far side of a tie may take this gateway for absent.
+// A rollout on the large side of a large fleet would fill the ways' links, and the small side marks its denials.
 func (v *Vetoes) needsVeto(placedAt base.Time) bool {
 	if slices.ContainsFunc(v.ties, func(t tie) bool { return v.Self.Now < t.until && t.endsCut() }) {
 		return true
 	}
-	return v.TiedBefore(placedAt+safety.SameBlock) && (v.Self.Listed <= fewEnough || v.Self.Now-placedAt < safety.TieRemembered || v.CutOff())
+	return v.TiedBefore(placedAt+safety.SameBlock) && (v.Self.Listed <= safety.MostArrivals || v.Self.Now-placedAt < safety.TieRemembered || v.CutOff())
 }
 
 // Unannounced reports whether this gateway's first veto may still be on its way.
@@ -83,7 +80,7 @@ func (v *Vetoes) onArrived(m *wire.Veto) {
 		word := arrival{id: named.ID, at: v.Self.Now - named.Ago.Duration(), hops: m.Hops, due: true}
 		i := slices.IndexFunc(v.arrived, func(a arrival) bool { return a.id == named.ID })
 		switch {
-		case i < 0 && len(v.arrived) < fewEnough:
+		case i < 0 && len(v.arrived) < safety.MostArrivals:
 			v.arrived, v.batchedAt = append(v.arrived, word), base.LongAgo
 		case i >= 0 && word.at > v.arrived[i].at+batchEvery:
 			v.arrived[i] = word

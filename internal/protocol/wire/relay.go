@@ -40,7 +40,7 @@ type Queued struct {
 func (q *Queued) Wait(d time.Duration) { q.Waited = SpanOf(q.Waited.Duration() + d) }
 
 // MaxRelayBytes is the most that a Relay with only one of To and From adds to its messages.
-const MaxRelayBytes = MaxFrameBytes + 1 + 1 + 8 + 19 + BootBytes + 4 + 2
+const MaxRelayBytes = MaxFrameBytes + 1 + 1 + 8 + 19 + BootBytes + 4 + 2 + 1
 
 func (m *Relay) fields(c *codec) {
 	passed := m.From.Address.IsValid()
