@@ -65,8 +65,9 @@ func (v *Vetoes) reviewDistant() {
 }
 
 // distance is a neighbor's round trip, or zero if a full link at either end may explain that. A storm fills many, and those testify unasked.
+// Among a handful it is zero too, since every trial there waits for the slowest way.
 func (v *Vetoes) distance(n *overlay.Neighbor) base.Time {
-	if n.Slowed || v.Pacer.Slowed() || v.swamped() {
+	if n.Slowed || v.Pacer.Slowed() || v.swamped() || v.Self.Listed <= safety.SiteSize {
 		return 0
 	}
 	return min(n.RoundTrip(), n.Slack())
@@ -85,18 +86,19 @@ func (v *Vetoes) proofBeyond() (takes base.Time) {
 	return takes
 }
 
-// awaitSlowProof goes on waiting while word keeps coming over a slow link. The proof of a tie must cross that several times.
+// awaitSlowProof goes on waiting while word keeps coming over a slow link, or from a bridge that sees a wall. The proof of a tie takes several such words.
 func (v *Vetoes) awaitSlowProof() {
 	for i := range v.crossings {
 		c := &v.crossings[i]
-		if c.slowest < slowEnd || c.answered || v.lossesSince(c.missedAt-safety.SameBlock) < wallCrossings {
-			continue
+		switch {
+		case c.answered || v.lossesSince(c.missedAt-safety.SameBlock) < wallCrossings:
+		case c.slowest >= slowEnd && c.livedAt > c.since+c.slowest: // the first direct try has had its time
+			v.awaitUntil(c.missedAt, c.livedAt+c.slowest+safety.VetoLasts)
+		case c.slowest >= slowEnd:
+			v.awaitUntil(c.missedAt, max(c.since, c.livedAt)+c.slowest+safety.VetoEvery)
+		case c.walled && c.unexplained && c.proves() && c.heardAt > c.since && !v.Tied():
+			v.awaitUntil(c.missedAt, min(c.heardAt+safety.VetoLasts, c.missedAt+safety.Bridge(safety.LongestRoundTrip)))
 		}
-		grace := safety.VetoEvery
-		if c.livedAt > c.since+c.slowest {
-			grace = safety.VetoLasts // the first direct try has had its time
-		}
-		v.awaitUntil(c.missedAt, max(c.since, c.livedAt)+c.slowest+grace)
 	}
 }
 
