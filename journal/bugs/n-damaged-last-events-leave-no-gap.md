@@ -12,13 +12,13 @@ One flipped bit took a gateway's `down` and `up`, the last events of the file. `
 Damage showed only as missing numbers before a later event. A sound `until` line after it said that nothing else had happened.
 
 ## Fix
-After a damaged line, no `until` counts until the next event. The gap of the next opening then begins at the last sound line before the damage.
+After a damaged line, no `until` counts until the next event. The gap that stands in for damaged events has no start, since one of them may have been a gap of any length.
 
 ## Cost
-None.
+After damage, a report says that any earlier outage may be missing.
 
 ## Tried in vain
 Nothing.
 
 ## Test
-`TestDamageToTheNewestEventsLeavesAGap` in runtime/store.
+`TestDamageToTheNewestEventsLeavesAGap` and `TestTheGapForADamagedGapCoversAsMuch` in runtime/store.

@@ -21,8 +21,8 @@ const (
 // If from is zero, so may any that was dark by then.
 type heal struct {
 	from, to instant
-	// until is when one that still runs has been found.
-	until instant
+	// It was last seen to go on at seenAt. until is when one that still runs has been found.
+	seenAt, until instant
 }
 
 func (h heal) concerns(m *member) bool {
@@ -70,14 +70,14 @@ func (l *Ledger) noteHeal(from, to, now instant) {
 		return h.until >= now.add(NoticeWithin) && (h.from == 0) == (from == 0) && h.from <= to && from <= h.to
 	})
 	if i < 0 && len(l.heals) < maxHeals {
-		l.heals = append(l.heals, heal{from, to, now.add(unsettledFor)})
+		l.heals = append(l.heals, heal{from, to, now, now.add(unsettledFor)})
 		return
 	}
 	if i < 0 {
 		i = len(l.heals) - 1
 	}
 	h := &l.heals[i]
-	h.from, h.to, h.until = min(h.from, from), max(h.to, to), max(h.until, now.add(NoticeWithin))
+	h.from, h.to, h.seenAt, h.until = min(h.from, from), max(h.to, to), now, max(h.until, now.add(NoticeWithin))
 }
 
 // widenAcrossHeals moves the dates of those that may still run, and not have been found yet, up to now. Where no watch vouches, the next one does that.
@@ -123,22 +123,24 @@ func (l *Ledger) widenReturns(cut cutOff) {
 
 // widen is widenAcrossHeals for one member. The cut is one that it lay beyond, or zero.
 func (l *Ledger) widen(m *member, cut gap, unseen *hull, now instant) {
-	unsettle := func(from, until instant) {
+	unsettle := func(h heal, spare time.Duration) {
 		// The watch has a gap of its own where this gateway was on the small side.
-		if m.unsettledUntil < now && from != 0 {
-			l.noteUnseen(m, from, unseen)
+		if h.from != 0 && (h.seenAt >= l.cutsToldAt || m.unsettledUntil < min(now, h.until)) {
+			l.noteUnseen(m, h.from, unseen)
 		}
-		m.unsettledUntil = until
-		l.touch(m)
+		if h.until > m.unsettledUntil {
+			m.unsettledUntil = h.until.add(spare)
+			l.touch(m)
+		}
 	}
 	for _, h := range l.heals {
-		if h.until > m.unsettledUntil && h.concerns(m) {
-			unsettle(h.from, h.until)
+		if h.concerns(m) {
+			unsettle(h, 0)
 		}
 	}
 	// One that was dark before may have returned there, and died again.
-	if cut != (gap{}) && m.at < cut.from && cut.to.add(NoticeWithin) > m.unsettledUntil {
-		unsettle(cut.from.lessNotice(), cut.to.add(unsettledFor))
+	if cut != (gap{}) && m.at < cut.from {
+		unsettle(heal{from: cut.from.lessNotice(), seenAt: cut.to, until: cut.to.add(NoticeWithin)}, unsettledFor-NoticeWithin)
 	}
 	if by := min(now, m.unsettledUntil); by > m.darkBy() {
 		l.serial++

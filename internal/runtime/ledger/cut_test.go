@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -59,6 +60,22 @@ func TestAReturnBeyondACutIsNotWitnessed(t *testing.T) {
 		entries, _ := b.TakeEntries(Told{}, false, b.now)
 		if e := entries[3]; e.Kind != KindUp || e.Witnessed == cut || e.After.IsZero() == cut {
 			t.Errorf("there was a cut: %t, and the return is %+v", cut, e)
+		}
+	}
+}
+
+func TestEachOfTwoQuickCutsHasItsGap(t *testing.T) {
+	b := newBench(t, 1, 2, 3, 4, 5)
+	b.Chronicle([]skipplus.Range{all})
+	b.note(watch.Down, 3)
+	b.run(100)
+	for cut := range 2 {
+		b.note(watch.Down, 2, 4)
+		b.run(15)
+		b.note(watch.Up, 2, 4)
+		b.run(4)
+		if entries, _ := b.TakeEntries(Told{}, false, b.now); !slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind == KindGap && e.IDs.Contains(3) }) {
+			t.Errorf("cut %d has none", cut)
 		}
 	}
 }

@@ -43,3 +43,20 @@ func TestEachEventHasItsOwnProfileWhileThereIsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGapForADamagedGapCoversAsMuch(t *testing.T) {
+	dir := t.TempDir()
+	c := startChronicler(t, dir, noon).tell(watch.Up, 1).tell(watch.Stale, 0).store()
+	c.now = c.now.Add(time.Hour)
+	c.tell(watch.Up, 2).tell(watch.Synced, 0).tell(watch.Up, 3).store().crash()
+	stored, err := os.ReadFile(c.path)
+	must(t, err)
+	stored[bytes.LastIndex(stored, []byte("gap"))]++
+	must(t, os.WriteFile(c.path, stored, 0o600))
+	events, unwatched := startChronicler(t, dir, c.now).events(Cursor{}), noon.Add(time.Minute)
+	if !slices.ContainsFunc(events, func(e Event) bool {
+		return e.Kind == ledger.KindGap && e.After.Before(unwatched) && e.Time.After(unwatched)
+	}) {
+		t.Errorf("no gap covers that hour: %s", told(events))
+	}
+}

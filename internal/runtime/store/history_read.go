@@ -33,7 +33,7 @@ type index struct {
 	lapses []ledger.Lapse
 	marks  []mark
 	told   ledger.Told
-	// until is the time of the last sound line, before any damage at the end.
+	// until is the time of the last sound line, or zero if the last events are damaged.
 	until time.Time
 	// torn: it ends with a line that is not sound, and may lack its newline.
 	torn bool
@@ -78,8 +78,10 @@ func (x *index) read(content io.Reader) (failure error) {
 			x.profiles.note(e.Profile, l.start)
 			x.told.Add(&e.Entry)
 			x.until, x.keyed, damaged = e.Noted, x.keyed || len(l.fields) > keyField, false
-		case len(l.fields) == 2 && l.fields[0] == untilWord && !damaged:
-			x.until = parseTime(l.fields[1])
+		case len(l.fields) == 2 && l.fields[0] == untilWord:
+			if x.until = parseTime(l.fields[1]); damaged {
+				x.until = time.Time{}
+			}
 		case len(l.fields) > 0 && l.fields[0] == lapsedWord:
 			x.lapses = parseLapses(l.fields[1:])
 		case l.start == 0 && len(l.fields) > 2 && l.fields[0] == "fernmoor":
@@ -156,7 +158,7 @@ func (h *History) Read(after Cursor, limit int, now time.Time) (events []Event, 
 		return nil, err
 	}
 	defer file.Close()
-	offset, before := h.marks[h.markOf(after.Number)].offset, time.Time{}
+	offset := h.marks[h.markOf(after.Number)].offset
 	err = readLines(io.NewSectionReader(file, offset, h.known.Size()-offset), offset, func(l line) bool {
 		e, sound := h.wholeEvent(file, l.fields)
 		if !sound {
@@ -168,9 +170,9 @@ func (h *History) Read(after Cursor, limit int, now time.Time) (events []Event, 
 				events = nil
 				return false
 			}
-			events = append(events, lostBefore(e, before))
+			events = append(events, lostBefore(e))
 		}
-		if before = e.Noted; e.Cursor.Number > after.Number {
+		if e.Cursor.Number > after.Number {
 			events, after = append(events, e), e.Cursor
 		}
 		return len(events) < limit
@@ -195,7 +197,7 @@ func (h *History) confirm(events []Event, err error) ([]Event, error) {
 	return events, nil
 }
 
-// lostBefore returns a gap for the entries that are missing before an event.
-func lostBefore(next Event, since time.Time) Event {
-	return Event{Cursor{next.Cursor.Number - 1, next.Cursor.Tag}, unrecorded(skipplus.WholeLine, since.Add(-ledger.NoticeWithin), next.Noted)}
+// lostBefore returns a gap for the entries that are missing before an event. It has no start, since one of those may have been a gap of any length.
+func lostBefore(next Event) Event {
+	return Event{Cursor{next.Cursor.Number - 1, next.Cursor.Tag}, unrecorded(skipplus.WholeLine, time.Time{}, next.Noted)}
 }
