@@ -176,7 +176,7 @@ A model that wrote none of them read the changes to tests and checkers from 81d6
 |---|---|---|
 | `mustAgree` in the register's tests | It accepts an undoing of any higher version, since a later decision is now given one | Strict again: the version must be exact, and the entry a return. The latest witness's entry now stands with no higher version |
 | `chaos.ShapeOf` | One default seed in 25 now plays a tie, in place of its old run | Kept |
-| `TestSparesThatStartBeforeTheirBackhaulHaveTheirBenchListedByAll` and `TestAnOldRosterWithUnderThreeQuartersOfTheFleetKeepsItsIDs` | They demanded a bug, and now carry its mark | They assert the same |
+| `TestSparesThatStartBeforeTheirBackhaulHaveTheirBenchListedByAll` and `TestAnOldRosterWithUnderThreeQuartersOfTheFleetKeepsItsIDs` | They demanded a bug. The first now carries its mark, and the second's has a test of its own | They assert the same |
 | `TestNoAgeOverrulesTheTimeline` | It has lost the wait that is described above | Strict again |
 
 Three new tests of the key exchange were relaxed by their author after they failed:

@@ -20,8 +20,12 @@ None exists with what a roster holds. Take a disk of generation 0 that names a g
 
 ## Tried in vain
 
-Dropping such a disk, which is what 0.5.0 did. It hid real outages. Nothing further was tried.
+Dropping such a disk, which is what 0.5.0 did. It hid real outages.
+
+Dropping it if the fleet has three quarters of the disk's own ids ([patch](../old-disk-by-its-own-size.patch)). That mends this case. But it forgets the dead of a site whose other gateways have joined with new disks, which is the same run.
+
+Not built: a list of every id that has expired, on every gateway. It would grow without end, and a gateway of an earlier release would still spread such ids.
 
 ## Test
 
-`TestAnOldRosterWithUnderThreeQuartersOfTheFleetKeepsItsIDs` in protocol/roster is marked.
+In protocol/roster, `TestADiskFromTheFleetsEarlyDaysBringsNoExpiredIDBack` is marked. `TestTheOnlyDiskThatKnowsOfASitesDeadBringsThemToTheFleet` fails with the patch.

@@ -1,6 +1,6 @@
 # A gateway that returned and died beyond a cut kept its old date
 
-Status: fixed. [One form is left](n-rests-that-have-no-test.md). A gateway that is cut off alone still cannot be told from one that has died.
+Status: fixed. [One form is left](n-lone-cut-is-dated-as-a-death.md). A gateway that is cut off alone still cannot be told from one that has died.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # An outage beside a center turned every date into a span
 
-Status: fixed. [One form is left](n-rests-that-have-no-test.md).
+Status: fixed. [One form is left](n-outage-beside-a-center-marks-it.md).
 
 ## Found by
 

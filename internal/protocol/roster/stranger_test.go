@@ -1,11 +1,9 @@
 package roster_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -49,7 +47,6 @@ func TestAnOldRosterWithUnderThreeQuartersOfTheFleetKeepsItsIDs(t *testing.T) {
 	f.members[0].OnPage(repairtest.From(99), &wire.Page{RosterPlace: wire.RosterPlace{Generation: 3}})
 	f.run(2 * soon)
 	f.mustAllTrust([]skipplus.ID{1, 2, 3, off})
-	knownbug.Always(t, "r005-old-disk-brings-expired-ids", errors.New("if that id had expired, every roster has it again"))
 }
 
 // It may be on a narrow link, which all its neighbors' questions would keep too full for an answer.

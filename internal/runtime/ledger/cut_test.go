@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
@@ -78,4 +80,18 @@ func TestEachOfTwoQuickCutsHasItsGap(t *testing.T) {
 			t.Errorf("cut %d has none", cut)
 		}
 	}
+}
+
+func TestAGatewayThatIsCutOffAloneIsNotDatedBeforeItsDeath(t *testing.T) {
+	b := newBench(t, 1, 2, 3)
+	b.run(100)
+	b.note(watch.Down, 2) // at its cut
+	b.run(100)
+	died := b.now
+	b.run(100)
+	var shown error
+	if date := slices.Collect(b.Deaths(Dark, 0, nil))[0].Date; date.Time.Before(died) {
+		shown = fmt.Errorf("it died at %v, and is dated %+v", died, date)
+	}
+	knownbug.Always(t, "n-lone-cut-is-dated-as-a-death", shown)
 }

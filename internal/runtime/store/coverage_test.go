@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -85,4 +86,18 @@ func TestWhatDecaysInAnOpenHistoryIsRestated(t *testing.T) {
 	if states := replay(t, c.store().History, c.now); states[1] != ledger.Dark {
 		t.Errorf("it adds up to %v", states)
 	}
+}
+
+func TestIDsThatAreNoLongerRetiredLeaveRoomForOthers(t *testing.T) {
+	r := startRun(t, t.TempDir(), "net").see(1<<40, watch.Up, watch.Synced, watch.Down)
+	undone := retirementsOf(firstIDs(register.MaxWritten)...)
+	for i := range undone {
+		undone[i].Version++
+	}
+	r.Follow(r.write(undone), r.now)
+	count, err := r.Retire(skipplus.Only(1<<40), r.now)
+	if (count == 0) != (err != nil) {
+		t.Errorf("retired %d: %v", count, err)
+	}
+	knownbug.Always(t, "n-register-holds-98304-ids", err)
 }
