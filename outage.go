@@ -78,11 +78,15 @@ func (g *Gateway) Retire(r Range) (int, error) {
 }
 
 // Unretire undoes [Gateway.Retire], and returns for how many. They are dark again, with the dates that they had.
+// A gateway that knows of none there, and has yet to fetch the fleet's retirements, returns a [*RetryError].
 func (g *Gateway) Unretire(r Range) (int, error) {
 	if err := directory.CheckRange(r); err != nil {
 		return 0, err
 	}
 	count, err := g.node().Unretire(r)
+	if errors.Is(err, node.ErrUnfetched) {
+		return 0, &RetryError{Reason: err.Error(), After: retryAfter}
+	}
 	return count, watchError(err)
 }
 

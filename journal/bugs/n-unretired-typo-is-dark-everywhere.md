@@ -1,6 +1,6 @@
 # An id that only one center's inventory had is dark at the others once it is unretired
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,7 +16,11 @@ Every id of the register counts as a former member, so that one which the roster
 
 ## Fix
 
-None. An entry would have to say that its maker has only an inventory to go by. Retiring the id again takes it off the lists.
+An undoing says so if its maker has an inventory, had the id as dark before its retirement, and has never seen it run. An agent that has the id only from that retirement then forgets it, and its history has `unlisted`.
+
+## Cost
+
+One bit of an undoing's date. If such a gateway was real, and the rosters have let it expire, an agent with no inventory that began after its retirement does not list it. The one that undid the retirement does.
 
 ## Tried in vain
 
@@ -24,4 +28,4 @@ Nothing was built. By argument, going by the roster alone would hide a real gate
 
 ## Test
 
-`TestAnIDThatOnlyAnotherCentersInventoryHadIsNotDarkOnceItIsUnretired` in runtime/ledger is marked.
+`TestAnIDThatOnlyAnotherCentersInventoryHadIsNotDarkOnceItIsUnretired` in runtime/ledger.

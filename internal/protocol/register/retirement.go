@@ -119,7 +119,7 @@ func DateOf(e Entry) (date int64) {
 	if date&byRunBit != 0 {
 		return lastDate - date
 	}
-	return date
+	return date &^ unprovenBit
 }
 
 // A return has the complements of its date and seconds, which release 0.6.0 does not read. That sets byRunBit.
@@ -134,6 +134,18 @@ func Return(id skipplus.ID, version uint64, date int64) Entry {
 // IsReturn reports whether an entry has come from [Return].
 func IsReturn(e Entry) bool {
 	return !IsRetired(e.Version) && len(e.Note) >= dateBytes && e.Note[:dateBytes] == Return(0, 0, DateOf(e)).Note
+}
+
+const unprovenBit = byRunBit >> 1
+
+// Unproven is [Retirement] for an undoing whose maker has only an inventory's word that there is such a gateway.
+func Unproven(id skipplus.ID, version uint64, date int64) Entry {
+	return Retirement(id, version, max(date, 0)|unprovenBit)
+}
+
+// IsUnproven reports whether an entry has come from [Unproven].
+func IsUnproven(e Entry) bool {
+	return !IsRetired(e.Version) && len(e.Note) >= dateBytes && e.Note[:dateBytes] == Unproven(0, 0, DateOf(e)).Note
 }
 
 // RunOf returns the run that [Inherited] has added, if any.

@@ -11,7 +11,11 @@ import (
 func (l *Ledger) DropStrangers(own func(skipplus.ID) bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.members = slices.DeleteFunc(l.members, func(m *member) bool { return m.sighted && !own(m.ID) })
+	l.drop(func(m *member) bool { return m.sighted && !own(m.ID) })
+}
+
+func (l *Ledger) drop(goes func(*member) bool) {
+	l.members = slices.DeleteFunc(l.members, goes)
 	l.epoch++
 	l.file.renew()
 }

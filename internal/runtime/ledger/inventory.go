@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -45,8 +46,30 @@ func (l *Ledger) expected(roster Roster, r skipplus.Range) iter.Seq[skipplus.ID]
 		ids = append(ids, l.inventory[i])
 	}
 	for e := range l.register.Within(r) {
-		ids = append(ids, e.Key)
+		if !register.IsUnproven(e) {
+			ids = append(ids, e.Key)
+		}
 	}
 	slices.Sort(ids)
 	return slices.Values(slices.Compact(ids))
+}
+
+// dropUnproven comes before some entries are followed. It forgets an id that has come only with its retirement, if that is undone by an agent
+// which had it only from an inventory. A roster that has the id brings it back.
+func (l *Ledger) dropUnproven(entries iter.Seq[register.Entry], now instant) {
+	dropped := map[*member]bool{}
+	for e := range entries {
+		if len(l.inventory) > 0 || !register.IsUnproven(e) {
+			continue
+		}
+		for _, m := range l.within(skipplus.Only(e.Key)) {
+			if m.phase == retired && m.version < e.Version && m.run == 0 && l.clock.fixed(m.at) > l.clock.fixed(m.retiredAt).lessNotice() {
+				l.enter(KindUnlisted, m, now)
+				dropped[m] = true
+			}
+		}
+	}
+	if len(dropped) > 0 {
+		l.drop(func(m *member) bool { return dropped[m] })
+	}
 }

@@ -139,6 +139,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 // followLoad sees to it that the register and the history learn what a file has brought, and the other way round.
 func (l *Ledger) followLoad(now instant) {
 	l.unshared, l.chronicle.astray = true, true
+	l.dropUnproven(l.register.All(), now)
 	for _, m := range l.members {
 		l.follow(m, l.register.Get(m.ID), now)
 	}

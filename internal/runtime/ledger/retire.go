@@ -90,7 +90,11 @@ func (l *Ledger) decide(m *member, now instant) {
 	if l.behind {
 		next = register.Overruling
 	}
-	l.reverse(m, register.Retirement(m.ID, next(m.version), l.clock.unixMilli(now)), now)
+	entry := register.Retirement
+	if m.phase == retired && m.run == 0 && len(l.inventory) > 0 && l.clock.fixed(m.at) <= l.clock.fixed(m.retiredAt) {
+		entry = register.Unproven
+	}
+	l.reverse(m, entry(m.ID, next(m.version), l.clock.unixMilli(now)), now)
 }
 
 // undo follows a sighting.
@@ -187,6 +191,7 @@ func (l *Ledger) Follow(table register.Table, t time.Time) {
 	l.followedAt = instantOf(t)
 	// A copy gets lighter only by junk, or at its cap.
 	l.unshared = l.unshared || table.Summary().Weight <= before.Summary().Weight
+	l.dropUnproven(table.Since(before), instantOf(t))
 	for e := range table.Since(before) {
 		if i, found := l.search(e.Key); found {
 			l.follow(l.members[i], e, instantOf(t))

@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
@@ -30,17 +28,30 @@ func TestNoListIsCompleteWhileTheRegisterLags(t *testing.T) {
 	}
 }
 
+// Of the two, 3 has run once.
 func TestAnIDThatOnlyAnotherCentersInventoryHadIsNotDarkOnceItIsUnretired(t *testing.T) {
-	b := newBench(t, 1)
-	table, _ := register.Table{}.With(slices.Values([]register.Entry{register.Retirement(2, register.Reversed(register.Reversed(0)), b.now.UnixMilli())}))
-	b.Follow(table, b.now)
-	var shown error
-	if b.search(1); b.dark() == "2 before 0" {
-		shown = errors.New("an id that was never in the fleet is dark")
-	} else if b.dark() != "" {
+	a, b := newBench(t, 1, 3), newBench(t, 1)
+	a.SetInventory([]skipplus.ID{1, 2, 3})
+	a.note(watch.Down, 3)
+	a.search(1)
+	b.search(1)
+	var table register.Table
+	spread := func() {
+		table, _ = table.With(slices.Values(a.Decisions()))
+		for range 2 {
+			b.Follow(table, b.now)
+			b.Await(listing(1), true, b.now)
+			b.run(60)
+		}
+	}
+	if count, err := a.Retire(all, a.now); count != 2 {
+		t.Fatalf("retired %d: %v", count, err)
+	}
+	spread()
+	a.Unretire(all, a.now)
+	if spread(); b.dark() != "3 before 0" {
 		t.Errorf("got %q", b.dark())
 	}
-	knownbug.Always(t, "n-unretired-typo-is-dark-everywhere", shown)
 }
 
 func TestAWatchTestifiesToARunUntilShortlyBeforeItsEnd(t *testing.T) {

@@ -13,6 +13,9 @@ import (
 // briefFetch is how long a list stays complete while the register is being fetched.
 const briefFetch = 3 * time.Second
 
+// firstFetchTakes is how long after the start a request about retirements waits for them.
+const firstFetchTakes = 5 * time.Second
+
 // canvass looks for a gateway that has a register of retirements, where all that have been heard are of release 0.5.0.
 // A watch of all ids has each gateway answer, and the core asks any that shows itself to have one.
 type canvass struct {
@@ -66,11 +69,25 @@ func (n *Node) retirementsLag() bool {
 }
 
 // RetirementsUnknown reports whether this run has yet to hear the fleet's retirements, and its data folder has brought no record.
+// Just after the start it waits for them, since that record may be a backup.
 func (n *Node) RetirementsUnknown() bool {
+	heard := n.awaitRetirements()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.coreConfig.Seeds) == 0 && !n.remembers && n.seen.stable == 0 {
-		return false // It is a new fleet of one.
+	return !heard && !n.memory.hadRecord
+}
+
+// awaitRetirements reports whether this run has heard the fleet's retirements.
+func (n *Node) awaitRetirements() bool {
+	for {
+		n.mu.Lock()
+		fleetOfOne := len(n.coreConfig.Seeds) == 0 && !n.remembers && n.seen.stable == 0
+		heard := fleetOfOne || n.core.RetirementsCaughtUp() || n.core.RetirementsCompared()
+		waits := !heard && !n.stopped && Clock() < n.memory.recalledAt+firstFetchTakes
+		n.mu.Unlock()
+		if !waits {
+			return heard
+		}
+		time.Sleep(lookEvery)
 	}
-	return !n.core.RetirementsCaughtUp() && !n.core.RetirementsCompared() && !n.memory.hadRecord
 }

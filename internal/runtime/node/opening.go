@@ -151,6 +151,7 @@ func (n *Node) takeUpRecord(l legacy) {
 	if n.dateRegister(); l.recalled {
 		n.memory.recalling.Store(false)
 		n.memory.runsDue, n.memory.hadRecord = true, l.retirements.Summary().Len > 0 || l.recorded
+		n.memory.recalledAt = Clock()
 		n.takeUpKept(l.kept)
 		if n.heritage.doubted() != nil {
 			n.log.Info("the data folder was kept under another key or authority: asking the fleet whether it is theirs")

@@ -48,8 +48,9 @@ type memory struct {
 	// inventoried: there is an inventory, which stands in for the roster.
 	inventoried bool
 	canvass     canvass
-	// hadRecord: the data folder has brought an outage record or retirements.
-	hadRecord bool
+	// hadRecord: the data folder has brought an outage record or retirements. It was read at recalledAt.
+	hadRecord  bool
+	recalledAt time.Duration
 	// levelAt is when the register was last seen to lack nothing.
 	levelAt time.Duration
 	// runsDue: the register or the ledger has changed since the retirements were held against the runs that watches have seen.

@@ -260,3 +260,23 @@ func TestAReaderOfTheHistoryIsWokenByEachEvent(t *testing.T) {
 		t.Errorf("got %v", kinds)
 	}
 }
+
+func TestARestoredCenterTakesNoBackupForTheFleetsRetirements(t *testing.T) {
+	t.Parallel()
+	c := startCenters(t)
+	must(t, c.agents[1].Close())
+	c.mustChange(c.agents[0].Retire)
+	c.configs[1].Faults = node.Faults{Link: link.Profile{Loss: 1}}
+	c.start(1)
+	if count, err := (*node.Node)(c.agents[1]).Unretire(fernmoor.Prefix(stopped, 64)); !errors.Is(err, node.ErrUnfetched) {
+		t.Errorf("with no link, it has undone %d: %v", count, err)
+	}
+	must(t, (*node.Node)(c.agents[1]).Kill())
+	c.configs[1].Faults = node.Faults{}
+	began := time.Now()
+	c.start(1)
+	// On a busy machine it may give up waiting.
+	if retired := c.agents[1].Retired(); len(retired) != 1 && time.Since(began) < 5*time.Second {
+		t.Errorf("just after its start, it lists %v", retired)
+	}
+}

@@ -22,6 +22,9 @@ const (
 // ErrUnwatched says that it is not yet known which gateways of a range are dark now.
 var ErrUnwatched = errors.New("nothing is changed: the agent cannot yet tell which of those gateways are dark now. Try again once 'fernmoor outage' has a live list of them")
 
+// ErrUnfetched says that it is not yet known which gateways are retired.
+var ErrUnfetched = errors.New("nothing is changed: the agent has yet to fetch the fleet's retirements")
+
 // Retire is [ledger.Ledger.Retire], logged, saved and spread. With [ErrStopping] or [ErrUnwatched] nothing was changed.
 func (n *Node) Retire(r skipplus.Range) (int, error) {
 	done, err := n.lookAgain(r)
@@ -32,9 +35,15 @@ func (n *Node) Retire(r skipplus.Range) (int, error) {
 	return n.change("retired dark gateways", r, func() (int, error) { return n.memory.ledger.Retire(r, n.setClock()) })
 }
 
-// Unretire is like Retire, for [ledger.Ledger.Unretire].
+// Unretire is like Retire, for [ledger.Ledger.Unretire]. If it finds none, and the fleet may have some, it fails with [ErrUnfetched].
 func (n *Node) Unretire(r skipplus.Range) (int, error) {
-	return n.change("undid the retirement of gateways", r, func() (int, error) { return n.memory.ledger.Unretire(r, n.setClock()), nil })
+	heard := n.awaitRetirements()
+	return n.change("undid the retirement of gateways", r, func() (count int, err error) {
+		if count = n.memory.ledger.Unretire(r, n.setClock()); count == 0 && !heard {
+			err = ErrUnfetched
+		}
+		return count, err
+	})
 }
 
 // change succeeds only once the next start would find what it has done.
