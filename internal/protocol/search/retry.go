@@ -34,6 +34,8 @@ type expiry struct {
 	want skipplus.Range
 	at   base.Time
 	attempts
+	// members are the gateways of the range whose addresses it had learned.
+	members []wire.Pointer
 }
 
 // noteExpiry remembers a range whose client may ask again. An origin that is far behind remembers lookups too.
@@ -43,6 +45,11 @@ func (a *asker) noteExpiry(s *search) {
 	}
 	a.expired = slices.DeleteFunc(a.expired, func(e expiry) bool { return e.want == s.want })
 	last := expiry{want: s.want, at: a.Self.Now, attempts: attempts{s.earlier.failed + 1, s.earlier.crowd, s.earlier.name}}
+	for _, e := range s.within(s.want) {
+		if e.likely() && len(last.members) < mostCharged {
+			last.members = append(last.members, e.Pointer)
+		}
+	}
 	a.expired = append(a.expired[max(len(a.expired)-maxExpired+1, 0):], last)
 }
 
@@ -62,6 +69,11 @@ func (a *asker) planRetry(s *search) (handedOver bool) {
 		return false
 	}
 	s.earlier = last.attempts
+	if s.earlier.crowd == 0 && 2*len(last.members) > len(s.entries) {
+		if s.resume(last.members); s.earlier.failed%2 == 1 {
+			return false // that nearly always does, and each collector would call them all again
+		}
+	}
 	names, q := max(s.earlier.crowd, retryNames), a.query(s, wire.List, wire.ByKin)
 	if a.Pacer.AmongChannels() {
 		names = max(s.earlier.crowd, 1) // the same one may be asked by two ways
@@ -81,4 +93,14 @@ func (a *asker) planRetry(s *search) (handedOver bool) {
 	s.delegate.collectors = names
 	a.waits.tried(&s.delegate.ask, a.waits.handOverTakes(s))
 	return true
+}
+
+// resume has a retry call the members at once. On a long path, learning their addresses takes half an attempt, which leaves no time for a lost call.
+func (s *search) resume(members []wire.Pointer) {
+	for _, member := range members {
+		s.name(member, s.began-1) // it is no word of them, so a tenure still rules them out
+	}
+	for i := range s.entries {
+		s.entries[i].calls, s.entries[i].calledUntil = skipplus.Range{}, base.LongAgo // no opener need call them
+	}
 }

@@ -163,10 +163,14 @@ func (tf *troubledFleet) askAround() (vigils []*vigil) {
 	return vigils
 }
 
-// insist repeats attempts of HTTP's length, as the independent check does.
 func (tf *troubledFleet) insist(about *Node, model *Call, limit time.Duration) *vigil {
+	return tf.insistFrom(tf.spare[tf.random.IntN(len(tf.spare))], about, model, limit)
+}
+
+// insistFrom repeats attempts of HTTP's length, as the independent check does.
+func (f fleet) insistFrom(origin, about *Node, model *Call, limit time.Duration) *vigil {
 	const pause = 200 * time.Millisecond
-	v, origin := &vigil{about: about, began: tf.Now(), limit: limit}, tf.spare[tf.random.IntN(len(tf.spare))]
+	v := &vigil{about: about, began: f.Now(), limit: limit}
 	model.Timeout = limit * 3 / 10
 	model.Done = func(call *Call) {
 		if v.call = *call; call.Answer.Outcome == search.Retry && v.took() <= limit {
