@@ -23,5 +23,5 @@ Status: open. Four causes are fixed.
 
 **Test.** `TestNoCopiesOnABusyLossyLinkThatWasNeverMeasured`. `TestNothingIsRefusedForLongNearASlowGateway` is expected to fail.
 
-**A word that had come.** In seed 18 of `--vary links`, a range of one id ran out of time a second after that gateway had answered another request at the same origin. Such late words are now shared.
+**A word that had come.** In seed 18 of `--vary links`, a range of one id ran out of time a second after that gateway had answered another request at the same origin. Any range now takes such a word for a member that it has tried in vain.
 That request now ends with the other, and the seed passes. But its script refuses as often as before, in 14 to 18 replays of 200, mostly lookups of absent ids.

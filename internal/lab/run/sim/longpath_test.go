@@ -22,17 +22,5 @@ func TestRangesOnLongLossyPathsAreAnsweredWithinAFewShortAttempts(t *testing.T) 
 		vigils = append(vigils, f.insistFrom(nodes[i*7%len(nodes)], feeder[0], RangeCall(skipplus.Range{From: feeder[0].ID(), To: feeder[members-1].ID()}), longestRefusal))
 		f.RunFor(250 * time.Millisecond)
 	}
-	f.RunFor(2 * longestRefusal)
-	if late := lateOf(vigils); late > 0 {
-		t.Errorf("%d of %d took over %v", late, ranges, longestRefusal)
-	}
-}
-
-func lateOf(vigils []*vigil) (late int) {
-	for _, v := range vigils {
-		if v.took() > v.limit {
-			late++
-		}
-	}
-	return late
+	f.must(f.lateness(vigils))
 }
