@@ -1,10 +1,12 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
@@ -16,6 +18,9 @@ func TestALastGaspEndsRequestsAndMayBeFollowedByAClose(t *testing.T) {
 	fleet[1].LastGasp()
 	if answer := <-lookup(fleet[1], search.LookupRequest{ID: 0x10, Timeout: time.Second}); answer.Reason != search.ReasonStopping {
 		t.Errorf("got %+v", answer)
+	}
+	if _, err := fleet[1].Watch([]skipplus.Range{skipplus.WholeLine}); !errors.Is(err, node.ErrStopping) {
+		t.Errorf("a watch got %v", err)
 	}
 	must(t, fleet[1].Close())
 	fleet[1].LastGasp()

@@ -78,8 +78,10 @@ func (n *Node) Watch(ranges []skipplus.Range) (f *Feed, err error) {
 	n.memory.scribe.flush() // So watches cannot be opened faster than the ledger takes them.
 	n.setClock()
 	n.turn(func() {
-		f = n.openFeed(ranges, make(chan struct{}, 1))
-		err = f.err
+		if n.rejoin == nil { // Otherwise it has said goodbye.
+			f = n.openFeed(ranges, make(chan struct{}, 1))
+			err = f.err
+		}
 	})
 	return f, err
 }

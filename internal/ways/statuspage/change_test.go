@@ -2,6 +2,8 @@ package statuspage_test
 
 import (
 	"crypto/sha256"
+	"io"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -121,4 +123,32 @@ func TestOnlyTheGatewaysThatTheDialogNamedAreRetired(t *testing.T) {
 	p.click("#change-confirm")
 	p.sees("", "change-outcome", "Retired 2 gateways")
 	p.sees("", "result", "1 gateway dark")
+}
+
+func TestARetirementThatIsRefusedHalfwaySaysHowFarItGot(t *testing.T) {
+	p, a := openPage(t)
+	members := namedFleet("Mill")
+	members.Members[1].ID++ // Consecutive ids would take only one request.
+	fleet := a.script(members)
+	for _, dark := range members.Members[:2] {
+		fleet.tell(watch.Down, dark)
+	}
+	var changes atomic.Int32
+	agent := api.Handler(api.Config{Directory: retiring{fleet, 1, nil, new(atomic.Bool)}})
+	a.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path != "/v1/picture/retire":
+			agent.ServeHTTP(w, r)
+		case changes.Add(1) == 2:
+			http.Error(w, "{}", http.StatusUnauthorized)
+		default:
+			_, _ = io.WriteString(w, `{"retired":1}`)
+		}
+	}))))
+	p.find("watch 0101000000000000/16", "2 gateways dark")
+	p.click("[data-change]")
+	p.click("#change-confirm")
+	p.sees("", "change-outcome", "Only 1 gateway of 2 retired")
+	p.enter("#change-token", "another")
+	p.sees("", "change-outcome", "Retired 2 gateways")
 }

@@ -56,7 +56,7 @@ const mayStillHappen = "The gateway that serves this page has not answered. The 
 
 export function offerChange({ change, from, to, question, gateways = "[]" }) {
   const named = JSON.parse(gateways);
-  // made counts the changes so far, over all tries.
+  // made counts the changes so far, over all tries, and ranges are those that are left.
   pending = { change, from, to, ranges: named.length ? runsOf(named) : [{ from, to }], named: named.length, made: 0 };
   byId("change-gateways").replaceChildren(...named.map(({ id, name = "" }) => html("li", {}, html("span", { class: "mono" }, id), " ", apart(name))));
   byId("change-question").textContent = question;
@@ -113,8 +113,8 @@ async function send(asked, typed) {
   const token = typed ?? sessionStorage.getItem(tokenKey) ?? undefined;
   const { counted, done, idle } = changes[asked.change];
   try {
-    for (const range of asked.ranges) {
-      const answer = await post(`v1/picture/${asked.change}`, range, token);
+    for (; asked.ranges.length; asked.ranges.shift()) {
+      const answer = await post(`v1/picture/${asked.change}`, asked.ranges[0], token);
       if (answer.beyondRights) throw new Unauthorized(`The gateway says: ${answer.reason}.`);
       // An error may come with a change that is made all the same, as when it cannot be saved.
       if (answer.reason) return { problem: `The gateway says: ${answer.reason}.`, open: !answer.refused };
@@ -142,7 +142,7 @@ export function watchChanges(changed) {
     tell(sent);
     byId("change-problem").textContent = "";
     byId("change-confirm").disabled = sending = true;
-    const { done, problem, open } = await send(sent, byId("change-token").value.trim() || undefined);
+    const { done, problem, open } = await send(asked, byId("change-token").value.trim() || undefined);
     byId("change-confirm").disabled = sending = false;
     changed();
     if (open) followUp(sent, problem, changed);
