@@ -17,6 +17,7 @@ func (p *pulse) listen() {
 	switch gap := time.Since(p.listenedAt); {
 	case gap > longStall:
 		p.unansweredSince, p.isolatedSince, p.unjoinedSince = restarted(p.unansweredSince), time.Time{}, time.Time{}
+		p.greeted, p.ruledOut = false, false
 	case !p.unansweredSince.IsZero() && (gap > stall || p.resolving != nil && p.resolving.Load()):
 		p.unansweredSince = p.unansweredSince.Add(min(gap, time.Since(p.unansweredSince)))
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"net/http/httptrace"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -105,6 +107,31 @@ func TestABlinkOfTheClientsLinkRulesNoAgentOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAProxysHandshakesDoNotKeepAFrozenAgentAlive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		far := newSite(t)
+		far.frozen.Store(true)
+		client := besideDistant(t, far, func(ctx context.Context) error {
+			httptrace.ContextClientTrace(ctx).TLSHandshakeDone(tls.ConnectionState{}, nil)
+			return nil
+		})
+		var asking sync.WaitGroup
+		for i := range 30 {
+			if i == 20 { // The proxy also asks for a large batch by itself.
+				defer client.agents[1].pulse.carry(maxBodyBytes)()
+			}
+			asking.Go(func() {
+				began := time.Now()
+				if _, err := client.Lookup(t.Context(), absent); !errors.Is(err, fernmoor.ErrNotFound) || time.Since(began) > 4*time.Second {
+					t.Errorf("lookup %d: got %v after %s", i, err, time.Since(began))
+				}
+			})
+			wait(time.Second)
+		}
+		asking.Wait()
+	})
 }
 
 func TestTheClientsOwnPauseIsNoSilence(t *testing.T) {

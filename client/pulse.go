@@ -71,6 +71,8 @@ type pulse struct {
 	// heardAt is when it last gave any sign of life, and connecting how long its latest TCP handshake took.
 	heardAt    time.Time
 	connecting time.Duration
+	// Since it last answered, greeted says that a TLS handshake has been made, and ruledOut that it has been found silent.
+	greeted, ruledOut bool
 	// probing is the connection of a probe to plain loopback, until it has been looked at. Tunneled is what that showed.
 	// Glanced says that it has had an early look.
 	probing           net.Conn
@@ -90,7 +92,7 @@ func (p *pulse) health() (health, time.Time) {
 	defer p.mu.Unlock()
 	if p.wantedAt = time.Now(); !p.running {
 		p.running, p.unansweredSince, p.isolatedSince, p.unjoinedSince = true, time.Time{}, time.Time{}, time.Time{}
-		p.known = false
+		p.known, p.greeted, p.ruledOut = false, false, false
 		go p.run()
 	}
 	p.listen()
@@ -98,7 +100,8 @@ func (p *pulse) health() (health, time.Time) {
 		return !since.IsZero() && time.Since(since) > longest
 	}
 	switch {
-	case lasted(p.unansweredSince, grace) && lasted(p.unansweredSince, p.allowance()):
+	case lasted(p.unansweredSince, grace) && (p.ruledOut || lasted(p.unansweredSince, p.allowance())):
+		p.ruledOut = true
 		return silent, p.answeredAt
 	case lasted(p.isolatedSince, grace), lasted(p.unjoinedSince, joinGrace):
 		return adrift, p.answeredAt
@@ -190,7 +193,21 @@ func (p *pulse) isCutOff() bool {
 func (p *pulse) heard() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.noteLife(false)
+}
+
+// greet takes only the first handshake for a sign of life, since a proxy goes on making them for an agent that is frozen.
+func (p *pulse) greet() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.greeted {
+		p.noteLife(true)
+	}
+}
+
+func (p *pulse) noteLife(byHandshake bool) {
 	p.heardAt, p.unansweredSince = time.Now(), restarted(p.unansweredSince)
+	p.greeted, p.ruledOut = byHandshake, false
 }
 
 // tracing has the handshakes of a request noted, since a distant agent's first response takes three round trips.
@@ -209,7 +226,7 @@ func (p *pulse) tracing(ctx context.Context) context.Context {
 		},
 		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
 			if err == nil {
-				p.heard()
+				p.greet()
 			}
 		},
 	})
@@ -273,7 +290,7 @@ func (p *pulse) note(began time.Time, status directory.Status, err error) time.D
 	warns := func(code string) bool {
 		return slices.ContainsFunc(status.Warnings, func(w directory.Warning) bool { return w.Code == code })
 	}
-	p.known, p.cutOff, p.id, p.boot = true, warns("partitioned"), status.ID, status.Boot
+	p.known, p.ruledOut, p.cutOff, p.id, p.boot = true, false, warns("partitioned"), status.ID, status.Boot
 	if len(status.Neighbors) > 0 {
 		p.neighborAt = time.Now()
 	}

@@ -15,7 +15,7 @@ Only 32 are looked up at a time, and the rest came out after 0.7 s. A lookup tha
 A `down` waits for a denial. The range of those that get no turn is listed, and one page denies a whole district. Those that no page reaches rest on the watch after 4 s, if lookups are being answered and find nobody. With no answer at all, they wait 30 s, which is as far as a synced watch may lag.
 
 ## Cost
-While lookups are refused, a `down` comes up to 30 s late, where 0.6.0 said 4 s. Hundreds that lie scattered among the living come up to 4 s late.
+While lookups are refused, a `down` comes up to 30 s late, where 0.6.0 said 4 s. Hundreds that lie scattered among the living come up to 4 s late. On a busy machine, the last of a real district of 300 came 1.9 s late, against 2.4 s without the page, in one run each.
 
 ## Test
 `TestNoneOfACrowdThatReturnedInAFadeIsGone`, `TestAPageDeniesOnlyThoseThatItCoversAndLacks`, and `TestADownWaitsForItsLookup`, which again gives a district one second.
