@@ -291,10 +291,13 @@ Some came from the fixes above, and were in no release.
 | [On a frozen disk the agent cannot exit](r046-frozen-disk-holds-the-process.md) | open |
 | [A watch goes stale if its link cannot carry the roll call](r047-wide-watch-on-a-narrow-link.md) | open |
 | [Storms in bad weather, and crowds for a weak gateway, have requests refused for 10 s](r049-crowds-and-storms-in-weather.md) | open |
+| [Without the kernel settings, a death on a lossy link holds its feeder for 16 to 19 s](r051-lossy-death-without-kernel-settings.md) | open |
 | [Refusals and slow repair that no test shows yet](r051-refusals-that-have-no-test.md) | untested |
+| [Many agent processes on one core have requests refused in a storm](r060-many-processes-on-a-core.md) | open |
 | [Garbage among slow links and small budgets can outlast the bound on repair](r061-repair-misses-its-bound.md) | open |
-| [On a random mix of links, ranges are refused for over 10 s](r063-ranges-on-long-paths.md) | open |
+| [On long, lossy paths, ranges are refused for over 10 s](r063-ranges-on-long-paths.md) | open |
 | [A watch can stay stale or marked after 30 calm seconds](r068-watch-stays-stale.md) | open |
+| [The mark outlasts a heal for as long as deaths go on](r069-mark-outlasts-a-heal.md) | open |
 | [A blocked gateway is denied when its only way crashes](r078-only-way-crashes.md) | impossible |
 | [A spare from a bench with another key or authority brought its ids and retirements](r080-bench-with-another-key.md) | fixed |
 | [A gateway can be found at an address that works only at its own site](r083-address-that-works-only-at-its-site.md) | open |
@@ -356,20 +359,23 @@ Some came from the fixes above, and were in no release.
 | [The earlier of two decisions can stand if each side of a cut loses power](n-crossing-after-two-power-cuts.md) | impossible |
 | [A picture's cursor missed an undoing for a gateway that had left the inventory](n-cursor-misses-a-hidden-undoing.md) | fixed |
 | [Damage to the history's newest events lost an outage with no gap](n-damaged-last-events-leave-no-gap.md) | fixed |
+| [One of two bridges was refused for a minute after its death](n-dead-bridge-is-refused.md) | fixed |
 | [With certificates, unplugging a twin had the survivor's feeder refused for 27 s](n-dead-twin-holds-up-the-survivor.md) | fixed |
 | [An agent that had lost all UDP did not find its own gateway](n-deaf-agent-does-not-find-itself.md) | fixed |
 | [Bits that decayed in an open history left its events wrong](n-decayed-history-is-never-restated.md) | fixed |
 | [A denial gave the address from before a move as the last](n-denial-gives-an-old-address.md) | fixed |
 | [Two names that the documents gave did not exist](n-documented-names-are-missing.md) | fixed |
 | [Folders in doubt hid dark gateways, and a visit to a bench cost a center its record](n-doubted-folders-hide-the-dark.md) | fixed |
+| [A feeder's fade had answers marked `partitioned`](n-fade-marks-a-whole-fleet.md) | fixed |
 | [A feeder whose links narrow under load jammed for 10 to 15 s](n-feeder-that-narrows-jams.md) | fixed |
 | [A dual-stack gateway stayed at the address of an IP version that had failed](n-found-at-a-dead-ip-version.md) | fixed |
 | [A history with no room for a copy was not trimmed](n-full-disk-stops-trimming.md) | fixed |
 | [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | fixed |
-| [A gateway that returns or joins behind a tie is denied](n-joiner-behind-a-tie-is-denied.md) | open |
+| [A gateway that returned or joined behind a tie was denied](n-joiner-behind-a-tie-is-denied.md) | fixed |
 | [A slow disk forgot every revocation](n-late-disk-forgets-revocations.md) | fixed |
 | [A start on slow disks forgot the dark for good](n-late-disk-forgets-the-dark.md) | fixed |
 | [A link-local address for clients on a missing interface ended the agent](n-link-local-address-for-clients.md) | fixed |
+| [A gateway that is cut off alone, and dies later, is dated from the cut](n-lone-cut-is-dated-as-a-death.md) | impossible |
 | [With a utility's own CA, one blocked pair had lookups refused for 10 to over 33 s](n-long-chain-refused-across-a-blocked-pair.md) | fixed |
 | [With a utility's own CA, a slow gateway jammed as it joined](n-long-chains-jam-a-slow-gateway.md) | fixed |
 | [A long outage list never crossed a slow link](n-long-outage-list-never-crosses.md) | fixed |
@@ -382,24 +388,35 @@ Some came from the fixes above, and were in no release.
 | [An agent of several gateways that could not send reported the fleet as down](n-mute-site-reports-all-down.md) | fixed |
 | [A new watch of a dark feeder was synced without a gateway that had returned](n-new-watch-of-a-dark-feeder-asks-nobody.md) | fixed |
 | [With certificates, an old watch called clean stops silent](n-old-watch-calls-goodbyes-silent.md) | fixed |
+| [One gateway that died just after a fade held all later deaths for 5 s](n-old-word-holds-later-deaths.md) | fixed |
 | [Any client's watch set or cleared `partitioned` for the whole outage list](n-one-watchs-mark-stands-for-all.md) | fixed |
+| [An outage beside a center has it marked `partitioned` for seconds](n-outage-beside-a-center-marks-it.md) | open |
 | [A blink of the client's own link ruled its second agent out](n-own-link-rules-an-agent-out.md) | fixed |
+| [The page did not say that a retirement had been made in part](n-page-miscounts-a-partial-retirement.md) | fixed |
+| [A district that was cut off, and got one link back, stayed denied](n-partly-healed-district-is-denied.md) | fixed |
 | [Traces and the bounds in replies named ids beyond a token's prefix](n-prefix-token-sees-other-ids.md) | fixed |
+| [A busy client refused its denials beside a frozen agent behind nginx](n-proxys-handshakes-pass-for-life.md) | fixed |
 | [A dead agent behind a proxy whose 503 is JSON stopped all denials](n-proxys-json-passes-for-the-agent.md) | fixed |
 | [A reboot with a full disk stopped forwarding](n-reboot-on-a-full-disk-stops-forwarding.md) | fixed |
+| [A fleet can retire only 98,304 different ids in its life](n-register-holds-98304-ids.md) | impossible |
 | [A renewal in one half of a partition lost a revocation of the other](n-renewal-in-half-a-fleet.md) | fixed |
 | [The cursor of a reset was taken after a trim](n-reset-cursor-outlasts-a-trim.md) | fixed |
+| [A restored center listed its backup's retirements, and undid none with exit 0](n-restored-center-goes-by-its-backup.md) | fixed |
 | [What is left of several fixed bugs, with no test yet](n-rests-that-have-no-test.md) | untested |
 | [Lists took no account of retirements that were still to be fetched](n-retired-list-before-the-fetch.md) | fixed |
 | [A gateway that returned beyond a cut got a false length, shown as exact](n-return-beyond-a-cut-is-exact.md) | fixed |
 | [Some fetches of revocations were not encrypted](n-revocations-fetched-in-the-open.md) | fixed |
 | [After a rollout beside a tie, a dead gateway is refused](n-rollout-beside-a-tie-refuses-the-dead.md) | open |
+| [An outage in a second quick cut was in neither the history nor a gap](n-second-cut-leaves-no-gap.md) | fixed |
+| [A block between a few gateways held every other feeder for 15 s](n-small-block-holds-other-feeders.md) | fixed |
 | [A large batch behind a deep queue got that agent's gateways denied](n-stalled-answer-passes-for-silence.md) | fixed |
 | [An agent that is short of CPU saves the fleet's size and new neighbors late](n-starved-agent-saves-late.md) | fixed |
 | [What a stolen revoker signed after step 3 did not lapse](n-stolen-revokers-work-stays.md) | fixed |
 | [A streamed range outlasted its --timeout](n-stream-outlasts-its-timeout.md) | fixed |
 | [A first lookup missed the twin at a distant agent that was cut off](n-twin-at-a-distant-agent.md) | fixed |
-| [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | open |
+| [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | fixed |
 | [Two agents that no longer watched retired nothing](n-unwatching-agents-retire-nothing.md) | fixed |
+| [A watch of a feeder behind one healthy pair never synced](n-watch-across-a-tie-never-syncs.md) | fixed |
+| [A watch was accepted just after a last gasp](n-watch-after-a-last-gasp.md) | fixed |
 | [As a block begins, gateways behind a slow or narrow pair are denied for seconds](n-weak-pair-is-proved-too-late.md) | open |
-| [A whole fleet can mark its answers `partitioned`](n-whole-fleet-is-marked.md) | open |
+| [A small new fleet stays marked once a founder with a wrong seed has gone](n-whole-fleet-is-marked.md) | impossible |

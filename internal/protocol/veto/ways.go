@@ -50,6 +50,14 @@ func (v *Vetoes) noteEnds(near, far netip.AddrPort) {
 
 func (v *Vetoes) hasEnds() bool { return (v.Self.Now - v.endsAt).Abs() < 2*safety.TieRemembered }
 
+// Ends returns the two gateways that this one lies between, while it is a way across a tie.
+func (v *Vetoes) Ends() []netip.AddrPort {
+	if !v.hasEnds() || !v.Tied() {
+		return nil
+	}
+	return v.ends[:]
+}
+
 // tellWays sends one message to the other ways. If this gateway is one, it sends another to its two ends.
 func (v *Vetoes) tellWays(toWays, toEnds wire.Message) {
 	for _, w := range v.across {

@@ -1,0 +1,24 @@
+# A watch of a feeder behind one healthy pair never synced
+
+Status: fixed.
+
+## Found by
+A model that checked a record of requests to the core.
+
+## How it showed
+With 12 of 36 tied to the rest by one pair, ranges were complete, but 15 of 15 watches stayed stale, with running gateways suspect. So a center had no complete outage list.
+
+## Cause
+A member counts only by its own answer. The question needs both ends of the pair as relays, and neither end had a path to a gateway that is not its neighbor.
+
+## Fix
+A watcher also sends its later tries through the tie's ways, if a search has found the member. A way hands such a question to the other end. Each end notes the way back, in up to half of its table of paths.
+
+## Cost
+In the simulator such a watch syncs in 4 to 7 s, and sees a death in 5 to 15 s. Its questions share the pair with lookups. A watcher inside the district turns stale whenever its own mark comes or goes. Districts of over 128 were not tried.
+
+## Tried in vain
+Taking a way in place of the usual relay. The tries for a new member double their gaps, and one way of two is on the far side, so 5 of 6 watches took over 30 s.
+
+## Test
+`TestAWatchFollowsAFeederBehindOnePair`.
