@@ -1,6 +1,6 @@
 # An outage beside a center turned every date into a span
 
-Status: fixed. [One form is left](n-outage-beside-a-center-marks-it.md).
+Status: fixed. [So is the mark itself](n-outage-beside-a-center-marks-it.md).
 
 ## Found by
 
@@ -20,7 +20,7 @@ A mark that ends within 15 s, and is the only break in the watching, widens only
 
 ## Cost
 
-The mark itself, and its gap, remain: a gateway with one neighbor left cannot know better. A run that begins and ends within so brief a cut, which no other gateway outlives, is missed.
+A run that begins and ends within so brief a cut, which no other gateway outlives, is missed.
 
 ## Tried in vain
 

@@ -1,11 +1,9 @@
 package census_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -36,15 +34,12 @@ func TestAnOutageOfASixthOfTheFleetBesideACenterDoesNotMarkIt(t *testing.T) {
 	}
 	world.Await(calls...)
 	var marked time.Duration
-	var shown error
 	for _, c := range calls {
 		if c.Answer.Partitioned {
 			marked += step
-			shown = fmt.Errorf("its answers are marked for %v", marked)
 		}
 	}
-	if marked > 15*time.Second {
-		t.Error(shown)
+	if marked > 0 {
+		t.Errorf("its answers are marked for %v", marked)
 	}
-	knownbug.Sometimes(t, "n-outage-beside-a-center-marks-it", shown)
 }
