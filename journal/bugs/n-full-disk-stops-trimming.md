@@ -15,7 +15,7 @@ A trimming wrote a new file.
 If that fails for want of room, the head is written over the oldest entries, and a hole is punched where the rest of them were.
 
 ## Cost
-The file's length stays, until a later trimming has room for a copy. It takes Linux, a file system with holes, and a file that has not been [packed](n-long-profiles-lost-from-the-history.md). Elsewhere a trimming still needs the room that the manual asks for.
+The file's length stays, until a later trimming has room for a copy. It takes Linux, a file system with holes, and a file in which each event has [its own profile](n-long-profiles-lost-from-the-history.md). Elsewhere a trimming still needs the room that the manual asks for.
 
 ## Tried in vain
 Nothing.

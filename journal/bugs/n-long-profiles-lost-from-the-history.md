@@ -1,6 +1,6 @@
-# A rollback, or one damaged line, took long profiles from stored events
+# A rollback takes long profiles from stored events
 
-Status: fixed. It came from [the limit of 100 MB](r117-history-passes-100-mb.md), and was in no release.
+Status: open. It is fixed unless the events' profiles have over about 100 bytes on average. It came from [the limit of 100 MB](r117-history-passes-100-mb.md).
 
 ## Found by
 A model testing that fix, and one testing the connectors.
@@ -9,16 +9,18 @@ A model testing that fix, and one testing the connectors.
 After a rollback to 0.6.0, events with a profile of over 88 bytes had no name, ports or tags. One flipped bit did the same to all of a gateway's later events.
 
 ## Cause
-Such a profile was stored once, however small the file.
+Such a profile was stored once, however short the others were.
 
 ## Fix
-Every event is stored with its profile. Keys take their place only at a trimming, and only once the promised events do not fit in 95 MB otherwise.
+Every event is stored with its profile while the events average under 341 bytes, which is their share of the limit. Only as many get a key as it takes to keep to that.
+A full history of longer ones has no form that 0.6.0 reads within 100 MB, since that takes two characters for each byte, in each event.
 
 ## Cost
-A file that has been packed so still loses those profiles under 0.6.0. No form that this release reads holds them in 100 MB: it takes two characters for each byte, in each event. That needs over 140,000 events with the longest profiles. Later events are stored whole again.
+None.
 
 ## Tried in vain
-Raising the bound from 48 to 88 bytes.
+Storing all events whole, and packing the file only once it has 95 MB ([patch](../history-packed-when-full.patch)). That keeps to 100 MB in the store's test, and spares every smaller history.
+But the real test of the limit multiplies a small file's bytes for each event by 262,144, and so failed with 167 MB.
 
 ## Test
-`TestEachEventHasItsOwnProfileWhileThereIsRoom` in runtime/store.
+In runtime/store, `TestEachEventHasItsOwnProfileWhileThereIsRoom` passes, and `TestEachEventHasItsOwnProfileThoughAllAreLong` is marked.

@@ -16,7 +16,7 @@ Each event had the whole profile, in hex.
 
 ## Fix
 
-A file of 95 MB is trimmed early. If too few events could go, each profile of over 88 bytes is then left once, and other events have its hash. [At first that was always done](n-long-profiles-lost-from-the-history.md).
+A file of 95 MB is trimmed early. Where events pass their share of that, a profile of over 88 bytes that the file has already is stored as its hash. [At first that was always done](n-long-profiles-lost-from-the-history.md).
 
 ## Cost
 

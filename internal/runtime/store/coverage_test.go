@@ -44,7 +44,7 @@ func TestTheLongestProfilesFitTheLimitAndOutlastTrims(t *testing.T) {
 	profileOf := func(id skipplus.ID) []byte {
 		return bytes.Repeat([]byte{byte(id), byte(id >> 8)}, wire.MaxProfileBytes/2)
 	}
-	c.kept, c.room = kept, mostBytes/100
+	c.kept = kept
 	for run := range uint32(12) {
 		c.now = c.now.Add(trimPause)
 		for _, id := range firstIDs(fleet) {

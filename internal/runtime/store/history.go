@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -33,7 +34,7 @@ const (
 
 	// KeptEntries is how many of the newest are always kept. The file is trimmed to that when it has half as many again.
 	KeptEntries = 1 << 18
-	// mostBytes have it trimmed sooner. If that would drop under one entry in leastTrim, long profiles give way to their keys.
+	// mostBytes have it trimmed sooner, as long as that drops one entry in leastTrim.
 	mostBytes, leastTrim = 95_000_000, 16
 	// untilEvery spares the flash. After a crash, the gap begins up to that much early.
 	untilEvery = 10 * time.Minute
@@ -54,11 +55,8 @@ type History struct {
 	folder *Folder
 	ledger *ledger.Ledger
 	path   string
-	// kept is KeptEntries and room is mostBytes, but for tests.
+	// kept is KeptEntries, but for tests.
 	kept uint64
-	room int64
-	// trimmedSize is the file's after this run's last trimming.
-	trimmedSize int64
 
 	// opened: the file has been read. Known is how it was then, or at the last write, or nil if there was none.
 	opened bool
@@ -78,7 +76,7 @@ type History struct {
 
 // History has read nothing yet.
 func (f *Folder) History(network string, l *ledger.Ledger) *History {
-	return &History{folder: f, ledger: l, path: filepath.Join(f.dir, fmt.Sprintf("%s%08x", historyName, ledger.NetworkTag(network))), kept: KeptEntries, room: mostBytes}
+	return &History{folder: f, ledger: l, path: filepath.Join(f.dir, fmt.Sprintf("%s%08x", historyName, ledger.NetworkTag(network))), kept: KeptEntries}
 }
 
 // Last returns the cursor of the newest entry that is stored.
@@ -150,13 +148,13 @@ func (h *History) flush(lapses []ledger.Lapse, until time.Time) error {
 	if err := h.create(); err != nil {
 		return err
 	}
-	starts, events := make([]int64, len(h.unsaved)), eventWriter{}
+	starts, events := make([]int64, len(h.unsaved)), newEventWriter(h.profiles, h.used)
 	err := h.add(func(write func([]byte) (start int64)) {
 		if h.torn {
 			write([]byte{'\n'})
 		}
 		for i, e := range h.unsaved {
-			starts[i] = write(events.line(Event{Cursor{h.last.Number + 1 + uint64(i), h.tag}, e}))
+			starts[i] = events.write(Event{Cursor{h.last.Number + 1 + uint64(i), h.tag}, e}, write)
 		}
 		if changed {
 			write(formatLapses(lapses))
@@ -170,11 +168,11 @@ func (h *History) flush(lapses []ledger.Lapse, until time.Time) error {
 	}
 	for i, start := range starts {
 		h.note(Cursor{h.last.Number + 1, h.tag}, start)
-		h.profiles.note(h.unsaved[i].Profile, start)
 		h.until = h.unsaved[i].Noted
 	}
 	h.until = cmp.Or(until, h.until)
-	h.unsaved, h.torn, h.lapses = nil, false, lapses
+	maps.Copy(h.profiles, events.added)
+	h.unsaved, h.torn, h.lapses, h.used = nil, false, lapses, events.usage
 	return nil
 }
 

@@ -2,12 +2,15 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/alike"
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -28,20 +31,47 @@ func TestDamageToTheNewestEventsLeavesAGap(t *testing.T) {
 	}
 }
 
-// Release 0.6.0 reads each line by itself, and damage to one then touches no other.
-func TestEachEventHasItsOwnProfileWhileThereIsRoom(t *testing.T) {
-	c, long := startChronicler(t, t.TempDir(), noon), bytes.Repeat([]byte{1}, wire.MaxProfileBytes)
+// linesWithNoProfile stores and trims the events of ten gateways, of which so many have the longest profile.
+// Release 0.6.0 reads each line by itself.
+func linesWithNoProfile(t *testing.T, long skipplus.ID) (count int) {
+	c := startChronicler(t, t.TempDir(), noon)
 	c.kept = 200
-	for run := range uint32(600) {
-		c.watch.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: 1}, Run: 1 + run, Profile: alike.Of(long)}, c.now)
-	}
-	stored, err := os.ReadFile(c.store().path)
-	must(t, err)
-	for text := range bytes.Lines(stored) {
-		if e, _ := parseEvent(soundFields(text)); c.headEnd == 0 || e.Kind == ledger.KindUp && !bytes.Equal(e.Profile, long) {
-			t.Fatalf("it is trimmed up to %d, and has %s", c.headEnd, text)
+	for run := range uint32(70) {
+		for _, id := range firstIDs(10) {
+			profile := []byte("short")
+			if id < long {
+				profile = bytes.Repeat([]byte{byte(id)}, wire.MaxProfileBytes)
+			}
+			c.watch.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: id}, Run: 1 + run, Profile: alike.Of(profile)}, c.now)
+		}
+		if c.now = c.now.Add(trimPause); run%10 == 0 {
+			c.store()
 		}
 	}
+	stored, err := os.ReadFile(c.store().path)
+	if err != nil || c.headEnd == 0 {
+		t.Fatalf("it is trimmed up to %d: %v", c.headEnd, err)
+	}
+	for text := range bytes.Lines(stored) {
+		if e, _ := parseEvent(soundFields(text)); e.Kind == ledger.KindUp && len(e.Profile) == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func TestEachEventHasItsOwnProfileWhileThereIsRoom(t *testing.T) {
+	if count := linesWithNoProfile(t, 3); count > 0 {
+		t.Errorf("%d have none", count)
+	}
+}
+
+func TestEachEventHasItsOwnProfileThoughAllAreLong(t *testing.T) {
+	var shown error
+	if count := linesWithNoProfile(t, 10); count > 0 {
+		shown = fmt.Errorf("%d have none", count)
+	}
+	knownbug.Always(t, "n-long-profiles-lost-from-the-history", shown)
 }
 
 func TestTheGapForADamagedGapCoversAsMuch(t *testing.T) {

@@ -27,8 +27,7 @@ type index struct {
 	// headEnd is the number of the last entry that has been trimmed, or stands in for such.
 	headEnd  uint64
 	profiles profiles
-	// keyed: some entries have only the key of their profile.
-	keyed bool
+	used     usage
 	// lapses are the ranges that were not being recorded at its end.
 	lapses []ledger.Lapse
 	marks  []mark
@@ -77,7 +76,8 @@ func (x *index) read(content io.Reader) (failure error) {
 			x.note(e.Cursor, l.start)
 			x.profiles.note(e.Profile, l.start)
 			x.told.Add(&e.Entry)
-			x.until, x.keyed, damaged = e.Noted, x.keyed || len(l.fields) > keyField, false
+			x.used.add(l.end-l.start, len(l.fields) > keyField)
+			x.until, damaged = e.Noted, false
 		case len(l.fields) == 2 && l.fields[0] == untilWord:
 			if x.until = parseTime(l.fields[1]); damaged {
 				x.until = time.Time{}

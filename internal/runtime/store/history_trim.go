@@ -60,11 +60,9 @@ func (h *head) restate(e *Event, start int64) bool {
 	return known && o.start == start
 }
 
-// count leaves out the head.
-func (h *History) count() uint64 { return h.last.Number - min(h.headEnd, h.last.Number) }
-
 func (h *History) outgrown() bool {
-	return h.count() >= h.kept+h.kept/2 || h.known != nil && h.known.Size() >= max(h.room, h.trimmedSize+h.room/(2*leastTrim))
+	count := h.last.Number - min(h.headEnd, h.last.Number)
+	return count >= h.kept+h.kept/2 || count >= h.kept+h.kept/leastTrim && uint64(h.known.Size()) >= mostBytes*h.kept/KeptEntries
 }
 
 // trim replaces the oldest entries with a head.
@@ -77,24 +75,22 @@ func (h *History) trimBy(replace func(lines func(io.Writer) error) error) error 
 		return err
 	}
 	defer file.Close()
-	first, events := h.marks[h.markOf(h.last.Number-min(h.kept, h.last.Number))], eventWriter{}
+	first := h.marks[h.markOf(h.last.Number-h.kept)]
 	if first.previous.Number <= h.headEnd {
-		first = mark{}
-	}
-	if h.keyed || h.count() < h.kept+h.kept/leastTrim {
-		events.written = map[uint64]bool{}
+		return nil
 	}
 	err = replace(func(out io.Writer) error {
-		err := cmp.Or(h.writeHead(out, &events, file, first), h.eachEvent(file, h.known.Size(), func(e *Event, start int64) {
+		write := eventsTo(out)
+		err := cmp.Or(h.writeHead(out, write, file, first), h.eachEvent(file, h.known.Size(), func(e *Event, start int64) {
 			if start >= first.offset {
-				_, _ = out.Write(events.line(*e))
+				write(*e)
 			}
 		}))
 		_, _ = out.Write(formatLapses(h.lapses))
 		return err
 	})
 	// Keys may stand for profiles in the part that would go.
-	if isFull(err) && !h.keyed {
+	if isFull(err) && !h.used.keyed {
 		err = h.trimInPlace(first, err)
 	}
 	if err != nil {
@@ -103,26 +99,23 @@ func (h *History) trimBy(replace func(lines func(io.Writer) error) error) error 
 	if err = h.scan(h.known); err != nil {
 		h.opened = false
 	}
-	h.check, h.trimmedSize = true, h.known.Size() // Entries may have decayed since they were added up.
+	h.check = true // Entries may have decayed since they were added up.
 	return err
 }
 
-// writeHead writes all that is to come before the first entry that is kept. With the zero mark, all are.
-func (h *History) writeHead(out io.Writer, events *eventWriter, file *os.File, first mark) error {
-	if first == (mark{}) {
-		return writeHeader(out, h.trimmed, h.headEnd)
-	}
+// writeHead writes all that is to come before the first entry that is kept.
+func (h *History) writeHead(out io.Writer, write func(Event), file *os.File, first mark) error {
 	sum := head{open: map[skipplus.ID]openOutage{}}
 	if err := h.eachEvent(file, first.offset, sum.add); err != nil {
 		return err
 	}
 	next := Cursor{first.previous.Number - uint64(len(sum.open)), rand.Uint32()}
 	err := writeHeader(out, Cursor{next.Number - 1, next.Tag}, first.previous.Number)
-	_, _ = out.Write(events.line(Event{next, unrecorded(skipplus.WholeLine, time.Time{}, sum.noted)}))
+	write(Event{next, unrecorded(skipplus.WholeLine, time.Time{}, sum.noted)})
 	return cmp.Or(err, h.eachEvent(file, first.offset, func(e *Event, start int64) {
 		if sum.restate(e, start) {
 			next.Number++
-			_, _ = out.Write(events.line(Event{next, e.Entry}))
+			write(Event{next, e.Entry})
 		}
 	}))
 }
@@ -136,7 +129,7 @@ func (h *History) trimInPlace(first mark, full error) error {
 	}
 	defer file.Close()
 	var text bytes.Buffer
-	if err = h.writeHead(&text, &eventWriter{}, file, first); err != nil || int64(text.Len()) >= first.offset-1 {
+	if err = h.writeHead(&text, eventsTo(&text), file, first); err != nil || int64(text.Len()) >= first.offset-1 {
 		return cmp.Or(err, full)
 	}
 	if opened, err := file.Stat(); err != nil || !unchanged(h.known, opened) {
