@@ -43,6 +43,8 @@ type call struct {
 	method, path string
 	query        url.Values
 	body         []byte
+	// timed has the agent told how much time is left, once there is a connection.
+	timed bool
 }
 
 // verdict is what every answer but a status begins with.
@@ -81,6 +83,9 @@ func (a *agent) sendWith(ctx context.Context, c call, token string) (*http.Respo
 	request, err := http.NewRequestWithContext(a.pulse.tracing(ctx), c.method, target.String(), bytes.NewReader(c.body))
 	if err != nil {
 		return nil, err
+	}
+	if c.timed {
+		request = a.timed(request, c.query)
 	}
 	if c.body != nil {
 		request.Header.Set("Content-Type", "application/json")
@@ -127,8 +132,8 @@ func (a *agent) failure(ctx context.Context, doing string, err error) error {
 	return fmt.Errorf("%s the agent at %s: %w", doing, a.base.Host, err)
 }
 
-func (a *agent) get(ctx context.Context, path string, query url.Values, body any) (response, error) {
-	reply, err := a.send(ctx, call{http.MethodGet, path, query, nil})
+func (a *agent) fetch(ctx context.Context, c call, body any) (response, error) {
+	reply, err := a.send(ctx, c)
 	if err != nil {
 		return response{}, err
 	}

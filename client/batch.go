@@ -148,7 +148,7 @@ func (r *batchRun) try(ctx context.Context, a *agent, left map[directory.ID]*ent
 	var retry error
 	expected := len(left)
 	err = a.follow(ctx, stream{
-		call:    call{http.MethodPost, "v1/lookups", query, body},
+		call:    call{method: http.MethodPost, path: "v1/lookups", query: query, body: body},
 		opening: r.patience, pause: r.patience + triesPerID*r.batch.Timeout,
 		take: func(line []byte) error {
 			result, known := parseLine(line)

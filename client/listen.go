@@ -46,6 +46,13 @@ func (p *pulse) isFar() bool {
 	return p.distant || p.tunneled
 }
 
+// leastRoundTrip is zero for an agent on plain loopback.
+func (p *pulse) leastRoundTrip() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.quickest
+}
+
 func (p *pulse) isResolving() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -239,3 +239,27 @@ func expectLargeBatchToFind(t *testing.T, client *Client, wanted fernmoor.ID) {
 		}
 	}
 }
+
+func TestAnAnswerThatTakesAllItsTimeReachesADistantClient(t *testing.T) {
+	const roundTrip = 600 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		far := newSite(t, 2)
+		far.roundTrip = roundTrip
+		far.before = func(_ http.ResponseWriter, r *http.Request) bool {
+			given, _ := time.ParseDuration(r.URL.Query().Get("timeout"))
+			return !sleep(t.Context(), given)
+		}
+		both := besideDistant(t, far, func(ctx context.Context) error {
+			time.Sleep(roundTrip)
+			httptrace.ContextClientTrace(ctx).ConnectDone("tcp", "", nil)
+			time.Sleep(roundTrip)
+			return nil
+		})
+		both.timeout = fernmoor.DefaultTimeout
+		for _, connection := range []string{"new", "kept"} {
+			if _, err := both.only(both.agents[1]).Range(t.Context(), fernmoor.Prefix(0, 0), 0); err != nil {
+				t.Errorf("on a %s connection: %v", connection, err)
+			}
+		}
+	})
+}

@@ -289,7 +289,7 @@ func (a *agent) outage(ctx context.Context, ranges []directory.Range) (directory
 
 // getOwn asks for what an agent knows by itself. Given tells the answer from another server's.
 func (a *agent) getOwn(ctx context.Context, path string, query url.Values, body any, given func() bool) error {
-	response, err := a.get(ctx, path, query, body)
+	response, err := a.fetch(ctx, call{method: http.MethodGet, path: path, query: query}, body)
 	if err == nil && (response.code != http.StatusOK || !given()) {
 		err = a.refusal(response)
 	}

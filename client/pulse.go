@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -68,9 +69,9 @@ type pulse struct {
 	// id and boot are those of its own gateway.
 	id   directory.ID
 	boot uint32
-	// heardAt is when it last gave any sign of life, and connecting how long its latest TCP handshake took.
-	heardAt    time.Time
-	connecting time.Duration
+	// heardAt is when it last gave any sign of life, and connecting how long its latest TCP handshake took. Quickest is the least of those.
+	heardAt              time.Time
+	connecting, quickest time.Duration
 	// Since it last answered, greeted says that a TLS handshake has been made, and ruledOut that it has been found silent.
 	greeted, ruledOut bool
 	// probing is the connection of a probe to plain loopback, until it has been looked at. Tunneled is what that showed.
@@ -222,6 +223,7 @@ func (p *pulse) tracing(ctx context.Context) context.Context {
 			defer p.mu.Unlock()
 			if err == nil {
 				p.connecting = min(time.Since(began), longestRoundTrip)
+				p.quickest = min(cmp.Or(p.quickest, p.connecting), p.connecting)
 			}
 		},
 		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"slices"
 	"sync"
@@ -257,16 +258,26 @@ func joinConflicts(shown directory.Peer, given []directory.Peer) (conflict []dir
 	return conflict
 }
 
-// withTimeout gives the agent all the time that is left, since a second attempt would start its search afresh.
-func withTimeout(ctx context.Context, query url.Values) url.Values {
+// withTimeout gives the agent all the time that is left, less a round trip, since a second attempt would start its search afresh.
+func withTimeout(ctx context.Context, query url.Values, roundTrip time.Duration) url.Values {
 	deadline, _ := ctx.Deadline()
 	left, query := max(time.Until(deadline), time.Millisecond), maps.Clone(query)
-	query.Set("timeout", min(left-min(left/10, maxReplyMargin), directory.MaxTimeout).Truncate(time.Microsecond).String())
+	left -= min(left/10, maxReplyMargin) + min(left/2, roundTrip)
+	query.Set("timeout", min(left, directory.MaxTimeout).Truncate(time.Microsecond).String())
 	return query
 }
 
+// timed tells the agent its time, and corrects that once there is a connection, since the handshakes may have taken much of it.
+func (a *agent) timed(request *http.Request, query url.Values) *http.Request {
+	ctx := request.Context()
+	setTimeout := func() { request.URL.RawQuery = withTimeout(ctx, query, a.pulse.leastRoundTrip()).Encode() }
+	setTimeout()
+	correct := sync.OnceFunc(setTimeout)
+	return request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { correct() }}))
+}
+
 func (a *agent) ask(ctx context.Context, path string, query url.Values, success string, body any) (partitioned bool, err error) {
-	response, err := a.get(ctx, path, withTimeout(ctx, query), body)
+	response, err := a.fetch(ctx, call{method: http.MethodGet, path: path, query: query, timed: true}, body)
 	if err == nil && (response.code != http.StatusOK || response.Outcome != success) {
 		err = a.refusal(response)
 	}

@@ -102,7 +102,7 @@ func (r streamRun) follow(ctx context.Context, agent int, rest directory.Range) 
 		query.Set("include", "profile")
 	}
 	err := r.client.agents[agent].follow(ctx, stream{
-		call: call{http.MethodGet, "v1/gateways", withTimeout(ctx, query), nil}, opening: directory.MaxTimeout, pause: directory.MaxTimeout,
+		call: call{method: http.MethodGet, path: "v1/gateways", query: query, timed: true}, opening: directory.MaxTimeout, pause: directory.MaxTimeout,
 		take: func(text []byte) error { return r.parse(agent, text) },
 	})
 	if errors.Is(err, io.ErrUnexpectedEOF) {

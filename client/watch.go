@@ -132,7 +132,7 @@ func (r *watchRun) try(ctx context.Context, a *agent, tell func(*arrival) bool) 
 	defer hangUp()
 	from := &source{hangUp: hangUp}
 	err := a.follow(ctx, stream{
-		call:    call{http.MethodGet, "v1/watch", r.query, nil},
+		call:    call{method: http.MethodGet, path: "v1/watch", query: r.query},
 		opening: r.client.patience(), pause: missedHeartbeats * directory.HeartbeatEvery,
 		take: func(line []byte) error {
 			event := &arrival{at: time.Now(), stream: from}

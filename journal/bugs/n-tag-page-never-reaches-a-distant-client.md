@@ -12,13 +12,13 @@ With an agent on 64 kbit/s and 600 ms from its client, `range --tag` of 220 gate
 Such a page used all its time, and the client keeps back only 300 ms for the handshakes and the way.
 
 ## Fix
-A page that has begun ends after two thirds of its time, but not before 3 s.
+A page that has begun ends after two thirds of its time, but not before 3 s. For shorter timeouts, the client gives the agent only the time that is left after the handshakes, less a round trip.
 
 ## Cost
-Slow links need more pages. The same range from a near client took 25 to 35 s, up from 16 to 19 s. With a timeout of 3 s or less nothing changes, so a distant client must give more.
+Slow links need more pages. The same range from a near client took 25 to 35 s, up from 16 to 19 s. Behind a tunnel the client cannot see the round trip, and must be given over 3 s.
 
 ## Tried in vain
 Ending after half the time: the same range took 37 to 49 s.
 
 ## Test
-`TestAPageThatHasBegunLeavesTimeForItsWay`.
+`TestAPageThatHasBegunLeavesTimeForItsWay`, `TestAnAnswerThatTakesAllItsTimeReachesADistantClient`.
