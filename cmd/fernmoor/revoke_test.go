@@ -166,6 +166,22 @@ func TestARevocationByAnotherAuthorityEndsOnlyTheKeyFileOfItsTime(t *testing.T) 
 	}
 }
 
+func TestAKeyFileIsNotEndedUnderAGatewayOfAnotherAuthority(t *testing.T) {
+	o := newOffice(t)
+	o.sh("echo " + strings.TrimSpace(o.expect(0, "", "keygen")) + " > fleet.key")
+	o.expect(0, "", "authority init --dir ca")
+	o.expect(0, "", "authority init --dir trial")
+	for id, authority := range []string{"ca", "ca", "ca", "trial"} {
+		o.expect(0, "", "enroll --authority %s --id %d --out %[2]d", authority, id)
+		o.start(fmt.Sprint(id), "--key-file", o.dir+"/fleet.key")
+	}
+	for id, p := range o.agents {
+		o.awaitFound(o.agents[0], fmt.Sprint(id), p)
+	}
+	o.expect(2, "0000000000000003 does not trust", "revoke --fleet-key --authority ca --api %s", o.agents[0].API)
+	o.expect(0, "Only certificates", "revoke --fleet-key --force --authority ca --api %s", o.agents[0].API)
+}
+
 // Its word is true of itself, but no other gateway has the file.
 func TestASecondThiefWithAKeyFileCannotCoverForTheFirst(t *testing.T) {
 	for _, how := range []string{"2 3", "2 --force"} {

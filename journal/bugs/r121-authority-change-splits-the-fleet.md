@@ -33,7 +33,7 @@ Two gateways of 0.6.0 part from each other at step 5 if some revocations were no
 
 ## Cost
 
-A roll call, of up to 80 s among 60,000, once for each authority. `--renew` changes the group key, is refused during a move from a key, and adds an entry to `/v1/revocations`. Renewing 49,000 takes over 90 s, since each 1,024 are confirmed.
+A roll call, of up to 80 s among 60,000, once for each authority. `--renew` changes the group key, is refused during a move from a key, and adds an entry to `/v1/revocations`. Renewing 49,000 takes about five minutes, since each 1,024 are confirmed.
 
 ## Tried in vain
 

@@ -20,6 +20,8 @@ const (
 	HandoverVersion = 1 << 32
 	// ForcedHandoverVersion also says that gateways which do not trust the signer may be shut out.
 	ForcedHandoverVersion = HandoverVersion + 1
+	// ForcedFleetKeyVersion says the same in the end of a key file, if no authority is being replaced.
+	ForcedFleetKeyVersion = 2
 	// MaxVersion is more than renewals can reach. Only a stolen authority signs a higher one.
 	MaxVersion = 2 * HandoverVersion
 )

@@ -60,10 +60,10 @@ type Keyring struct {
 	asideSummary       register.Summary
 	// lastStep: some gateway no longer trusts the authority that has been replaced. leftOut: the message at hand had an entry that was not taken.
 	lastStep, leftOut bool
-	// set is derived from the table that summary sums up, and last changed at changedAt.
-	set       set
-	summary   register.Summary
-	changedAt base.Time
+	// set is derived from the table that summary sums up, last at reviewedAt. It last changed at changedAt.
+	set                   set
+	summary               register.Summary
+	changedAt, reviewedAt base.Time
 
 	ring     ring
 	loan     loan
@@ -145,7 +145,10 @@ func (k *Keyring) InForce() uint32 {
 func (k *Keyring) review() {
 	k.followHandover()
 	table, before := k.revocations.Table(), k.set
-	k.summary, k.set = table.Summary(), setOf(table)
+	if table.Summary() != k.summary {
+		k.noteProgress()
+	}
+	k.summary, k.set, k.reviewedAt = table.Summary(), setOf(table), k.Self.Now
 	if k.set != before {
 		k.followSet(before)
 		k.exchange.lead.dueAt = min(k.exchange.lead.dueAt, k.leadDueAt())

@@ -67,7 +67,7 @@ func (k *Keyring) Hear(from *session.Sender, message wire.Message) {
 		}
 		k.aside.Hear(from, message)
 	}
-	k.followTable()
+	k.followFetch()
 }
 
 // Accompany adds to the datagram of a Sync. A key that is about to seal is offered again, in case every offer was lost.

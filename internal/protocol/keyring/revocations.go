@@ -3,7 +3,9 @@ package keyring
 import (
 	"net/netip"
 	"slices"
+	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -73,7 +75,10 @@ func (k *Keyring) revocation(number credential.Number) register.Entry {
 
 // Write takes in revocations that have been checked, and spreads them.
 func (k *Keyring) Write(entries ...register.Entry) {
-	k.revocations.Write(slices.DeleteFunc(slices.Clone(entries), k.setAside)...)
+	// The few that change the set must go as news, and not behind a bulk of new signatures.
+	entries = slices.DeleteFunc(slices.Clone(entries), k.setAside)
+	k.revocations.Write(slices.DeleteFunc(slices.Clone(entries), func(e register.Entry) bool { return k.Revoked(credential.Number(e.Key)) })...)
+	k.revocations.Write(entries...)
 	k.followTable()
 }
 
@@ -152,5 +157,13 @@ func (k *Keyring) followHandover() {
 func (k *Keyring) followTable() {
 	if k.revocations.Table().Summary() != k.summary || k.aside.Table().Summary() != k.asideSummary {
 		k.review()
+	}
+}
+
+// followFetch lets a long fetch go on for a while between two reviews, each of which reads the whole table.
+func (k *Keyring) followFetch() {
+	const pauseEach = 5 * time.Microsecond
+	if !k.revocations.Fetching() && !k.aside.Fetching() || (k.Self.Now-k.reviewedAt).Abs() >= min(base.Time(k.set.count)*pauseEach, time.Second) {
+		k.followTable()
 	}
 }

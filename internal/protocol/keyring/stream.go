@@ -25,7 +25,7 @@ const (
 // stream is what a gateway knows of revocations that keep coming. Once it insists, a key that has been overtaken still spreads and seals.
 // That is an interim key. It shuts out all who were revoked before it was made, and the next is made after it.
 type stream struct {
-	// beganAt is when the current key ceased to fit, and grewAt when the set last changed.
+	// beganAt is when the current key ceased to fit, and grewAt when the revocations last changed.
 	beganAt, grewAt base.Time
 	// farBehind: the fetch under way is for more than bulk.
 	farBehind bool
@@ -48,7 +48,7 @@ func (k *Keyring) followSet(before set) {
 	if before == (set{}) || before == (set{r.current.Set, r.current.Count}) {
 		s.beganAt = now
 	}
-	if s.grewAt = now; s.farBehind || k.set.count > before.count+bulk {
+	if s.farBehind || k.set.count > before.count+bulk {
 		s.beganAt, k.loan.until = now, now+lingerFor
 	}
 	if s.had = append(s.had[max(len(s.had)+1-maxHad, 0):], before.digest); k.set.count <= before.count {
@@ -62,8 +62,16 @@ func (k *Keyring) followSet(before set) {
 	}
 }
 
+// noteProgress also counts revocations that have only been signed anew. Those that change the set may come after thousands of them.
+func (k *Keyring) noteProgress() {
+	if k.stream.grewAt = k.Self.Now; k.stream.farBehind {
+		k.loan.until = k.Self.Now + lingerFor
+	}
+}
+
 func (k *Keyring) advanceRevocations() base.Time {
 	next := k.revocations.Advance()
+	k.followFetch()
 	k.stream.farBehind = k.stream.farBehind && k.revocations.Fetching()
 	return next
 }

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/health"
 )
 
 // rollCallTakes, and rollCallTakesEach for each gateway, bound how long silence can put a revocation off.
@@ -112,14 +113,22 @@ func (n *Node) checkRevocations(entries []register.Entry) error {
 		if !slices.Contains(inCharge, signer) {
 			return invalid.Errorf("nothing is revoked: this authority has been replaced, so use the new one")
 		}
-		forced := after.Get(skipplus.ID(signer.Handover())).Version == credential.ForcedHandoverVersion
-		if trust.Changing() && !forced && (!n.inUse(signer, held.Revocations) || slices.ContainsFunc(entries, revokes(signer.Handover()))) {
+		if n.needsRollCall(signer, entries, held.Revocations, after) {
 			if err := n.callRoll(context.Background(), signer, entries, adds); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (n *Node) needsRollCall(signer credential.Signer, entries []register.Entry, before, after register.Table) bool {
+	if !n.credentials.Trust.Changing() {
+		// With the key file, even a gateway of another authority is in.
+		return before.Summary().Len == 0 && after.Get(skipplus.ID(credential.FleetKey)).Version == credential.ForcedFleetKeyVersion-1
+	}
+	forced := after.Get(skipplus.ID(signer.Handover())).Version == credential.ForcedHandoverVersion
+	return !forced && (!n.inUse(signer, before) || slices.ContainsFunc(entries, revokes(signer.Handover())))
 }
 
 // inUse reports whether a gateway that does not trust a signer is shut out already.
@@ -138,19 +147,19 @@ func (n *Node) callRoll(ctx context.Context, signer credential.Signer, entries [
 	limit := min(rollCallTakes+time.Duration(known)*rollCallTakesEach, rollCallTakesAtMost)
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	roll := n.Survey(ctx, skipplus.WholeLine, func(int) {})
+	roll := n.survey(ctx, skipplus.WholeLine, health.Demands{NeedsSigners: true, Insists: !urgent}, func(int) {})
 	if id, found := n.objector(roll.Distrusting(signer.Tag()), entries); found {
 		return invalid.Errorf("nothing is revoked: %v does not trust this authority, and would be shut out with any others like it. "+
-			"Give every gateway the new ca.crt first, or add --force", id)
+			"Give every gateway its ca.crt first, or add --force", id)
 	}
 	if len(roll.Unlisted) > 0 && !urgent {
 		const reason = "nothing has changed: not every gateway could be asked whether it trusts this authority. Try again, or add --force"
 		return &directory.RetryError{Reason: reason, After: directory.RetryAfter}
 	}
 	// The rest must be so few that they know themselves cut off, or they could have confirmed a revocation that would never be renewed.
-	if reached := roll.Answered + len(roll.Unanswered); 5*reached < 3*known && !urgent {
+	if 5*roll.Answered < 3*known && !urgent {
 		reason := fmt.Sprintf("nothing has changed: this agent reaches only %d of %d gateways, and the others may hold further revocations. "+
-			"Try again once they are back, or add --force", reached, known)
+			"Try again once they are back, or add --force", roll.Answered, known)
 		return &directory.RetryError{Reason: reason, After: directory.RetryAfter}
 	}
 	return nil

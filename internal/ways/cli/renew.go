@@ -85,7 +85,7 @@ func (f *revokeFlags) renewal(ctx context.Context, signer *authority.Authority, 
 func forcing(signer *authority.Authority, held []wire.Entry) []wire.Entry {
 	entries := signer.Handover(true)
 	if len(held) == 0 {
-		return append(entries, signer.Revocation(credential.FleetKey, 1))
+		return append(entries, signer.Revocation(credential.FleetKey, credential.ForcedFleetKeyVersion))
 	}
 	renewed, _ := signer.Renew(held)
 	return append(entries, renewed...)

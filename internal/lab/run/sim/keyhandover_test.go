@@ -8,8 +8,10 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 func (f fleet) install(n *Node, by *issuer.Authority, trust *credential.Trust) {
@@ -74,4 +76,26 @@ func TestANewcomerInStepFiveGivesNoKeyToAThiefWhoseRevocationLapses(t *testing.T
 		t.Error("the thief has the key")
 	}
 	f.mustShareOneKey(nodes)
+}
+
+// The handover changed the key, and came to them only after all the new signatures.
+func TestSlowGatewaysStayInWhileTheyFetchARenewal(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 12)
+	next := issuer.New("new")
+	trust := next.Trust(f.Authority)
+	for _, n := range nodes {
+		f.install(n, f.Authority, trust)
+	}
+	f.revokeOthers(nodes[0], 2500)
+	f.RunFor(3 * time.Minute)
+	f.Degrade(nodes[10:], link.Profile{KbitS: 64, QueueMs: 200})
+	f.RunFor(time.Minute)
+	calls := f.load(nodes, 3*time.Minute)
+	held, old := nodes[0].Keyring()
+	for request := range slices.Chunk(next.Renewal(held.All()), 1024) {
+		f.RunFor(5 * time.Second)
+		nodes[0].Revoke(request...)
+	}
+	f.mustShutOut(nodes, old)
+	f.mustNeverGet(search.NotFound, f.finish(calls))
 }
