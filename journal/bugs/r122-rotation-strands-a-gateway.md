@@ -28,6 +28,7 @@ A rotation still does not shut out a thief who has a certificate, since that get
 
 At first any file counted. A model testing the fix showed that one gateway which returned with the old file brought the retired key back.
 Then a retired key was refused only once it had left the ring, which a gateway that ran throughout prevented.
+And only a second file overruled that. A model testing the fix showed that a rotation which was called off during a cut then stranded the borrowers beyond it (`TestARotationThatIsCalledOffDuringACutStrandsNobody`).
 
 ## Test
 

@@ -43,7 +43,7 @@ type exchange struct {
 	otherPart      netip.AddrPort
 	otherPartTries uint8
 	// chains spaces the long ones that go to strangers unasked.
-	chains backoff
+	chains backoffs
 	// ahead has the addresses that have the next key and may lack the current one, with that key's id.
 	ahead proof.Cache[netip.AddrPort, uint64]
 	// accompaniedAt is when the gateway last had a neighbor.
@@ -284,7 +284,7 @@ func (k *Keyring) onHandout(from netip.AddrPort, m *wire.Keying) {
 	case ok && k.isLender(m):
 		k.mirror(given)
 	case ok && k.wants(best) && (k.fits(best) || given.next.ID != 0):
-		k.exchange.lead, k.exchange.chains.gap = lead{}, 0
+		k.exchange.lead, k.exchange.chains = lead{}, backoffs{}
 		clear(k.exchange.members[:])
 		if k.takeRing(given); given.next.ID == 0 {
 			k.exchange.ahead.Put(from, best.ID, maxStrangers)

@@ -17,10 +17,7 @@ const (
 	// greetingBurst may go at once. One answer is enough, and each costs its giver a key agreement.
 	greetingBurst = 2
 	// Release 0.6.0 asks for no chain, so one of several datagrams also goes unasked, after gaps that double. A crowd that began with it would fill a seed's link.
-	firstChainGap, lastChainGap = 4 * time.Second, 32 * time.Second
-	chainOneIn                  = 2
-	// restAfter is longer than the gap between any two knocks.
-	restAfter = 2 * time.Minute
+	firstChainGap, lastChainGap = 2 * time.Second, 32 * time.Second
 	// followGap spaces the greetings that referrals lead to, so that a caller of several seeds is served by one member.
 	followGap = 300 * time.Millisecond
 	// One greeting in seedOneIn still goes to the seed then, which may be the only member within reach.
@@ -46,7 +43,7 @@ func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 		return
 	}
 	chain := k.chain()
-	if len(chain) > 1 && step == wire.Hello && !k.isNeighbor(to) && !k.chainIsDue() {
+	if len(chain) > 1 && step == wire.Hello && !k.isNeighbor(to) && !e.chains.due(to, now, firstChainGap, lastChainGap) {
 		chain = nil
 	}
 	k.sendGreeting(to, step, chain)
@@ -61,26 +58,6 @@ func (k *Keyring) askForKey(to netip.AddrPort) {
 }
 
 func (k *Keyring) chain() []wire.Message { return k.Certificates.Pieces(k.Own.ID, k.Own.Number) }
-
-// chainIsDue draws lots, since a crowd's gaps all end together.
-func (k *Keyring) chainIsDue() bool {
-	return k.Self.Random.IntN(chainOneIn) == 0 && k.exchange.chains.due(k.Self.Now, firstChainGap, lastChainGap)
-}
-
-// backoff spaces repeats at gaps that double, and starts over after a rest. The first try is no repeat.
-type backoff struct{ at, gap base.Time }
-
-func (b *backoff) due(now, first, last base.Time) bool {
-	since := (now - b.at).Abs()
-	if since < min(b.gap, last) {
-		return false
-	}
-	repeats := b.gap > 0 && since <= restAfter
-	if b.at, b.gap = now, min(2*min(b.gap, last), last); !repeats {
-		b.gap = first
-	}
-	return repeats
-}
 
 func (k *Keyring) sendGreeting(to netip.AddrPort, step wire.KeyingStep, chain []wire.Message) {
 	m := k.step(step, k.private.PublicKey().Bytes())
@@ -106,7 +83,7 @@ func (k *Keyring) onReferral(from netip.AddrPort, m *wire.Keying) {
 		return
 	}
 	k.Met(wire.Pointer{Address: from}, false)
-	e.chains.at = now // Whoever refers also asks for the chain.
+	e.chains.putOff(from, now, lastChainGap) // Whoever refers also asks for the chain.
 	switch chain := k.chain(); {
 	case !to.IsValid():
 		if e.invited.allows(now, max(followGap, k.Pacer.Takes(greetingShare*len(chain))), 1) {

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -12,7 +11,6 @@ import (
 const (
 	// Hails to one seed come at gaps that double. Several fall within the time for which its fleet remembers one.
 	firstHailGap, lastHailGap = 250 * time.Millisecond, 16 * time.Second
-	maxHailed                 = 64
 	// hailShare is one in how many datagrams of the budget a hail may be checked.
 	hailShare = 16
 )
@@ -22,7 +20,7 @@ const (
 type hails struct {
 	// sealer has the credentials' secrets.
 	sealer *wire.Sealer
-	made   proof.Cache[netip.AddrPort, backoff]
+	made   backoffs
 	heard  pace
 }
 
@@ -32,9 +30,7 @@ func (k *Keyring) repeatFleet(to netip.AddrPort, messages []byte) {
 	if word == nil || !isKnock(messages) || !k.Self.Joined && len(k.Overlay.Neighbors) == 0 || k.Revoked(k.Own.Number) {
 		return
 	}
-	last, _ := k.hails.made.Get(to, maxHailed)
-	due := last.due(k.Self.Now, firstHailGap, lastHailGap)
-	if k.hails.made.Put(to, last, maxHailed); due {
+	if k.hails.made.due(to, k.Self.Now, firstHailGap, lastHailGap) {
 		header := wire.Header{Sender: k.Own.ID}
 		header.Reboot(&k.Self.Random)
 		k.post(to, k.chain(), k.step(wire.Hail, k.hails.sealer.Seal(nil, header, word)), nil)

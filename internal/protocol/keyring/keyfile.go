@@ -89,7 +89,7 @@ func (k *Keyring) isLender(m *wire.Keying) bool {
 // A file that has the present key is only at another step of a rotation, and one that has been followed so far may also call that off.
 func (k *Keyring) dissents(m *wire.Keying, given ring) bool {
 	current := k.ring.current.ID
-	followed := slices.Contains(k.filers[:], filer{m.Sender, credential.Number(m.Number), current}) && (m.Key.ID != k.outdated || k.ring.has(m.Key.ID))
+	followed := slices.Contains(k.filers[:], filer{m.Sender, credential.Number(m.Number), current}) && (m.Key.ID != k.outdated || k.ring.has(m.Key.ID) || k.filers[1].Number == 0)
 	if !k.isOtherFile(m) || !k.inFleet() || given.has(current) || followed || k.dissent.seconded && k.dissent.key == m.Key.ID {
 		return false
 	}
@@ -98,11 +98,11 @@ func (k *Keyring) dissents(m *wire.Keying, given ring) bool {
 
 func (k *Keyring) retired(id uint64) bool { return id == k.outdated && (k.rotated || !k.ring.has(id)) }
 
-// noteDissent takes in a step whose signature has been checked. Only files count for a key that is retired, since its holder can win borrowers over as they start.
+// noteDissent takes in a step whose signature has been checked.
 func (k *Keyring) noteDissent(m *wire.Keying) {
 	number := credential.Number(m.Number)
 	switch d := &k.dissent; {
-	case m.Key.Rank != filed || m.Key.ID == k.ring.current.ID || !m.Lenient && k.retired(m.Key.ID):
+	case m.Key.Rank != filed || m.Key.ID == k.ring.current.ID:
 	case d.key != m.Key.ID:
 		*d = dissent{by: number, key: m.Key.ID}
 	case d.by != number:

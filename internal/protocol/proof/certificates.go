@@ -87,12 +87,14 @@ func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from neti
 	h, err := c.own.Trust.Check(id, chain)
 	if err != nil {
 		c.self.Warn(base.WarnUntrusted, from)
+	} else {
+		// Even if another was asked for, or one proof with a wrong number would use up each copy of the true certificate.
+		c.holders.Put(h.Number, holder{id, h.Key, checkOf(id, h.Key), c.own.Trust.Superseded(h)}, wholeFleet)
 	}
 	if err != nil || h.Number != number {
 		c.partial.Put(wire.Pointer{ID: id, Address: from}, nil, aFew)
 		return "", cmp.Or(err, ErrNotShown)
 	}
-	c.holders.Put(number, holder{id, h.Key, checkOf(id, h.Key), c.own.Trust.Superseded(h)}, wholeFleet)
 	return h.Key, nil
 }
 

@@ -55,7 +55,7 @@ func RequestRevoker(dir, network, replaces string, useECDSA bool) error {
 	if err != nil {
 		return err
 	}
-	return request(dir, authorityKeyFile, RevokerRequestFile, credential.RevokerName(networkOf(trusted)), useECDSA, trustFile(trusted))
+	return request(dir, authorityKeyFile, RevokerRequestFile, credential.RevokerName(networkOf(trusted)), useECDSA, trustFile(trusted), replacesNote(dir, replaces))
 }
 
 func request(dir, keyName, requestName string, subject pkix.Name, useECDSA bool, more ...file) (err error) {

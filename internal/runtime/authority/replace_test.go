@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -49,5 +50,17 @@ func TestAStolenAuthorityCannotForestallItsSuccessorsHandover(t *testing.T) {
 	old, next := replaced(t)
 	if next.Trust.Admits(old.Revocation(next.Signer().Handover(), credential.MaxVersion)) || !next.Trust.Admits(next.Handover(false)[0]) {
 		t.Error("the handover is not the new authority's alone")
+	}
+}
+
+func TestARevokerKnowsTheFolderThatItReplaces(t *testing.T) {
+	old, next := replaced(t)
+	dir := filepath.Join(t.TempDir(), "revoker")
+	err := RequestRevoker(dir, "", old.dir, false)
+	if err == nil { // The signed certificate goes at the top.
+		err = trustFile(append(next.trusted[:1:1], old.trusted...)).write(dir, os.O_TRUNC, false)
+	}
+	if path, _ := folderBefore(dir); err != nil || path != old.dir {
+		t.Error(path, err)
 	}
 }

@@ -168,6 +168,24 @@ func TestARotationDuringAMoveEndsTheKeyOfAThiefThatRuns(t *testing.T) {
 	}
 }
 
+func TestARotationThatIsCalledOffDuringACutStrandsNobody(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 8)
+	filer, key := nodes[0], wire.Key{2}
+	filer.Config.Keys = []wire.Key{FleetKey}
+	filer.Start(nodes[1].Address())
+	steps := func(files ...[]wire.Key) {
+		for _, keys := range files {
+			filer.SetKeys(keys...)
+			f.RunFor(time.Minute)
+		}
+	}
+	steps([]wire.Key{FleetKey}, []wire.Key{FleetKey, key}, []wire.Key{key, FleetKey})
+	heal := f.Partition(nodes[5:])
+	steps([]wire.Key{FleetKey, key}, []wire.Key{FleetKey})
+	heal()
+	f.mustSettle(nodes)
+}
+
 func TestNoRevocationTravelsUnderThePublicKey(t *testing.T) {
 	f, nodes := certifiedFleet(t, 1, 12)
 	public, shown := wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{{}}), 0
