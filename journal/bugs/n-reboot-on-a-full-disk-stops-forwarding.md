@@ -15,7 +15,10 @@ That begins a new epoch, which must be saved first, and a save needed room for a
 A spare file keeps that room. When a save fails, the spare is overwritten and changes places with the state file.
 
 ## Cost
-A file of about 4 KiB. A file system that copies on write may have no room even so, and then the forwarder waits, as the manual says.
+Both files end with 2 KiB of blanks. A file system that copies on write may have no room even so, and then the forwarder waits, as the manual says.
+
+## Tried in vain
+Files of just the size of their text. On a full ext4, the room that the spare gave up was taken, and the second reboot stopped forwarding.
 
 ## Test
 `TestEpochsBeginOnAFullDisk`.

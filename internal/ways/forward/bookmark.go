@@ -85,7 +85,7 @@ func (b *bookmark) load(ranges []fernmoor.Span) error {
 func (b *bookmark) write(p place) error {
 	text, _ := json.Marshal(p) // It always encodes.
 	text = append(text, '\n')
-	err := maybe.WriteFile(b.path, text, 0o600)
+	err := maybe.WriteFile(b.path, padded(text, len(text)+roomToGrow), 0o600)
 	if err == nil {
 		reserveSpare(b.path, len(text))
 	} else if writeBySpare(b.path, text) == nil {
