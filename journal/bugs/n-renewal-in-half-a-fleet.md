@@ -16,11 +16,12 @@ Neither half takes itself for cut off. The revocation was never signed anew, so 
 
 ## Fix
 
-Every handover calls the roll, and `--renew` exits 3 unless that lists three fifths of the roster. The rest then warn `partitioned`, and confirm nothing.
+Every handover calls the roll, and `--renew` exits 3 unless that lists two thirds of the roster, or three fifths of up to 64. The rest then warn `partitioned`, and confirm nothing.
+At first it was always three fifths. A model testing that showed that 7 of 239 among 600 overestimated their part, and one confirmed.
 
 ## Cost
 
-A fleet with two fifths of its ids dark or revoked needs `--force`.
+A fleet with a third of its ids dark or revoked needs `--force`.
 
 ## Test
 

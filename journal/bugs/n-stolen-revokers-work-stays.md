@@ -1,6 +1,6 @@
-# What a stolen revoker signed after step 3 did not lapse
+# What a stolen revoker signed after step 3 does not lapse
 
-Status: fixed.
+Status: open.
 
 ## Found by
 
@@ -16,12 +16,15 @@ A disk kept all that a former revoker had signed, in case step 3 had been left o
 
 ## Fix
 
-It does so only while it holds no handover. [A renewal sees all confirmed revocations](n-renewal-in-half-a-fleet.md) first.
+None.
 
-## Cost
+## Tried in vain
 
-An honest revocation by the old revoker after step 3, which only an agent of 0.6.0 takes, lapses too unless step 3 is run again. The manual asks for that.
+`Recall` dropped those entries once it held a handover, which mended the tester's case. A model testing that showed that it also erased an honest revocation from the smaller side of a cut, and the thief was found again. That is worse, so it was undone.
+Both are the old key's signature, which came to the larger side after the handover. No gateway can tell them apart.
+
+A gateway with an empty disk can check neither, so it admits that thief until step 3 is run again.
 
 ## Test
 
-`TestAFormerRevokersWorkLapsesOnlyAfterAHandover` in protocol/keyring.
+`TestAFormerRevokersWorkStays` in protocol/keyring. Expected to fail: `TestAStolenRevokersWorkLapses`.

@@ -22,7 +22,7 @@ Agents then refuse the old authority. A stolen authority's entries lapse at step
 Before an authority's first revocation, the agent calls the roll, and refuses if a gateway that is not being revoked says that it lacks the signer. Silence refuses nothing, and `--force` overrules.
 A disk remembers the revokers that it has trusted, and keeps their revocations while their CA is trusted.
 Until the new authority has signed anything, the command signs with the old one's key, which it finds through the new folder. That needs no roll call, so it also spares gateways that are dark, cut off or on 0.6.0. The new one's revocations have a higher version, so a repeat replaces such a one.
-The word that step 5 has begun is signed. If `--renew` leaves revocations to lapse, it signs their count, and a gateway that holds fewer hands no key to a certificate of the old authority.
+The word that step 5 has begun is signed. If `--renew` leaves revocations to lapse, it signs their count, and a gateway that holds fewer hands no key to a certificate of the old authority. At first that count also barred the certificates that the next change replaces, which a model found by reading.
 
 ## What is left
 

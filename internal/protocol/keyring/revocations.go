@@ -29,8 +29,8 @@ func (s Saved) All() register.Table {
 	return all
 }
 
-// Recall sorts what a disk holds. Until they have been renewed, it keeps the revocations of former revokers under a CA that is still trusted.
-// It always keeps the one that has ended this gateway's key file.
+// Recall sorts what a disk holds. A revocation lapses only with the authority whose certificates it was about.
+// So it keeps those of former revokers under a CA that is still trusted, and the one that has ended this gateway's key file.
 func Recall(trust *credential.Trust, former []credential.Signer, stored register.Table, fileEnded bool) (s Saved) {
 	signers := map[skipplus.ID]credential.Signer{}
 	for e := range stored.All() {
@@ -39,7 +39,7 @@ func Recall(trust *credential.Trust, former []credential.Signer, stored register
 	trusted := those(stored, func(e register.Entry) bool { return signers[e.Key] != "" })
 	inCharge, handedOver := trust.InCharge(trusted.Get)
 	kept := those(stored, func(e register.Entry) bool {
-		return signers[e.Key] != "" || !handedOver && slices.ContainsFunc(former, func(by credential.Signer) bool { return trust.Signed(e, by) })
+		return signers[e.Key] != "" || slices.ContainsFunc(former, func(by credential.Signer) bool { return trust.Signed(e, by) })
 	})
 	s.Revocations = those(kept, func(e register.Entry) bool { return !handedOver || slices.Contains(inCharge, signers[e.Key]) })
 	s.Aside = those(stored, func(e register.Entry) bool {
@@ -133,11 +133,11 @@ func (k *Keyring) beginLastStep(successor credential.Signer) {
 
 // mayHaveLapsed reports whether a caller's certificate could be among revocations that were not renewed, and that this gateway has not fetched.
 func (k *Keyring) mayHaveLapsed(caller *wire.Keying) bool {
-	successor := k.successor()
-	if successor == "" || !k.Certificates.Superseded(credential.Number(caller.Number)) {
+	signers, handedOver := k.Own.Trust.InCharge(k.revocations.Table().Get)
+	if !handedOver || len(signers) > 1 || !k.Certificates.Superseded(credential.Number(caller.Number)) {
 		return false
 	}
-	return credential.LeftToLapse(k.revocations.Table().Get(skipplus.ID(successor.Lapse()))) > max(int(k.set.count), k.asideSummary.Len)
+	return credential.LeftToLapse(k.revocations.Table().Get(skipplus.ID(signers[0].Lapse()))) > max(int(k.set.count), k.asideSummary.Len)
 }
 
 // followHandover sets aside what was taken before a handover came. A register never shrinks, so another takes its place.

@@ -156,13 +156,21 @@ func (n *Node) callRoll(ctx context.Context, signer credential.Signer, entries [
 		const reason = "nothing has changed: not every gateway could be asked whether it trusts this authority. Try again, or add --force"
 		return &directory.RetryError{Reason: reason, After: directory.RetryAfter}
 	}
-	// The rest must be so few that they know themselves cut off, or they could have confirmed a revocation that would never be renewed.
-	if 5*roll.Answered < 3*known && !urgent {
+	if roll.Answered < quorumOf(known) && !urgent {
 		reason := fmt.Sprintf("nothing has changed: this agent reaches only %d of %d gateways, and the others may hold further revocations. "+
 			"Try again once they are back, or add --force", roll.Answered, known)
 		return &directory.RetryError{Reason: reason, After: directory.RetryAfter}
 	}
 	return nil
+}
+
+// quorumOf leaves so few that they know themselves cut off. Any more could have confirmed a revocation that would never be renewed.
+func quorumOf(fleet int) int {
+	const countedWell = 64
+	if fleet <= countedWell {
+		return fleet - fleet*2/5
+	}
+	return fleet - fleet/3
 }
 
 // objector returns one of some gateways that runs, and that some revocations are not about.

@@ -28,3 +28,9 @@ func TestAnUnfinishedRollCallStopsARenewalButNoRevocation(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRestOfALargeFleetKnowsItselfCutOffThoughItCountsFarTooMany(t *testing.T) {
+	if rest := 600 - quorumOf(600); rest*7/5 >= 600/2 {
+		t.Errorf("%d of 600 may be left out", rest)
+	}
+}

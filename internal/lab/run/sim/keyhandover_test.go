@@ -76,6 +76,12 @@ func TestANewcomerInStepFiveGivesNoKeyToAThiefWhoseRevocationLapses(t *testing.T
 		t.Error("the thief has the key")
 	}
 	f.mustShareOneKey(nodes)
+
+	// That count says nothing of the certificates that the next change replaces.
+	both := issuer.New("third").Trust(next)
+	for _, n := range nodes {
+		f.install(n, next, both)
+	}
 }
 
 // The handover changed the key, and came to them only after all the new signatures.
