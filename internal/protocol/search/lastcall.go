@@ -62,6 +62,9 @@ func (a *asker) callSilent(s *search) base.Time {
 		if gateway.ID == a.Self.ID || !base.Usable(gateway.Address) || a.Roster.Lacks(gateway.ID) || retried && !a.hasCalled(s, gateway.ID) {
 			continue
 		}
+		if a.Tenure.Vetoes.MayBeBridge() && a.Tenure.Vetoes.RulesOut(gateway) {
+			continue
+		}
 		if a.hasCalled(s, gateway.ID) && s.awaitsTrial(gateway.ID) && !a.lastCalls[gateway.ID].owed {
 			until = max(until, a.lastCalls[gateway.ID].endsAt) // it may only be jammed, and one call ahead of the verdict is enough
 			continue

@@ -1,6 +1,8 @@
 package search
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -40,7 +42,7 @@ type opinion struct {
 func (h hearer) believes(s *search, m *wire.Report) bool {
 	o, now := &s.opinion, h.Self.Now
 	switch {
-	case h.Tenure.Vetoes.Bridging() && h.View.LeavesOut(m), h.Tenure.Vetoes.Contradicts(m):
+	case h.Tenure.Vetoes.Bridging() && h.View.LeavesOut(m) && !h.bearsOut(m), h.Tenure.Vetoes.Contradicts(m):
 		return false
 	case !m.CutOff:
 		old := time.Duration(m.SilentMs)*time.Millisecond > safety.VetoLasts || !h.Detector.Doubting()
@@ -61,6 +63,18 @@ func (h hearer) believes(s *search, m *wire.Report) bool {
 	}
 	h.View.Told()
 	return true
+}
+
+// bearsOut reports whether all that a report leaves out have been tried in vain on every side of a tie. It has that done.
+func (h hearer) bearsOut(m *wire.Report) bool {
+	accounted := wire.Report{Range: m.Range, Living: slices.Clone(m.Living)}
+	for _, silent := range m.Silent {
+		if h.Tenure.Vetoes.RulesOut(silent) {
+			accounted.Living = append(accounted.Living, silent)
+		}
+	}
+	slices.SortFunc(accounted.Living, func(a, b wire.Pointer) int { return cmp.Compare(a.ID, b.ID) })
+	return !h.View.LeavesOut(&accounted)
 }
 
 // awaitsMerge reports whether an answer must wait for such gateways.

@@ -37,7 +37,7 @@ type detour struct {
 	roundAt                  base.Time
 	// hidden are its neighbors that have not answered, in the order in which they are tried. The first has missed so many tries.
 	hidden []hiddenOne
-	// open: most of this side reaches it.
+	// open: most of this side reaches it, or this gateway most of its neighbors. If it is one of a few that are hidden, those have the proof.
 	open bool
 }
 
@@ -123,8 +123,8 @@ func (v *Vetoes) playRound(d *detour) {
 	v.sendDirectly(d.Address, &wire.Plea{})
 	if n != nil {
 		v.Detector.Probe(n)
+		d.open = d.hidden != nil && 3*len(d.hidden) < len(v.Table.ViewOf(n)) || v.mostReach(n)
 	}
-	d.open = n != nil && v.mostReach(n)
 	if d.rounds = min(d.rounds, 2*proofRounds) + 1; d.rounds > soloRounds {
 		v.tryHidden(d, n)
 	}

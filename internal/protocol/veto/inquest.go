@@ -1,6 +1,7 @@
 package veto
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -42,7 +43,7 @@ func (v *Vetoes) findInquest(id skipplus.ID) *inquest {
 
 // openInquest returns nil if there is no room, or the id is being tried at another address.
 func (v *Vetoes) openInquest(subject wire.Pointer) *inquest {
-	if v.findInquest(subject.ID) == nil && len(v.inquests) < maxInquests && subject.ID != v.Self.ID {
+	if v.findInquest(subject.ID) == nil && subject.ID != v.Self.ID && v.makeRoomForInquest() {
 		never := base.LongAgo
 		v.inquests = append(v.inquests, inquest{Pointer: subject, askedAt: never, passedAt: never, triedAt: never, endsAt: [2]base.Time{never, never}})
 	}
@@ -52,6 +53,19 @@ func (v *Vetoes) openInquest(subject wire.Pointer) *inquest {
 	return nil
 }
 
+// makeRoomForInquest ends one that nobody waits for, if the table is full. It reports whether there is room.
+func (v *Vetoes) makeRoomForInquest() bool {
+	if len(v.inquests) >= maxInquests {
+		idlest := slices.MinFunc(v.inquests, func(a, b inquest) int { return cmp.Compare(a.wantedAt(), b.wantedAt()) })
+		if v.Self.Now-idlest.wantedAt() > 2*askEvery {
+			v.EndInquest(idlest.ID)
+		}
+	}
+	return len(v.inquests) < maxInquests
+}
+
+func (q *inquest) wantedAt() base.Time { return max(q.askedAt, q.passedAt) }
+
 // Inquire asks the ways about a lost gateway. It may be called as often as the answer is wanted.
 func (v *Vetoes) Inquire(subject wire.Pointer) {
 	if q := v.openInquest(subject); q != nil {
@@ -60,6 +74,15 @@ func (v *Vetoes) Inquire(subject wire.Pointer) {
 		}
 		v.passInquest(q, 0)
 	}
+}
+
+// RulesOut is Inquire and Unreached for a bridge, which can take neither side's word.
+func (v *Vetoes) RulesOut(subject wire.Pointer) bool {
+	if !v.TiedBefore(v.Self.Now - safety.InquestAfter) {
+		return false
+	}
+	v.Inquire(subject)
+	return v.Unreached(subject.ID)
 }
 
 func (v *Vetoes) isWay() bool {
@@ -139,7 +162,7 @@ func (v *Vetoes) takeFindings(q *inquest, from netip.AddrPort, transit base.Time
 // reviewInquests sends the tries that are due. One counts only if this gateway's link works, and has room.
 func (v *Vetoes) reviewInquests() {
 	now := v.Self.Now
-	v.inquests = slices.DeleteFunc(v.inquests, func(q inquest) bool { return (now - max(q.askedAt, q.passedAt)).Abs() > 2*safety.LongestVeto })
+	v.inquests = slices.DeleteFunc(v.inquests, func(q inquest) bool { return (now - q.wantedAt()).Abs() > 2*safety.LongestVeto })
 	for i := range v.inquests {
 		q, gap := &v.inquests[i], safety.InquestGap
 		if q.tries > safety.InquestTries {
