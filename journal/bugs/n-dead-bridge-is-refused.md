@@ -21,4 +21,4 @@ None.
 Nothing.
 
 ## Test
-`TestOneOfTwoBridgesIsDeniedOnceItHasDied`.
+`TestAnInquestNeedsEveryWayButItsSubject`.
