@@ -7,7 +7,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/veto"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
