@@ -46,7 +46,7 @@ If the lost one has been heard since it was first missed, and still answers no d
 - A veto is renewed about once a second, and lapses after 5 s. Renewals go on for up to 10 s without new testimony if the bridge is weak. If they stop, others that lost the same gateways plead in turn. A veto ends at once wherever its gateway answers.
 - A gateway whose neighbors are nearly all silent asks the rest to spread a veto on its own id.
 - If the bridge sees many on both sides, or there is proof for two, the veto also covers those who were lost around them at the same time, up to the next gateway that answers. For a gateway that is cut off, lasting word from across the cut covers all that it has lost.
-- A bridge between two sides takes no denial itself, since each side may have given the other up.
+- A bridge between two sides takes no denial itself without an inquest, since each side may have given the other up.
 - A neighbor that is new or has restarted is handed the vetoes that stand.
 - A trial that waits for a slow witness is a veto too, for the neighbors that gain the suspect's range. One that follows later word of the suspect is a veto for all neighbors.
 
@@ -54,7 +54,7 @@ If the lost one has been heard since it was first missed, and still answers no d
 
 Vetoes rest on complaints, which end once repair has settled. A *tie* rests on what stands. It has three proofs:
 
-- A *detour*: a neighbor answers through a relay, while six rounds of direct tries fail, and one of its own neighbors never answers either.
+- A *detour*: a neighbor answers through a relay, while six rounds of direct tries fail, and one of its own neighbors never answers either. It counts for nothing if two thirds of those answer, or two thirds of this side reach it.
 - A gateway that is cut off keeps getting word of one that it has lost, for over a second.
 - A bridge that sees a wall goes on hearing two lost gateways for 5 s.
 
@@ -208,6 +208,8 @@ Loopback, 169.254 and a site's LAN exist again on other machines or at other sit
 2. Otherwise one outside 192.168/16 and 172.16/12, or else one in 172.16/12, and of those the one in the larger subnet.
 3. One in a subnet where two gateways have been seen with the same address, only if it has no such other.
 4. Loopback or 169.254, only if it has been reached at no other.
+
+A small site that is cut off, or needs relays, has its seeds test both IP versions, and leaves one that has failed.
 
 Of two that are alike by these tests, it leaves the one at which a peer with the same subnet fails to reach it. If it takes the wrong one, set `--listen` or `--advertise`.
 

@@ -13,6 +13,7 @@ An inquest waits for every way across, and a way is remembered for a minute. So 
 
 ## Fix
 The other ways' findings are enough. An inquest into another gateway [still waits](n-deaths-near-a-wall-are-refused.md) until the dead way is forgotten.
+That alone left refusals in 2 real runs of 5. With [the fixes to inquests](n-inquests-never-begin.md), 2 of 2 had none.
 
 ## Cost
 None.

@@ -17,7 +17,7 @@ Only a datagram from another machine, and from no side link, is such proof. With
 It takes no change of version from a gateway of its own machine, and relays nothing across versions for one. Both forms then passed 10 runs of 10.
 
 ## Cost
-None is known. By reading, a gateway can still be found at the dead address while another *machine* on its own link reaches it there and relays for it. That is [a split LAN](r083-address-that-works-only-at-its-site.md).
+None is known. A site of several machines needed [a fix of its own](n-site-keeps-a-dead-ip-version.md).
 
 ## Tried in vain
 In the second form, the rules about addresses alone failed 6 runs of 8, the rule about relays alone 5 of 7, and both 5 of 7. The answers still left by the dead version.

@@ -13,7 +13,8 @@ A gateway that starts beside a tie cannot know whom that hides, and so denies no
 
 ## Tried
 Ids that the roster lacks are denied as ever. So is one whose last address is known, after an inquest. The rule is off where eight or more ways cross.
-Not tried: handing a newcomer its neighbors' losses. Those need not cover its range.
+Where its address is known, [inquests now begin and end as they should](n-inquests-never-begin.md).
+Not tried, for lack of time: handing a newcomer its neighbors' losses. Those need not cover its range.
 
 ## Test
 `TestARolloutBesideATieGetsNothingRefused`, whose last part is expected to fail.

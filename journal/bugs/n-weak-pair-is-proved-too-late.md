@@ -1,6 +1,6 @@
 # As a block begins, gateways behind a slow or narrow pair are denied for seconds
 
-Status: open.
+Status: open. It is mended for round trips of up to about a second.
 
 ## Found by
 The model that mended [the lasting denials](r129-tied-district-is-denied.md), in the simulator and with the strict checker.
@@ -14,7 +14,20 @@ The near end hears only the far end, and so testifies for nobody behind it. The 
 
 ## Tried
 The small side now tells the large one as soon as it is stranded, and word rides on every Sync. With a narrow pair that took denials from 128 to 20. With a slow one it took them from 87 to 76.
-Not tried: holding all losses for as long as a slow suspect's own trial. That is over 9 s at a round trip of 2 s, in every storm that takes such a gateway.
+
+Losses are now also held while such a gateway is silent too, for four of its round trips, and then for as long as word comes of it or through it. A side that is cut off waits six round trips of a distant neighbor.
+
+| Simulated fleets that denied | Before | Now |
+|---|---|---|
+| A round trip of 0.85 s | 1 of 11 | 0 of 12, and of 20 on a draft |
+| 2 s | 4 of 11 | 2 of 13 |
+| 64 kbit/s | 0 of 11 | |
+
+A draft took any long round trip for distance. Jammed radios then had a storm give up three times as many requests, so a full link no longer counts. In a fleet of six it got a request refused, so fleets of up to 16 keep their own long trials only.
+
+## What is left
+An end at 2 s is sought only after three missed tries, so the first word of it can take 8 s. The hold ends at 7.5 s, since every storm that takes such a gateway pays it, and P9 allows 10 s for all of a denial.
+Not tried: seeking it after one missed try. By calculation, loss alone would then start the long wait in most storms.
 
 ## Test
-`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins` is expected to fail.
+`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins` may fail at 2 s.

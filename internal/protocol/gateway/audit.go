@@ -23,6 +23,7 @@ func (g *Gateway) audit() {
 	g.census.Audit()
 	g.inquiries.Audit()
 	g.exchange.Audit()
+	auditVersion(g)
 	g.contacts.Audit()
 	g.join.Audit()
 	g.tenure.Audit()

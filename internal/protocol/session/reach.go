@@ -76,6 +76,8 @@ type reach struct {
 		source netip.AddrPort
 		at     base.Time
 	}
+	// returns counts the gateway's own Syncs that others have passed back, for each IP version.
+	returns base.Checked[[2]uint8]
 	// turnedAway is this gateway's address when a peer last took that to be on a side link.
 	turnedAway netip.AddrPort
 }
@@ -231,6 +233,9 @@ func (p *Port) noteReach(from *Sender, message wire.Message) {
 		// Another's relayed call does not say where its last hop was sent.
 		if m.At.IsValid() && (!relayed || from.ID == p.self.ID) && p.cameFromBeyond(m.At) {
 			p.TrustLinkOf(m.At)
+		}
+		if relayed && from.ID == p.self.ID {
+			p.noteReturn()
 		}
 		if !p.self.Joined && !relayed && p.hasNoRouteTo(from) {
 			p.self.Warn(base.WarnUnreachableAddress, from.Source)
