@@ -17,13 +17,16 @@ func (c *Census) CutSince() base.Time {
 	return base.Never
 }
 
-func (c *Census) followCut() {
-	now := c.self.Now
-	if !c.self.Joined || c.counts[0] > safety.MostArrivals || !(Reach{Now: c.counts[0], Before: c.knownSize()}).nearly() {
+// followCut takes in a count.
+func (c *Census) followCut(count int) {
+	now, size := c.self.Now, c.knownSize()
+	if !c.self.Joined || count > safety.MostArrivals || !(Reach{Now: count, Before: size}).nearly() && !c.seedsSilent() {
 		return
 	}
 	from := min(c.CutSince(), now)
-	if (now - c.verdictAt).Abs() < voteFor {
+	if c.seedsSilent() || (Reach{Now: c.level, Before: size}).nearly() && !c.cut.Held() {
+		from = min(from, now-safety.TieBefore) // it has not had its fleet in this run
+	} else if (now - c.verdictAt).Abs() < voteFor {
 		from = min(from, c.verdictAt)
 	}
 	c.cut.Set(spell{from, now})

@@ -53,7 +53,7 @@ func TestAGatewayThatJoinsBehindATieIsNotDenied(t *testing.T) {
 	}
 }
 
-// healInPart cuts a district off wholly, and then leaves it its tie. Both sides ask about each other once that has stood for a while.
+// healInPart cuts a district off wholly, and then leaves it its tie.
 func (d blockedDistrict) healInPart(t *testing.T, seed uint64, cutFor time.Duration) (requests []districtRequest) {
 	t.Helper()
 	world, random := sim.NewWorld(sim.Settings{Seed: seed}), rand.New(rand.NewPCG(seed, 0))
@@ -61,6 +61,11 @@ func (d blockedDistrict) healInPart(t *testing.T, seed uint64, cutFor time.Durat
 	heal := world.Partition(sides[0])
 	world.RunFor(cutFor)
 	heal()
+	return d.askAcross(world, random, sides)
+}
+
+// askAcross has both sides ask about each other, once they have had time to calm down.
+func (d blockedDistrict) askAcross(world *sim.World, random *rand.Rand, sides [2][]*sim.Node) (requests []districtRequest) {
 	began := world.Now()
 	for world.RunFor(calmAfter); world.Now() < began+d.lasts; world.RunFor(3 * d.gap) {
 		near, far := sides[len(requests)%2], sides[1-len(requests)%2]
@@ -77,6 +82,31 @@ func TestADistrictThatGetsOneLinkBackIsNotDenied(t *testing.T) {
 	for seed, cutFor := range []time.Duration{20 * time.Second, 90 * time.Second} {
 		if err := denials(districtOf36(time.Minute, blockedDistrict{}).healInPart(t, uint64(seed+1), cutFor)); err != nil {
 			t.Errorf("after a cut of %v: %v", cutFor, err)
+		}
+	}
+}
+
+func TestADistrictThatStartsBeforeItsLinkIsNotDenied(t *testing.T) {
+	t.Parallel()
+	for ahead, keepsDisks := range map[time.Duration]bool{9 * time.Second: true, 16 * time.Second: true, time.Minute: false} {
+		d := districtOf36(time.Minute, blockedDistrict{})
+		world, random := sim.NewWorld(sim.Settings{Seed: 2}), rand.New(rand.NewPCG(2, 0))
+		sides, ends := d.block(t, world, random)
+		heal := world.Partition(sides[0])
+		for _, n := range sides[0] {
+			n.PowerCut()
+		}
+		world.RunFor(time.Minute)
+		for _, n := range sides[0] {
+			if !keepsDisks {
+				n.SetDisk(nil)
+			}
+			n.Start(ends[0].Address(), ends[1].Address(), sides[1][0].Address())
+		}
+		world.RunFor(ahead)
+		heal()
+		if err := denials(d.askAcross(world, random, sides)); err != nil {
+			t.Errorf("%v ahead: %v", ahead, err)
 		}
 	}
 }

@@ -89,3 +89,17 @@ func TestADeathAddsNoStrangerToTheRangeOfAGatewayThatHearsAcrossItsCut(t *testin
 	r.Pass(safety.LongestVeto)
 	r.MustJudge("once the word has ended", beyond, tenure.Absent)
 }
+
+func TestAMomentOfDirectEchoesBringsNobodyToThisSideOfATie(t *testing.T) {
+	for echoedFor, want := range map[base.Time]tenure.Standing{moment: tenure.Vetoed, safety.VetoLasts: tenure.Absent} {
+		r := tenured(t, lower, near, edge)
+		began := r.Tenure.Self.Now
+		r.Pass(long)
+		n := r.Tenure.Table.Neighbors.Find(near)
+		n.RelayedAt, n.DirectAt = r.Tenure.Self.Now-echoedFor, r.Tenure.Self.Now
+		age := uint32((r.Tenure.Self.Now - began).Seconds() * 10)
+		r.Tenure.OnTie(repairtest.From(lower), &wire.Tie{Lasts: wire.SpanOf(safety.LongestVeto), Hops: 1, AgeTenths: age})
+		r.Lose(near, overlay.Silent)
+		r.MustJudge("after its verdict", near, want)
+	}
+}

@@ -13,7 +13,7 @@ import (
 // batchEvery is how often a way passes on the renewals that it has gathered.
 const batchEvery = safety.VetoEvery / 2
 
-// arrivals are the gateways that have found their places since a tie began, or were cut off long before. The far side has not lost those, so the tie does not cover them.
+// arrivals are the gateways that have found their places since a tie began or just before, or were cut off long before. The far side has not lost those, so the tie does not cover them.
 // Each keeps sending a veto on its own id through the ways, which lodge it on every side.
 type arrivals struct {
 	// This gateway has sent its own since a time, or never, and last did at announcedAt.
@@ -66,7 +66,7 @@ func (v *Vetoes) needsVeto(placedAt base.Time) bool {
 	if slices.ContainsFunc(v.ties, func(t tie) bool { return v.Self.Now < t.until && t.endsCut() }) {
 		return true
 	}
-	return v.TiedBefore(placedAt+safety.SameBlock) && (v.Self.Listed <= safety.MostArrivals || v.Self.Now-placedAt < safety.TieRemembered || v.CutOff())
+	return v.TiedBefore(placedAt+safety.TieBefore) && (v.Self.Listed <= safety.MostArrivals || v.Self.Now-placedAt < safety.TieRemembered || v.CutOff())
 }
 
 // Unannounced reports whether this gateway's first veto may still be on its way.
