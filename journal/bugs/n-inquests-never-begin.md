@@ -18,7 +18,7 @@ And with 30 dead beside a tie, 21 to 48% of the requests about them were refused
 | 24 inquests fit, and each stayed for 30 s after its last question | One that nobody waits for makes room |
 | A bridge took no denial, and never ended its last calls | It takes one that its own inquest bears out |
 
-FC4
+In four simulated fleets, late refusals went from 33 to 12, and three now have none. With 32 dead beside a tie they went from 16 of 64 to none.
 
 ## Cost
 None was seen.
