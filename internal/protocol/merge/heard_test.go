@@ -66,7 +66,7 @@ func TestAWatchIsMarkedWhileItLacksAHeardSite(t *testing.T) {
 			late := lastWord(f.old[2], both)
 			mustBe := func(marked bool) {
 				t.Helper()
-				want := watch.Event{Kind: watch.Synced, Partitioned: marked}
+				want := watch.Event{Kind: watch.Synced, Partitioned: marked, Apart: marked}
 				if *early != want || *late != want || *elsewhere != (watch.Event{Kind: watch.Synced}) {
 					t.Fatalf("at %v: the early watch says %+v, the late one %+v, and one elsewhere %+v", f.Now(), early, late, elsewhere)
 				}
