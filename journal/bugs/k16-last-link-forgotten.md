@@ -18,6 +18,6 @@ On real agents with 200 dead addresses, a lone gateway found its link again in 1
 
 **A second reader,** another model, confirmed the loss: P5 caps every table, a lone gateway has nobody to hand addresses to, and the disk would only move the cap.
 The wait did not follow from that. A lone gateway took 16 minutes over a full reserve, within a budget that allows it in seconds. It now finds its link among 1,500 within 90 s.
-The slow pass is kept for a gateway that has a neighbor and misses nobody, as in a fleet that was always this small, or on the large side of a cut. It cannot tell that it is apart, and junk would raise a whole fleet's idle traffic for good.
+The slow pass is kept, [after an address's first hour](r072-old-reserve-is-passed-slowly.md), for a gateway that has a neighbor and misses nobody, as in a fleet that was always this small, or on the large side of a cut. It cannot tell that it is apart, and junk would raise a whole fleet's idle traffic for good.
 
 **Test.** `sim/lastlink_test.go`, where `TestALastLinkOutlastsMoreLossesThanATableHolds` is expected to fail.

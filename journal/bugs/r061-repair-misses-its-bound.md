@@ -9,10 +9,12 @@ Models that ran the simulator's searches.
 `open/garbage-on-small-budgets` was not repaired after 91 s in 4 of 6 replays.
 
 ## Cause
-Not traced.
+A gateway that may send 8 datagrams a second had 50 to 120 short replies waiting, mostly calls for others. Its confirmation of a hand-off waited behind them.
+By then the offer had been repeated with a new nonce, so the confirmation counted for nothing. Each repeat also probed that gateway, which kept it busy.
 
 ## Fix
-There was no time for an attempt.
+In part. An offer that is repeated unchanged keeps its nonce, and a confirmation does not wait behind a long queue. The case then missed the bound in 1 replay of 8, against 5.
+Two of the rest sent too much [at rest](n-watched-fleet-is-not-idle.md), against one. Such a gateway still spends most of its budget on lookups and calls for others.
 
 ## Test
-`TestRepairAndWatchesKeepTheirBounds` is marked to fail.
+`contact/handoff_test.go` has the fixed part. `TestRepairAndWatchesKeepTheirBounds` is marked to fail.

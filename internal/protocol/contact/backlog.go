@@ -9,8 +9,13 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// At 30% loss each way, half of all knocks fail. With a candidate's own three tries, retrialKnocks miss under one living gateway in a million.
-const retrialKnocks = 18
+const (
+	// At 30% loss each way, half of all knocks fail. With a candidate's own try, retrialKnocks miss under one living gateway in a million.
+	retrialKnocks = 20
+	// Whatever silenced a peer may soon end, so it gets vigilKnocks, one in each wholePass. One that is recalled from the disk gets recallKnocks.
+	// To keep that up for ever would let old addresses fill a narrow link.
+	vigilKnocks, recallKnocks = 60, 3
+)
 
 // retrial is a lost peer that has had too few tries to be forgotten, and is owed so many more.
 type retrial struct {
@@ -18,8 +23,8 @@ type retrial struct {
 	owed uint8
 }
 
-// backlog holds what a hub loses amid garbage. Each has missed only a few tries, and the rest of the garbage would push it
-// out of the reserve, or leave it there for hours. So all get the rest of a whole trial first, in rounds.
+// backlog holds the peers that were lately pushed out of the lost ones, until they go to the reserve, where a turn may take hours.
+// Those that a hub loses amid garbage may have missed only one try, so they first get the rest of a whole trial, in quicker rounds.
 type backlog struct {
 	// retrials are in order of the next knock. The last was at knockedAt.
 	retrials  []retrial
@@ -28,18 +33,26 @@ type backlog struct {
 	excess int
 }
 
+// onTrial reports whether it has yet to miss as many tries as a living gateway all but never does.
+func (r retrial) onTrial() bool { return r.owed > vigilKnocks }
+
 // setAside keeps a peer for which the lost peers have no room.
 func (t *table) setAside(peer wire.Pointer) {
 	b := &t.backlog
-	if len(t.active) <= hubCandidates && len(b.retrials) == 0 {
-		t.putInReserve(peer)
-		return
-	}
 	if t.room() < 0 {
 		b.excess = max(b.excess, len(t.active))
 	}
+	if len(t.active) > hubCandidates || len(b.retrials) > 0 && b.retrials[len(b.retrials)-1].onTrial() {
+		t.owe(peer, retrialKnocks+vigilKnocks)
+	} else {
+		t.owe(peer, vigilKnocks)
+	}
+}
+
+// owe puts a peer in the backlog, for so many knocks.
+func (t *table) owe(peer wire.Pointer, knocks uint8) {
 	t.takeFromReserve(peer.Address)
-	b.retrials = append(b.retrials, retrial{peer, retrialKnocks})
+	t.backlog.retrials = append(t.backlog.retrials, retrial{peer, knocks})
 	t.trimReserve()
 }
 
@@ -59,11 +72,15 @@ func (t *table) spare() []wire.Pointer {
 	return peers[:min(len(peers), max(t.room(), 0))]
 }
 
-// knockOnBacklog makes a round last minKnock, or as long as half the budget needs. It waits until the candidates are drained.
+// knockOnBacklog makes a round last wholePass, or minKnock in a trial, or as long as half the budget needs. It waits until the candidates are drained.
 func (ks *Knocks) knockOnBacklog(share pacer.Share) {
 	t, b, now := ks.candidates, &ks.candidates.backlog, ks.self.Now
 	for len(b.retrials) > 0 && len(t.active) <= hubCandidates {
-		every := max(minKnock/base.Time(len(b.retrials)), 2*ks.self.Round/base.Time(ks.self.Budget))
+		round := wholePass
+		if b.retrials[0].onTrial() {
+			round = minKnock
+		}
+		every := max(round/base.Time(len(b.retrials)), 2*ks.self.Round/base.Time(ks.self.Budget))
 		b.knockedAt = min(max(b.knockedAt, now-max(every, ks.self.Round)), now)
 		if !ks.pacer.MaySend(b.knockedAt+every, share) {
 			return
@@ -73,8 +90,8 @@ func (ks *Knocks) knockOnBacklog(share pacer.Share) {
 		if !base.Usable(next.peer.Address) {
 			continue
 		}
-		if next.owed > 1 {
-			b.retrials = append(b.retrials, retrial{next.peer, min(next.owed, retrialKnocks) - 1})
+		if next.onTrial() || next.owed > 1 && len(b.retrials) < t.room() {
+			b.retrials = append(b.retrials, retrial{next.peer, min(next.owed, retrialKnocks+vigilKnocks) - 1})
 		} else {
 			t.putInReserve(next.peer)
 		}

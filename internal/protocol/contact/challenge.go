@@ -172,6 +172,8 @@ func (c *Contacts) triesFor(k *candidate, others int) uint8 {
 		return hearsayTries
 	case len(c.candidates.lost)+others >= maxLost && !c.detector.Own.LinkWorkedSince(k.challenge.FirstAt):
 		return base.TryMask // it would push another lost peer out, and the fault may be here
+	case glut{c}.includes(k) && c.Len() > maxHeld:
+		return 1 // all get a first try before any gets a second, which it has in the backlog
 	case glut{c}.includes(k):
 		return c.detector.VerdictTries() / 3 // with more, thousands would take minutes
 	}

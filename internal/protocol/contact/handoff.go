@@ -86,10 +86,7 @@ func (co *Courier) handOff(share pacer.Share, keep bool, due func(*candidate) bo
 
 // sendHandoff sends as many candidates as fit in a datagram, and returns the rest.
 func (co *Courier) sendHandoff(heir *overlay.Neighbor, batch []*candidate, keep bool, share pacer.Share) []*candidate {
-	m, nonce := &wire.Handoff{To: heir.ID, Alive: true}, co.self.Nonce()
-	if keep {
-		m.Nonce = nonce
-	}
+	m, all := &wire.Handoff{To: heir.ID, Alive: true}, batch
 	co.port.Begin()
 	retryAt := co.self.Now + 2*co.pacer.Timeout(heir.EchoTakes())
 	for room := co.port.Room() - handoffReserve; len(batch) > 0 && room >= wire.MaxPointerBytes; batch = batch[1:] {
@@ -105,6 +102,13 @@ func (co *Courier) sendHandoff(heir *overlay.Neighbor, batch []*candidate, keep 
 		} else if m.Hub != k.via {
 			m.Hub = netip.AddrPort{}
 		}
+	}
+	sent := all[:len(m.Pointers)]
+	nonce := co.nonceFor(sent)
+	if keep {
+		m.Nonce = nonce
+	}
+	for _, k := range sent {
 		if k.state == offered {
 			co.detector.Probe(heir) // the last offer went unanswered
 		}
@@ -115,6 +119,16 @@ func (co *Courier) sendHandoff(heir *overlay.Neighbor, batch []*candidate, keep 
 	co.pacer.Send(heir.Address, share)
 	co.self.RepairBy(retryAt)
 	return batch
+}
+
+// nonceFor keeps the nonce of an offer that is repeated unchanged. A busy heir confirms each only after the next has left.
+func (co *Courier) nonceFor(batch []*candidate) uint32 {
+	last := batch[0].handoff
+	differs := func(k *candidate) bool { return (k.state == offered && k.handoff == last) != slices.Contains(batch, k) }
+	if last == 0 || slices.ContainsFunc(co.candidates.active, differs) {
+		return co.self.Nonce()
+	}
+	return last
 }
 
 // OnHandoff takes in pointers, and confirms them if all found room.
@@ -138,7 +152,11 @@ func (co *Courier) OnHandoff(from *session.Sender, m *wire.Handoff) {
 		}
 	}
 	if all && m.Nonce != 0 {
-		co.pacer.Post(pacer.Chores, from.Address, &wire.Taken{Nonce: m.Nonce})
+		lane := pacer.Chores
+		if co.pacer.Takes(co.pacer.Waiting(lane)) > pacer.MaxTryGap {
+			lane = pacer.Notices // until it leaves, the offer is repeated, and each time with a probe
+		}
+		co.pacer.Post(lane, from.Address, &wire.Taken{Nonce: m.Nonce})
 	}
 }
 

@@ -22,7 +22,7 @@ func (c *Contacts) Recall(pointers []wire.Pointer) {
 		}
 	}
 	for _, pointer := range pointers[min(len(pointers), MaxRecalled):] {
-		c.candidates.putInReserve(pointer)
+		c.candidates.owe(pointer, recallKnocks)
 	}
 }
 

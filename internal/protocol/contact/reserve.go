@@ -14,8 +14,8 @@ import (
 // One is knocked on every reserveKnock, or every isolatedReserveKnock by a gateway that has no neighbor.
 const reserveKnock, isolatedReserveKnock = 10 * time.Second, 500 * time.Millisecond
 
-// isolatedPass is the longest that such a gateway, or one that is cut off from its fleet, takes over its whole reserve, so that it is back within the bound on repair.
-const isolatedPass = time.Minute
+// wholePass is the longest that such a gateway, or one that is cut off from its fleet, takes over its whole reserve, so that it is back within the bound on repair.
+const wholePass = time.Minute
 
 // putInReserve adds a peer, which waits for all the others.
 func (t *table) putInReserve(peer wire.Pointer) {
@@ -47,7 +47,7 @@ func (t *table) trimReserve() {
 func (ks *Knocks) KnockOnReserve(share pacer.Share, cutOff func() bool) {
 	ks.knockOnBacklog(share)
 	t, every := ks.candidates, reserveKnock
-	switch quick := isolatedPass / time.Duration(1+len(t.reserve)); {
+	switch quick := wholePass / time.Duration(1+len(t.reserve)); {
 	case len(ks.table.Neighbors) == 0:
 		every = min(isolatedReserveKnock, quick)
 	case quick < every && cutOff():

@@ -15,8 +15,7 @@ import (
 
 // Ids beyond the end of the line have no heir, so the last gateway must try them all itself.
 func TestAHubFullOfDeadPointersTakesANeighborAndDrains(t *testing.T) {
-	// A sole holder is allowed the time of one datagram a pointer, at half its budget.
-	const count, allowance = 10_000, 63 * time.Second
+	const count = 10_000
 	f, nodes := convergedFleet(t, 30)
 	hub, random := nodes[len(nodes)-1], rand.New(rand.NewPCG(1, 2))
 	var junk []contact.Planted
@@ -33,7 +32,7 @@ func TestAHubFullOfDeadPointersTakesANeighborAndDrains(t *testing.T) {
 		t.Errorf("the hub lacks its new neighbor, and holds %d temporary pointers", hub.Status().Temporary)
 	}
 	for hub.Status().Temporary > 0 || !f.Exact() {
-		if f.RunFor(time.Second); f.Now()-began > repairLimit+allowance {
+		if f.RunFor(time.Second); f.Now()-began > repairLimit {
 			t.Fatalf("%d temporary pointers are left\n%s", hub.Status().Temporary, f.Differences())
 		}
 	}

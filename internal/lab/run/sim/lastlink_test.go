@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -89,5 +90,55 @@ func TestAPairThatIsCutOffFindsItsLastLinkAmongHundredsWithinTheBoundOnRepair(t 
 	link.Start()
 	if !f.RunUntil(repairLimit, func() bool { return link.Status().Joined }) {
 		t.Error("it is not found in time")
+	}
+}
+
+// missesLastLink has a gateway that misses nobody lose hundreds of addresses, of which one is answered again after a while.
+func missesLastLink(t *testing.T, silence time.Duration) error {
+	const silent = 250
+	f, nodes := convergedFleet(t, 2)
+	var links []*Node
+	for number := range silent {
+		pointer := wire.Pointer{ID: nodes[1].ID() + 1 + skipplus.ID(number), Address: f.Address(spareSlot + number)}
+		if number%50 == 25 {
+			links = append(links, f.Add(pointer.ID, FieldLink))
+			pointer = links[len(links)-1].Pointer()
+		}
+		nodes[1].Introduce(pointer)
+		f.RunFor(100 * time.Millisecond)
+	}
+	f.RunFor(silence)
+	for _, link := range links {
+		link.Start()
+	}
+	return f.Settle(Expect(f.Nodes()), repairLimit)
+}
+
+func TestAGatewayThatMissesNobodyFindsALastLinkAmongHundredsWithinTheBoundOnRepair(t *testing.T) {
+	if err := missesLastLink(t, 30*time.Minute); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALastLinkAmongHundredsIsFoundInTimeAfterHoursOfSilence(t *testing.T) {
+	knownbug.Always(t, "r072-old-reserve-is-passed-slowly", missesLastLink(t, 2*time.Hour))
+}
+
+// A knock through a relay took the turn of a direct one.
+func TestEachLostAddressIsKnockedOnDirectlyInEachTurn(t *testing.T) {
+	const silent, longestTurn = 40, repairLimit + 5*time.Second
+	f, nodes := convergedFleet(t, 4)
+	holder := nodes[3]
+	for number := range silent {
+		holder.Introduce(wire.Pointer{ID: holder.ID() + 1 + skipplus.ID(number), Address: f.Address(spareSlot + number)})
+	}
+	last, longest := f.Now(), time.Duration(0)
+	holder.OnSend = func(to netip.AddrPort, _ []byte) {
+		if to == f.Address(spareSlot) {
+			last, longest = holder.now, max(longest, holder.now-last)
+		}
+	}
+	if f.RunFor(time.Hour); max(longest, f.Now()-last) > longestTurn {
+		t.Errorf("two knocks were %v apart, and the last was %v ago", longest, f.Now()-last)
 	}
 }
