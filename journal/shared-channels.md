@@ -111,7 +111,7 @@ Most refusals of the worst two seeds are ranges, in fleets with whole feeders at
 
 ## Knowing before the storm
 
-Nothing here is merged. These are single runs of `shared-channel` at 400 on seed 71002, with its requests and faults put off by 11 idle minutes.
+Only soundings are merged, in [a later form](#soundings). These are single runs of `shared-channel` at 400 on seed 71002, with its requests and faults put off by 11 idle minutes.
 
 | | Gave up | Violations | Living given up | Cost at 300 |
 |---|---|---|---|---|
@@ -129,3 +129,29 @@ All but the first and the two with an overtaken datagram also have some form of 
 A full queue is steady delay with loss, so no reading in the storm told it from weather. A *sounding* is made on an idle link: probes go to the nearest neighbor and the farthest, and a train leaves just before the near one's echo. Only on a shared channel does that echo alone wait.
 Eight of those change the belief. In 20 minutes, 295 gateways found their channel, and none of 600 on mixed links took theirs for one. With a threshold of 12 ms in place of 20, 4 of 300 did. Ten in a row found only half, as members' trains collide.
 It has not met a real radio, and will probably miss a channel with much jitter or over 2 Mbit/s. The storm still missed its time for repair. The patch is on ce9f533b, and missed the last moment for new mechanisms.
+
+## Soundings
+
+The patch compared an echo with its neighbor's usual round trip, and took a vote. What is merged sends the same two probes first without a train, and averages the difference until it is four standard errors beyond 10 ms.
+Tries that fail to arrive still count, which the patch had taken out, since a storm may come before the soundings.
+
+These are the members of each feeder of 20 that have a ceiling after one idle hour and after three, in one simulated fleet of 160.
+
+| Link | Jitter | The patch | Merged |
+|---|---|---|---|
+| 1 Mbit/s, shared | 5 ms | 12, 14 | 9, 19 |
+| 2 Mbit/s, shared | 5 ms | 12, 13 | 13, 19 |
+| 1.3 Mbit/s, shared | 25 ms | 4, 11 | 6, 14 |
+| 1 Mbit/s, shared | 50 ms | 1, 4 | 2, 6 |
+| Their own, in four feeders | 0 to 100 ms | 0, 0 | 0, 0 |
+
+That fleet idled at 113 bytes a second with the patch, and 124 as merged. With three standard errors, 2 of 20 with 100 ms of jitter took their own link for shared.
+
+These are single runs of `shared-channel` at 300 on seed 71002. Each cell has the requests that gave up, and the violations.
+
+| The storm comes | Before | The patch | Merged |
+|---|---|---|---|
+| After 11 idle minutes | 2,726; 345 | 28; 0 | 2; 0 |
+| The same, with 25 ms of jitter | 2,643; 299 | 2,932; 501 | 2,732; 331 |
+
+While they found out, those gateways idled at 179 bytes a second, and 296 with the jitter. It was 103 before. No sounding has met a real radio.

@@ -11,6 +11,7 @@ const fewestCarriers = 7
 // MeasureLink sends a train of probes if the pacer wants one, and returns when it is next needed.
 func (e *Exchange) MeasureLink() base.Time {
 	gauge := e.pacer.Gauge()
+	e.sound()
 	if (len(e.table.Neighbors) < fewestCarriers || e.eases()) && gauge.TrainDueAt() == base.Never || !gauge.BeginTrain() {
 		return gauge.TrainDueAt()
 	}

@@ -26,7 +26,7 @@ func (c *cadence) nth(i uint8) *arrival { return &c.arrivals[(c.next+i)%cadenceP
 // note takes in a packet.
 func (c *cadence) note(now base.Time, bytes int) {
 	*c.nth(0) = arrival{uint32(now.Microseconds()), c.nth(cadencePackets-1).bytes + uint32(bytes)}
-	c.next++
+	c.next = (c.next + 1) % cadencePackets
 }
 
 // rate returns the one that the last packets have kept to, or zero.

@@ -47,3 +47,13 @@ func TestAFastLinkNeedsTwoReadingsBelowWhatArrives(t *testing.T) {
 		t.Error("it must doubt just the first that arrivals contradict")
 	}
 }
+
+func TestACadenceKeepsItsOrderHoweverManyPacketsCome(t *testing.T) {
+	const bytes, gap, rate = 80, 10 * ms, 8000
+	var c cadence
+	for i := range base.Time(1000) {
+		if c.note(i*gap, bytes); i >= cadencePackets && math.Abs(c.rate()-rate) > 1 {
+			t.Fatalf("after %d packets it reads %v", i, c.rate())
+		}
+	}
+}

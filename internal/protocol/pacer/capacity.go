@@ -92,10 +92,10 @@ func (c *capacity) borneOut(reading float64) bool {
 	return c.train.passed() >= sameShare*min(min(fast, c.rate())*queueDepth.Seconds(), fullTrainBytes)
 }
 
-// doubts reports whether a reading needs a second, since the link has been fast and more than that is arriving.
+// doubts reports whether a reading needs a second, since the link has not been slow and more than that is arriving.
 // The last cars may have met full links at their other ends, and a rate that is far too low takes many trains to raise.
 func (c *capacity) doubts(reading, in float64) bool {
-	if c.doubtedOne = !c.doubtedOne && c.measured > 0 && !c.slow() && reading < sameShare*min(in, fastShare*c.most); c.doubtedOne {
+	if c.doubtedOne = !c.doubtedOne && !c.slow() && reading < sameShare*min(in, fastShare*c.most); c.doubtedOne {
 		c.gap = firstGap
 	}
 	return c.doubtedOne

@@ -100,6 +100,9 @@ func (p *Pacer) reviewCeiling() {
 	case c.slow() && j.ceiling > c.rate():
 		j.ceiling = 0 // the rate alone paces it
 	case c.slow() || c.measured != sharedRate:
+		if p.Shared() { // before that fades
+			p.sounding.dueAt = min(p.sounding.dueAt, now+jamMemory/2)
+		}
 	case p.self.Random.IntN(sharedReviews) == 0:
 		c.keep(MaxRate)
 		p.self.Notice(base.Event{Kind: base.EventRateChanged})

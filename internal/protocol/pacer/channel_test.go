@@ -1,6 +1,7 @@
 package pacer
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ const fieldTrip = 90 * ms
 
 // onFastLink returns a member of a large fleet that has idled for a while with these round trips.
 func onFastLink(remembered int, trips ...base.Time) *Pacer {
-	p := newPacer(1, nil)
+	p := newPacer(1, func(netip.AddrPort, []byte) {})
 	p.self.Joined, p.self.Listed = true, 1000
 	p.Gauge().SetRate(0, remembered)
 	p.hearEchoes(100, 0, trips...)

@@ -78,6 +78,6 @@ func (p *Pacer) ReadSync(e *Edge, m *wire.Sync) {
 	if p.jam.hear(p.self.Now, m); m.Nonce != 0 {
 		p.hearTry(e, m.Nonce)
 	}
-	p.capacity.train.echoed(p.self.Now, base.Time(m.Held)*wire.HeldUnit, m.Echo)
-	p.capacity.train.lag = max(p.capacity.train.lag, p.self.Lag)
+	p.Gauge().hearScout(m)
+	p.Gauge().HearCar(m)
 }

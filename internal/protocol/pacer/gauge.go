@@ -100,7 +100,8 @@ func (g Gauge) BeginTrain() bool {
 	if now < c.leavesAt {
 		return false
 	}
-	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now, routine: c.measured > 0 && c.measured != sharedRate && g.idle(), lag: g.self.Lag}
+	routine := c.measured > 0 && (c.measured != sharedRate && g.idle() || g.pacer.sounding.awaitsTrain(now))
+	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now, routine: routine, lag: g.self.Lag}
 	c.leavesAt, c.gap = base.Never, min(gapGrowth*c.gap, longestGap)
 	if c.measured > 0 && c.gap > troubleGap {
 		c.gap = longestGap
@@ -147,17 +148,30 @@ func (g Gauge) SendCar(e *Edge, to netip.AddrPort, knock wire.Sync) bool {
 	if len(c.train.cars) == maxCars || c.train.bytes > overfill*c.rate()*queueDepth.Seconds() || !g.pacer.Admits(Burst) {
 		return false
 	}
-	knock.Nonce, knock.At, knock.Knock = c.train.nextNonce(), to, true
+	knock.Nonce = c.train.nextNonce()
 	c.train.dueAt = max(c.train.dueAt, now+g.pacer.Timeout(min(e.usual, MaxRoundTrip))+straggleFor+laggedTurns*g.self.Lag)
-	g.pacer.port.Begin()
-	g.pacer.port.Via(to)
-	g.pacer.port.PutPadded(&knock, c.train.couple(e.usual)-packetOverhead)
-	g.pacer.Send(to, Burst)
+	g.knock(to, knock, c.train.couple(e.usual)-packetOverhead)
 	if c.slow() { // what the link has dropped takes none of its time
 		g.pacer.gate.drainedAt = min(g.pacer.gate.drainedAt, now+queueDepth)
 		g.pacer.gate.idleAt = max(g.pacer.gate.idleAt, g.pacer.gate.drainedAt)
 	}
 	return true
+}
+
+// HearCar takes in an echo that may be a car's. While tables change, its sender may be a neighbor no longer, and it must not pass for dropped.
+func (g Gauge) HearCar(m *wire.Sync) {
+	t := &g.capacity.train
+	t.echoed(g.self.Now, base.Time(m.Held)*wire.HeldUnit, m.Echo)
+	t.lag = max(t.lag, g.self.Lag)
+}
+
+// knock sends one directly, padded to so many bytes.
+func (g Gauge) knock(to netip.AddrPort, m wire.Sync, bytes int) {
+	m.At, m.Knock = to, true
+	g.pacer.port.Begin()
+	g.pacer.port.Via(to)
+	g.pacer.port.PutPadded(&m, bytes)
+	g.pacer.Send(to, Burst)
 }
 
 // weather is the loss that may take the tail of a train from a link that has proved fast. It is generous, since such a link sends one train after another.

@@ -22,6 +22,7 @@ type Pacer struct {
 	queue    queue
 	strain   strain
 	cadence  cadence
+	sounding sounding
 	// sent and received count bytes, with headers.
 	sent, received base.Rate
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
@@ -42,7 +43,7 @@ func New(self *base.Self, port *session.Port) Pacer {
 		self: self, port: port, gate: newGate(self.Round, self.Budget),
 		timing: timing{floor: self.Round}, jam: newJam(self.Now), queue: newQueue(self.Now), fadedAt: base.LongAgo,
 		capacity:     capacity{most: float64(self.Budget*linkBytesPerDatagram) / self.Round.Seconds()},
-		floodedUntil: self.Now,
+		floodedUntil: self.Now, sounding: newSounding(self.Now, port.Boot()),
 	}
 	p.capacity.start(self.Now, 0)
 	p.gate.spend(self.Now)

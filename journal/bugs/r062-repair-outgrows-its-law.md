@@ -1,0 +1,26 @@
+# Repair grew faster than log² n above 4,000 gateways
+
+Status: open. One cause is fixed, and 60,000 have not been run since.
+
+## Found by
+The model that ran `fernlab scaling`.
+
+## How it showed
+A line in random order was exact after 6.9, 8.2, 14.4 and 27.3 s at 1,000, 4,000, 16,000 and 60,000 gateways.
+
+## Cause
+We followed a line of 8,000 every half second. Most tables were exact after 4 s, and the last after 10. About 2% of the gateways had taken their fast link for one of 40 kbit/s.
+The budget had cut their first train to eight cars, and the last echoes were missing, or came from gateways that were no longer neighbors. That passed for a dropped tail.
+Each then had up to 400 pointers to work off at a twentieth of the rate. A larger fleet has more such gateways, with more pointers each, and waits for the worst.
+
+## Fix
+A car's echo counts whoever sends it. A first reading that is far below what is arriving needs a second, as later ones already did. In the same trace at 1,000, none took its link for slow, where 24 had, and the line was exact after 3 s, where it had taken 6.
+
+## Cost
+A narrow uplink behind a fast downlink may learn its rate a second later.
+
+## What is left
+Every gateway sends at its budget until it is exact, so the time follows its messages, and no longer the rounds. The median was 464 datagrams at 1,000 and about 880 at 8,000. That is 1.9 times as many, where log² n grows 1.7 times.
+
+## Test
+`TestNoFastLinkPassesForSlowWhileAFleetIsBuiltFromALine`. `TestRepairGrowsNoFasterThanItsBoundUpToFullSize` is marked to fail. It needs `-large`, and has not been run.
