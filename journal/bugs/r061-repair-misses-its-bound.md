@@ -13,8 +13,11 @@ A gateway that may send 8 datagrams a second had 50 to 120 short replies waiting
 By then the offer had been repeated with a new nonce, so the confirmation counted for nothing. Each repeat also probed that gateway, which kept it busy.
 
 ## Fix
-In part. An offer that is repeated unchanged keeps its nonce, and a confirmation does not wait behind a long queue. The case then missed the bound in 1 replay of 8, against 5.
-Two of the rest sent too much [at rest](n-watched-fleet-is-not-idle.md), against one. Such a gateway still spends most of its budget on lookups and calls for others.
+In part. An offer that is repeated unchanged keeps its nonce. Such a gateway still spends most of its budget on lookups and calls for others.
+
+## Tried, and not merged
+With [a patch](r061-confirmation-first.patch), a confirmation also skips a long queue. The case then missed the bound in 1 replay of 8, against 5 before both changes.
+But `walled/small-budget-renews-too-seldom` then fails its limit on idle traffic, since word of a tie goes round for 80 s after the heal. The patch is probably not the cause: that happened in 1 replay of 12 with it, 1 of 17 without, and 2 of 15 before both changes. What renews the tie was not traced.
 
 ## Test
 `contact/handoff_test.go` has the fixed part. `TestRepairAndWatchesKeepTheirBounds` is marked to fail.

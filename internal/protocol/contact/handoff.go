@@ -152,11 +152,7 @@ func (co *Courier) OnHandoff(from *session.Sender, m *wire.Handoff) {
 		}
 	}
 	if all && m.Nonce != 0 {
-		lane := pacer.Chores
-		if co.pacer.Takes(co.pacer.Waiting(lane)) > pacer.MaxTryGap {
-			lane = pacer.Notices // until it leaves, the offer is repeated, and each time with a probe
-		}
-		co.pacer.Post(lane, from.Address, &wire.Taken{Nonce: m.Nonce})
+		co.pacer.Post(pacer.Chores, from.Address, &wire.Taken{Nonce: m.Nonce})
 	}
 }
 
