@@ -1,6 +1,6 @@
 # A restored center listed its backup's retirements, and undid none with exit 0
 
-Status: fixed.
+Status: open. It is fixed for `--unretire`, and for an agent that reaches its fleet within 5 s.
 
 ## Found by
 A model testing the operator's tools.
@@ -18,7 +18,8 @@ Both wait for the fetch in the first 5 s of a run. An undoing that finds nothing
 An agent that reaches nobody for longer lists the retirements that it last knew, as one that is cut off does. Its outage list is not complete. No file tells a restore from a restart, and a center that restarts in a storm must still show what it has confirmed.
 
 ## Tried in vain
-Nothing.
+Refusing the list until the fetch, whatever the folder has. The commands' tests pass with that. It was not kept, since a center that restarts with no link could then not show its retirements at all.
+Not built, for want of time: a field in the reply, so that the command gives the list and exits 3.
 
 ## Test
-`TestARestoredCenterTakesNoBackupForTheFleetsRetirements` in runtime/node.
+`TestARestoredCenterTakesNoBackupForTheFleetsRetirements` in runtime/node. Its check of the list with no link is marked.

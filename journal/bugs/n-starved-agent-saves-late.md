@@ -15,7 +15,7 @@ By reading. The manual promises that the fleet's size is saved within a second, 
 A save that has a new size or neighbor is not put off for that. Starved gateways of one process still save one at a time.
 
 ## Cost
-None.
+None showed, in noisy runs. A cold start of 3,000 real gateways under load on three cores, which overloads them, had a join p99 of 52 and 53 s before, and of 46 and 51 s after. Of 30,015 requests, 14,311 and 11,805 gave up before, and 6,820 and 13,807 after.
 
 ## Tried in vain
 Nothing.

@@ -24,7 +24,7 @@ After a break in the watching, a new id keeps the list incomplete for up to 30 s
 
 ## Tried in vain
 
-Not built: waiting 30 s for every id of the first roster. The first `fernmoor outage` of any range with a dark gateway would then exit 3.
+Waiting 30 s, with `joinShowsWithin` set to that. At a new real agent, the first `fernmoor outage` of a fleet with one dark gateway then said `0 dark` after 10 s, and exited 3. With 5 s it listed that one after 2 s.
 
 ## Test
 
