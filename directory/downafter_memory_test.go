@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"fernmoor.example/fernmoor/directory"
@@ -31,9 +32,12 @@ func TestDownsOfAWholeDistrictFitTheMemoryOfWatches(t *testing.T) {
 }
 
 func TestDownsWithNoTimeFitTheMemoryOfWatches(t *testing.T) {
-	if err := holdDowns(t, 400, 1000, time.Time{}); err != nil {
-		t.Error(err)
-	}
+	// The watches learn of the deaths within 0.4 s, however slow the machine is.
+	synctest.Test(t, func(t *testing.T) {
+		if err := holdDowns(t, 400, 1000, time.Time{}); err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 // holdDowns does what an agent does for each watch that has down_after.
@@ -52,6 +56,7 @@ func holdDowns(t *testing.T, watches int, dark directory.ID, steady time.Time) e
 			for down.Gateway.ID = range dark {
 				yield(down, nil)
 			}
+			time.Sleep(time.Millisecond)
 			open(more - 1)
 			yield(directory.Event{Kind: directory.EventHeartbeat}, nil)
 		}) {
