@@ -23,6 +23,8 @@ const (
 	maxBodyBytes = 8 << 20
 	// A body of over smallBodyBytes is sent only once the agent has agreed to take it.
 	smallBodyBytes = 4 << 10
+	// An answer that has begun may stall for as long as answerLoad takes. That still fits into the default timeout.
+	answerLoad = 5 * leastBytesPerSecond
 )
 
 // ErrUnauthorized says that the agent wants a token, or another one.
@@ -148,9 +150,9 @@ func (a *agent) status(ctx context.Context) (status directory.Status, err error)
 
 func (a *agent) read(ctx context.Context, reply *http.Response, body any) (response, error) {
 	answer := io.LimitReader(reply.Body, maxBodyBytes)
-	if reply.StatusCode == http.StatusOK { // An answer that has begun is waited for.
+	if reply.StatusCode == http.StatusOK {
 		answer = renewing(ctx, answer)
-		defer a.pulse.carry(maxBodyBytes)()
+		defer a.pulse.carry(answerLoad)()
 	}
 	text, err := io.ReadAll(answer)
 	if err != nil {

@@ -30,25 +30,40 @@ func timeLimit(ctx context.Context, limit time.Duration, slides bool) (context.C
 		watchdog.Reset(limit)
 	}
 	renew()
-	return context.WithValue(ctx, progressKey{}, renew), func() { watchdog.Stop(); cancel(nil) }, func() time.Time { return *due.Load() }
+	return context.WithValue(ctx, progressKey{}, progress(func(int) { renew() })), func() { watchdog.Stop(); cancel(nil) }, func() time.Time { return *due.Load() }
 }
 
 func isTimeUp(ctx context.Context) bool {
 	return errors.Is(ctx.Err(), context.DeadlineExceeded) || errors.Is(context.Cause(ctx), context.DeadlineExceeded)
 }
 
-// progress is told of an answer as that is read.
-type progress func()
+// progress is told the size of each piece of an answer.
+type progress func(bytes int)
 
-func (renew progress) Write(piece []byte) (int, error) {
-	renew()
+func (tell progress) Write(piece []byte) (int, error) {
+	tell(len(piece))
 	return len(piece), nil
+}
+
+// beyond returns the context of an attempt, which makes progress only once it has read more than the most that any before it has.
+func beyond(ctx context.Context, most *int) context.Context {
+	tell, slides := ctx.Value(progressKey{}).(progress)
+	if !slides {
+		return ctx
+	}
+	read := 0
+	return context.WithValue(ctx, progressKey{}, progress(func(bytes int) {
+		if read += bytes; read > *most {
+			*most = read
+			tell(bytes)
+		}
+	}))
 }
 
 // renewing has an answer renew the context's limit, if that slides.
 func renewing(ctx context.Context, answer io.Reader) io.Reader {
-	if renew, slides := ctx.Value(progressKey{}).(func()); slides {
-		return io.TeeReader(answer, progress(renew))
+	if tell, slides := ctx.Value(progressKey{}).(progress); slides {
+		return io.TeeReader(answer, tell)
 	}
 	return answer
 }

@@ -65,14 +65,9 @@ func (p *pulse) carry(bytes int) (done func()) {
 	return func() { p.load.Add(-int64(bytes)) }
 }
 
-// queueing is how long that load may keep its link busy. A link carries at least a status in the time of a probe.
+// queueing is how long that load may keep its link busy. A quick probe says nothing of that, since a shaper lets a burst through.
 func (p *pulse) queueing() time.Duration {
-	const leastStatusBytes = 500
-	perByte := time.Second / leastBytesPerSecond
-	if p.known {
-		perByte = min(perByte, p.took/leastStatusBytes)
-	}
-	return perByte * time.Duration(p.load.Load())
+	return time.Second / leastBytesPerSecond * time.Duration(p.load.Load())
 }
 
 func (p *pulse) probeTrace() *httptrace.ClientTrace {

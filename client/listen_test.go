@@ -263,3 +263,54 @@ func TestAnAnswerThatTakesAllItsTimeReachesADistantClient(t *testing.T) {
 		}
 	})
 }
+
+// A shaper lets a probe through at once, and then holds all else behind the batch.
+func TestAQuickProbeDoesNotShortenTheTimeForABatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		far, until := newSite(t, 2), time.Now().Add(8*time.Second)
+		defer wait(time.Until(until))
+		var probed atomic.Bool
+		far.before = func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Body = (narrowBody{r.Body, until}); r.Method == http.MethodGet && probed.Swap(true) {
+				time.Sleep(time.Until(until))
+			} else if r.Method == http.MethodGet {
+				r.Body = http.NoBody
+			}
+			return false
+		}
+		expectLargeBatchToFind(t, besideDistant(t, far, nil), 2)
+	})
+}
+
+func TestAnAgentThatFallsSilentInsideAnAnswerIsRuledOutInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		far := newSite(t)
+		far.before = func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path != "/v1/status" {
+				_ = http.NewResponseController(w).Flush()
+			}
+			<-t.Context().Done()
+			return true
+		}
+		if _, err := besideDistant(t, far, nil).Range(t.Context(), fernmoor.Prefix(0, 0), 0); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAListThatKeepsBreakingOffGetsNoMoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		far, began := newSite(t), time.Now()
+		far.before = func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path == "/v1/status" || time.Since(began) > time.Minute {
+				return false
+			}
+			_, _ = io.WriteString(w, `{"retired":[`)
+			_ = http.NewResponseController(w).Flush()
+			panic(http.ErrAbortHandler)
+		}
+		if _, err := besideDistant(t, far, nil).Retired(t.Context()); !isRetry(err) || time.Since(began) > DefaultTimeout {
+			t.Errorf("got %v after %s", err, time.Since(began))
+		}
+	})
+}

@@ -12,10 +12,13 @@ A model testing the clients.
 One timeout covered all pages.
 
 ## Fix
-For the lists of the dark and the retired, the timeout starts afresh with each piece that arrives. A context's deadline still holds.
+For the lists of the dark and the retired, the timeout starts afresh with each piece that no earlier attempt had. A context's deadline still holds.
 
 ## Cost
 With several agents, the command's lookups of disputed gateways now get a timeout of their own.
 
+## Tried in vain
+Counting every piece. A model testing the fix found that the command then never ended on a link that kept breaking.
+
 ## Test
-`TestAListMayOutlastTheTimeoutOnlyWhileItArrives`.
+`TestAListThatKeepsBreakingOffGetsNoMoreTime`, `TestAListMayOutlastTheTimeoutOnlyWhileItArrives`.
