@@ -58,6 +58,8 @@ Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had 
 A side that no datagram of a bridge reaches cannot tell its wall from a plain cut, and denies with the mark. Nobody else has checked that argument, and no search has shown such a run.
 Those behind a wall that the bridge does not hold are covered only by holes, and the checker excuses their denial.
 
+By reading, a side of over 1,024 that was cut off and gets only a few links back [is still denied](n-partly-healed-district-is-denied.md). Agents of 0.6.0 know no ties, so a tied district is also denied while part of the fleet runs that.
+
 With half the fleet on 0.5.0, 2 of 300 runs of `walls` denied, and 4 of 400 on an earlier build. All six deny on 0.5.0 alone too, as do 8820079 and 8820188. Seed 7079 denied in none of 4 replays.
 
 **Test.** `TestTheHardestCasesKeepThePromises` may fail. The fixes have `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, `search/lastcall_test.go`, and `fernlab chaos --vary walls`.

@@ -93,7 +93,7 @@ The lab's checker, `verify` and the model lost no line.
 
 | Test | Verdict |
 |---|---|
-| `walls` | Stricter on denials, which the old plots never found. But those keep only a quarter of the seeds, and only they judge refusals. Other seeds on older pages, such as 52000670, now give other runs |
+| `walls` | Stricter on denials, which the old plots never found. But those keep only a quarter of the seeds. Refusals are now judged on all. Other seeds on older pages, such as 52000670, now give other runs |
 | The first denials of a cut, the count's band, marks after junk, a site's own dead, a fade that takes the carrier, the rollout's logs and ports, the audit's error values | Stricter |
 | A blocked watcher, a wide watch's restart, a stay whose clock ran back, an unwatched return, two narrow bridges | Stricter. Expected failures became plain tests |
 | Two crash loops, and a pair that a restart merges | Still expected failures. The loops look at more seeds, so luck cannot pass for a fix. The pair's first case may now pass |
@@ -175,7 +175,7 @@ A model that wrote none of them read the changes to tests and checkers from 81d6
 | Test | Change | State |
 |---|---|---|
 | `mustAgree` in the register's tests | It accepts an undoing of any higher version, since a later decision is now given one | Strict again: the version must be exact, and the entry a return. The latest witness's entry now stands with no higher version |
-| `chaos.ShapeOf` | One default seed in 25 now plays a tie, in place of its old run | Kept |
+| `chaos.ShapeOf` | One default seed in 25 played a tie, in place of its old run | Restored. The tie is now played as well |
 | `TestSparesThatStartBeforeTheirBackhaulHaveTheirBenchListedByAll` and `TestAnOldRosterWithUnderThreeQuartersOfTheFleetKeepsItsIDs` | They demanded a bug. The first now carries its mark, and the second's has a test of its own | They assert the same |
 | `TestNoAgeOverrulesTheTimeline` | It has lost the wait that is described above | Strict again |
 

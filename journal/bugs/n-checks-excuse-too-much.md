@@ -26,7 +26,7 @@ Excuses were wider than the promises.
 These stay:
 
 - Junk in other variables than pointers excuses 30 s, as P8 does. The overlay is exact throughout, so exactness would leave no time at all.
-- The slack on deadlines and the budget's window allow for the client and the kernel. With simulated machines it is 1.5 s for all, since the record has no stalls. That is still too wide.
+- The slack on deadlines and the budget's window allow for the client and the kernel. With simulated machines it is 1.5 s for all, since the record has no stalls. So the simulator itself counts an answer as none, if its gateway had a turn after the deadline or slept past it.
 - The lab's record has no paths, so it misses a loop of up to 16 hops.
 - A rollout starts each agent as the last has stopped, so it has no time in which a returned gateway was not running.
 - `make verify` has no phase for the forwarder or `--gateways`. There was no time.

@@ -19,12 +19,13 @@ And with 30 dead beside a tie, 21 to 48% of the requests about them were refused
 | A bridge took no denial, and never ended its last calls | It takes one that its own inquest bears out |
 
 In four simulated fleets, late refusals went from 33 to 12, and three now have none. With 32 dead beside a tie they went from 16 of 64 to none.
+The script with one bridge still fails, and its counts vary widely on a busy machine: 2 and 23 on the first seed, 12 and 20 on the second, and 36 on the third. The rest is not traced. That bridge carries half of all requests.
 
 ## Cost
 None was seen.
 
 ## Tried in vain
-The last three fixes without the first left 8, 18 and 12 refusals.
+An inquest as soon as a busy keeper had waited for a second. Those into the living loaded the pair, and two ranges of 721 requests were refused.
 
 ## Test
 `TestABridgeDeniesTheDeadToItsOwnClients` and `TestAStormBesideATieHasMoreDeadDeniedThanInquestsFit`.

@@ -15,7 +15,7 @@ During the cut each side had given the other up. A [tie](r129-tied-district-is-d
 The audits note when a gateway was cut off. If a tie is proved long after that, it dates the block by the cut, and so denies none of the far side. It also [has itself vetoed there](n-joiner-behind-a-tie-is-denied.md), as a joiner does.
 Of 21 simulated fleets, cut for 10, 20 or 90 s, 15 denied, and now none does. On real agents, none of 180 late requests was denied.
 
-A second model found two gaps in that: a district that starts 3 to 10 s before its link, and one with empty disks. So a gateway that has not had its fleet in this run, or whose seeds are silent, counts as long cut off. One that was placed up to 15 s before the tie vetoes itself too, and a joiner is taken to know no losses.
+A second model found two gaps in that: a district that starts 3 to 10 s before its link, and one with empty disks. So a gateway that has not had its fleet in this run, or whose seeds are silent, counts as long cut off. One that was placed up to 15 s before the tie vetoes itself too, and a joiner is taken to know no losses. Three real runs then denied nobody.
 
 ## Cost
 Each gateway of the district sends each way a small datagram every 1.5 s. After a long cut the district has forgotten its losses, and so [refuses the dead](n-rollout-beside-a-tie-refuses-the-dead.md) whose addresses it lacks.

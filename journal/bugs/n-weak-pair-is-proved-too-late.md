@@ -27,6 +27,7 @@ A draft took any long round trip for distance. Jammed radios then had a storm gi
 
 ## What is left
 An end at 2 s is sought only after three missed tries, so the first word of it can take 8 s. The hold ends at 7.5 s, since every storm that takes such a gateway pays it, and P9 allows 10 s for all of a denial.
+A model tracing refusals also saw a district on links of 64 and 128 kbit/s, blocked one way but for a pair, denied in 7 simulated fleets of 14. That is not traced.
 Not tried: seeking it after one missed try. By calculation, loss alone would then start the long wait in most storms.
 
 ## Test

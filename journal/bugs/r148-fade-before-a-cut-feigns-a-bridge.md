@@ -1,6 +1,6 @@
 # A wide fade before a cut has the dead refused
 
-Status: open. The refusals no longer last, and the seeds that were played keep every promise. But 1 to 7% of a storm's requests still give up, against almost none with no fade.
+Status: open. The refusals no longer last, and the seeds that were played keep every promise. But 1 to 3% of a storm's requests still give up, against almost none with no fade.
 
 ## Found by
 A model testing storms, in the simulator and on 400 real processes (row 148).
@@ -28,16 +28,21 @@ Those seeds guided the work, and five fresh ones (2986, 6584, 8767, 9255 and 986
 |---|---|---|
 | 0.6.0 | 2,800, 3,402, 2,677, 1,116, 1,952 | 4 |
 | True ages | 1,184, 804, 1,039, 867, 566 | 0 |
-| Now | 800, 615, 602, 1,207, 664 | 0 |
+| And the shorter proofs | 800, 615, 602, 1,207, 664 | 0 |
+| **And word that says how long it was queued** | 515, 155, 532, 381, 329 | 0 |
+
+The false ties came from word of a gateway beyond the cut, which a narrow radio's queue had kept for up to 9 s. Such word now carries that time, also through a second helper, and proves nothing unless it left after the first direct try.
+One jammed radio on this side also kept holes open in the whole fleet. A gateway that several neighbors still hold no longer does.
 
 ## Cost
 It was measured only [together with ties](../ties.md).
 
 ## Tried in vain
 The last row. It fails `TestWordFromAcrossACutHoldsLongerAsTheCutAges`, which guards against a denial behind a full bridge, so the right answer won.
+Opening no hole around a single lost gateway after 5 s gained about as much as the rule about holders, and failed `TestABridgesVetoCoversTheHoleThatItReachesInto`.
 
 ## What is left
-Swamped radios still testify on another's proof, so holes can stand for about 12 s, and one seed had a false tie. A gateway that was falsely stranded refuses the dead for up to 25 s.
+A true hearing between the fade and the cut still opens holes, and swamped radios renew them with gateways that they no longer hear. They stand for 9 to 15 s. Not tried: opening holes only on testimony that is newer than the direct tries, which behind a narrow bridge may come after the verdicts.
 
 ## Test
-`veto/age_test.go` and `veto/date_test.go`. `TestAFadeBeforeACutGetsNothingRefused` may fail for requests of the first 30 s.
+`veto/age_test.go`, `veto/false_test.go` and `veto/date_test.go`. `TestAFadeBeforeACutGetsNothingRefused` may fail for requests of the first 30 s.
