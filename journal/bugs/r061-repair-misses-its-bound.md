@@ -13,7 +13,7 @@ A gateway that may send 8 datagrams a second had 50 to 120 short replies waiting
 By then the offer had been repeated with a new nonce, so the confirmation counted for nothing. Each repeat also probed that gateway, which kept it busy.
 
 ## Fix
-In part. An offer that is repeated unchanged keeps its nonce. Such a gateway still spends most of its budget on lookups and calls for others.
+In part. An offer that is repeated unchanged keeps its nonce. That alone hardly helps this case, which missed the bound in 4 replays of 8, against 5. Such a gateway still spends most of its budget on lookups and calls for others.
 
 ## Tried, and not merged
 With [a patch](r061-confirmation-first.patch), a confirmation also skips a long queue. The case then missed the bound in 1 replay of 8, against 5 before both changes.

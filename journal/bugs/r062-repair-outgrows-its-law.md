@@ -15,6 +15,7 @@ Each then had up to 400 pointers to work off at a twentieth of the rate. A large
 
 ## Fix
 A car's echo counts whoever sends it. A first reading that is far below what is arriving needs a second, as later ones already did. In the same trace at 1,000, none took its link for slow, where 24 had, and the line was exact after 3 s, where it had taken 6.
+The command above now gives 2.7 s at 1,000 and 4.0 s at 4,000, in single runs with seed 1.
 
 ## Cost
 A narrow uplink behind a fast downlink may learn its rate a second later.

@@ -80,6 +80,9 @@ func (ks *Knocks) knockOnBacklog(share pacer.Share) {
 		if b.retrials[0].onTrial() {
 			round = minKnock
 		}
+		if len(ks.table.Neighbors) == 0 {
+			round = min(round, isolatedReserveKnock*base.Time(len(b.retrials)))
+		}
 		every := max(round/base.Time(len(b.retrials)), 2*ks.self.Round/base.Time(ks.self.Budget))
 		b.knockedAt = min(max(b.knockedAt, now-max(every, ks.self.Round)), now)
 		if !ks.pacer.MaySend(b.knockedAt+every, share) {
