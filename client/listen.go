@@ -50,7 +50,19 @@ func (p *pulse) isFar() bool {
 func (p *pulse) leastRoundTrip() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.quickest
+	if p.quickest == nil {
+		return 0
+	}
+	return *p.quickest
+}
+
+// noteExchange takes the start, if that is known, of one that has just ended. A slow name server or a lost packet lengthens only some.
+func (p *pulse) noteExchange(began *time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if began != nil && (p.quickest == nil || time.Since(*began) < *p.quickest) {
+		p.quickest = new(time.Since(*began))
+	}
 }
 
 func (p *pulse) isResolving() bool {

@@ -314,3 +314,24 @@ func TestAListThatKeepsBreakingOffGetsNoMoreTime(t *testing.T) {
 		}
 	})
 }
+
+func TestOneSlowDialShortensNoLaterRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		far, given := newSite(t, 2), make(chan string, 2)
+		far.before = func(_ http.ResponseWriter, r *http.Request) bool {
+			given <- r.URL.Query().Get("timeout")
+			return false
+		}
+		both := besideDistant(t, far, func(ctx context.Context) error {
+			time.Sleep(longestRoundTrip)
+			httptrace.ContextClientTrace(ctx).ConnectDone("tcp", "", nil)
+			return nil
+		})
+		for range cap(given) {
+			_, _ = both.only(both.agents[1]).Lookup(t.Context(), 2)
+		}
+		if _, second := <-given, <-given; second != (DefaultTimeout - maxReplyMargin).String() {
+			t.Errorf("the agent was given %s", second)
+		}
+	})
+}

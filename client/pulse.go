@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -69,9 +68,11 @@ type pulse struct {
 	// id and boot are those of its own gateway.
 	id   directory.ID
 	boot uint32
-	// heardAt is when it last gave any sign of life, and connecting how long its latest TCP handshake took. Quickest is the least of those.
-	heardAt              time.Time
-	connecting, quickest time.Duration
+	// heardAt is when it last gave any sign of life, and connecting how long its latest TCP handshake took.
+	heardAt    time.Time
+	connecting time.Duration
+	// quickest is the least that any exchange with it has taken, or nil.
+	quickest *time.Duration
 	// Since it last answered, greeted says that a TLS handshake has been made, and ruledOut that it has been found silent.
 	greeted, ruledOut bool
 	// probing is the connection of a probe to plain loopback, until it has been looked at. Tunneled is what that showed.
@@ -217,20 +218,26 @@ func (p *pulse) tracing(ctx context.Context) context.Context {
 		return ctx
 	}
 	began := time.Now()
+	var connectedAt, askedAt atomic.Pointer[time.Time]
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		ConnectDone: func(_, _ string, err error) {
+			if err != nil {
+				return
+			}
+			p.noteExchange(&began)
+			connectedAt.Store(new(time.Now()))
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			if err == nil {
-				p.connecting = min(time.Since(began), longestRoundTrip)
-				p.quickest = min(cmp.Or(p.quickest, p.connecting), p.connecting)
-			}
+			p.connecting = min(time.Since(began), longestRoundTrip)
 		},
 		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
 			if err == nil {
+				p.noteExchange(connectedAt.Load())
 				p.greet()
 			}
 		},
+		GotConn:              func(httptrace.GotConnInfo) { askedAt.Store(new(time.Now())) },
+		GotFirstResponseByte: func() { p.noteExchange(askedAt.Load()) },
 	})
 }
 

@@ -18,7 +18,7 @@ A page that has begun ends after two thirds of its time, but not before 3 s. For
 Slow links need more pages. The same range from a near client took 25 to 35 s, up from 16 to 19 s. Behind a tunnel the client cannot see the round trip, and must be given over 3 s.
 
 ## Tried in vain
-Ending after half the time: the same range took 37 to 49 s.
+Ending after half the time: the same range took 37 to 49 s. Taking the round trip from dials alone: a model testing the fix found that one slow dial halved every later timeout.
 
 ## Test
-`TestAPageThatHasBegunLeavesTimeForItsWay`, `TestAnAnswerThatTakesAllItsTimeReachesADistantClient`.
+`TestAPageThatHasBegunLeavesTimeForItsWay`, `TestAnAnswerThatTakesAllItsTimeReachesADistantClient`, `TestOneSlowDialShortensNoLaterRequest`.
