@@ -21,7 +21,7 @@ The ids are sealed with a key that follows from the root certificate, which is a
 
 ## Cost
 
-A certificate and about 200 bytes with each such knock, at most every 16 s after the first few. A seed of 0.6.0 ignores hails, and a site of 0.6.0 sends none.
+A certificate and about 200 bytes with each such knock, at most every 16 s after the first few. A tester measured nearly four times the traffic to a dark seed. A seed of 0.6.0 ignores hails, and a site of 0.6.0 sends none.
 
 ## Test
 

@@ -25,3 +25,4 @@ During a long fetch, a neighbor is dropped up to a second after its revocation h
 ## Test
 
 `TestSlowGatewaysStayInWhileTheyFetchARenewal` in lab/run/sim. The tester's script gives a command 90 s, and this one takes 300, so it was run with a longer wait.
+It then had no denial, and the thief stayed out. With two of the five on 0.6.0 and the cores full, there were four marked denials as the key changed. Each ran once.
