@@ -21,9 +21,9 @@ A model testing that fix on real agents.
 
 ## Fix
 1. A gateway in doubt says so in each Standing. No list is complete while its gateway or a neighbor is in doubt. For a gateway that remembers its fleet, that takes half of its neighbors. With `expect_gateways`, silent seeds no longer prolong that.
-2. It saves as any other does, with the roster in `interim-roster`.
+2. It saves all but the fleet's size, with the roster in `interim-roster`.
 3. They are also taken back by the keys that the referees name.
-4. A fleet of under half the folder's size is not taken for its own.
+4. A fleet of under half the folder's size is not taken for its own, unless the seeds are the same.
 5. Those gateways are dropped before the files are set aside.
 
 ## Cost
@@ -31,7 +31,12 @@ The last flag of a Standing. A center with an empty disk beside a spare has no c
 Ranges do not name the earlier dead during the doubt. A center that runs 0.6.0, or whose neighbors all have empty disks, does not hear of it.
 
 ## Tried in vain
-Nothing.
+A model testing the first form of this fix showed four faults on real agents, which are mended.
+
+- Saving a larger size during the doubt. A center that had visited a larger fleet was marked at home.
+- Heeding any neighbor for all of a first run. One spare held a settled center's list. Only a script shows this one.
+- Rule 4 whatever the seeds. A fleet that had shrunk by half stayed in doubt.
+- Leaving `--retired` out. It said `0 retired.` at an empty center.
 
 ## Test
-`TestAFleetInDoubtHidesNoDarkGatewayAndForgetsNoNewcomer`, `TestACenterThatWasOnABenchThroughARotationTakesItsRecordBack` and `TestAFolderIsSetAsideOnlyOnTheWordOfAWholeFleetThatNeverHadItsKey` in runtime/node.
+`TestAFleetInDoubtHidesNoDarkGatewayAndForgetsNoNewcomer`, `TestACenterThatWasOnABenchThroughARotationTakesItsRecordBack` and `TestAFolderIsSetAsideOnlyOnTheWordOfAWholeFleetThatNeverHadItsKey` in runtime/node, with `TestAFleetThatHasShrunkKeepsItsFoldersAtANewKey` and `TestAFolderInDoubtKeepsItsFleetsSize`.

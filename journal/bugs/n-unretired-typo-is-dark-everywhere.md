@@ -24,7 +24,7 @@ One bit of an undoing's date. If such a gateway was real, and the rosters have l
 
 ## Tried in vain
 
-Nothing was built. By argument, going by the roster alone would hide a real gateway that is unretired after two weeks.
+Forgetting an id that the roster has. A model showed that it was then `unlisted` for 30 s. By argument, going by the roster alone would hide a real gateway that is unretired after two weeks.
 
 ## Test
 

@@ -55,11 +55,11 @@ func (l *Ledger) expected(roster Roster, r skipplus.Range) iter.Seq[skipplus.ID]
 }
 
 // dropUnproven comes before some entries are followed. It forgets an id that has come only with its retirement, if that is undone by an agent
-// which had it only from an inventory. A roster that has the id brings it back.
+// which had it only from an inventory. The roster must lack it too.
 func (l *Ledger) dropUnproven(entries iter.Seq[register.Entry], now instant) {
 	dropped := map[*member]bool{}
 	for e := range entries {
-		if len(l.inventory) > 0 || !register.IsUnproven(e) {
+		if len(l.inventory) > 0 || !register.IsUnproven(e) || l.rosterHas(e.Key) {
 			continue
 		}
 		for _, m := range l.within(skipplus.Only(e.Key)) {
@@ -72,4 +72,8 @@ func (l *Ledger) dropUnproven(entries iter.Seq[register.Entry], now instant) {
 	if len(dropped) > 0 {
 		l.drop(func(m *member) bool { return dropped[m] })
 	}
+}
+
+func (l *Ledger) rosterHas(id skipplus.ID) bool {
+	return len(l.rosters) > 0 && slices.Contains(slices.Collect(l.rosters[len(l.rosters)-1].roster(skipplus.Only(id))), id)
 }

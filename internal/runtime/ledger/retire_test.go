@@ -28,28 +28,29 @@ func TestNoListIsCompleteWhileTheRegisterLags(t *testing.T) {
 	}
 }
 
-// Of the two, 3 has run once.
+// The id is 2. The first center has seen 3 run, and the roster has 4.
 func TestAnIDThatOnlyAnotherCentersInventoryHadIsNotDarkOnceItIsUnretired(t *testing.T) {
 	a, b := newBench(t, 1, 3), newBench(t, 1)
-	a.SetInventory([]skipplus.ID{1, 2, 3})
+	a.SetInventory([]skipplus.ID{1, 2, 3, 4})
 	a.note(watch.Down, 3)
 	a.search(1)
-	b.search(1)
+	b.search(1, 4)
+	b.NoteRoster(listing(1, 4), b.now)
 	var table register.Table
 	spread := func() {
 		table, _ = table.With(slices.Values(a.Decisions()))
 		for range 2 {
 			b.Follow(table, b.now)
-			b.Await(listing(1), true, b.now)
+			b.Await(listing(1, 4), true, b.now)
 			b.run(60)
 		}
 	}
-	if count, err := a.Retire(all, a.now); count != 2 {
+	if count, err := a.Retire(all, a.now); count != 3 {
 		t.Fatalf("retired %d: %v", count, err)
 	}
 	spread()
 	a.Unretire(all, a.now)
-	if spread(); b.dark() != "3 before 0" {
+	if spread(); b.dark() != "3 before 0, 4 before 0" {
 		t.Errorf("got %q", b.dark())
 	}
 }

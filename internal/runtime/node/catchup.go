@@ -58,9 +58,11 @@ func (n *Node) beginCanvass(c *canvass) {
 	}
 }
 
+func (n *Node) foldersWithheld() bool { return n.core.FolderWithheld(n.remembers || n.memory.settled) }
+
 // retirementsLag reports whether the register has been known to lack something for longer than news takes, or a folder in doubt may have more.
 func (n *Node) retirementsLag() bool {
-	if n.core.FolderWithheld(n.remembers) {
+	if n.foldersWithheld() {
 		n.memory.levelAt = base.LongAgo
 	} else if !n.core.RetirementsFetching() {
 		n.memory.levelAt = n.now
@@ -82,7 +84,7 @@ func (n *Node) awaitRetirements() bool {
 	for {
 		n.mu.Lock()
 		fleetOfOne := len(n.coreConfig.Seeds) == 0 && !n.remembers && n.seen.stable == 0
-		heard := fleetOfOne || n.core.RetirementsCaughtUp() || n.core.RetirementsCompared()
+		heard := fleetOfOne || (n.core.RetirementsCaughtUp() || n.core.RetirementsCompared()) && !n.foldersWithheld()
 		waits := !heard && !n.stopped && Clock() < n.memory.recalledAt+firstFetchTakes
 		n.mu.Unlock()
 		if !waits {

@@ -109,7 +109,7 @@ type keepsake struct {
 	last bool
 	// early: the core has yet to take in what the folder holds, which may be more.
 	early bool
-	// interim: the folder is in doubt, so its roster and lineage stay as they are.
+	// interim: the folder is in doubt, so its size, roster and lineage stay as they are.
 	interim bool
 }
 
@@ -280,9 +280,9 @@ func (d *disk) save(network string, k keepsake) error {
 	})
 }
 
-// replaces lets no bench shrink the size that a folder in doubt is judged by.
+// replaces lets no other fleet change the size that a folder in doubt has.
 func (k keepsake) replaces(saved, fleet gateway.FleetMemory) bool {
-	return fleet != saved && (!k.interim || fleet.Size >= saved.Size)
+	return fleet != saved && !k.interim
 }
 
 func (k keepsake) saveRoster(folder *store.Folder, network string) error {

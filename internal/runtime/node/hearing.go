@@ -70,7 +70,7 @@ func (d *doubt) judge(e evidence) verdict {
 		some(func(w referee) bool { return w.companion && len(w.Tags) == 0 }),
 		!some(func(w referee) bool { return len(w.Tags) > 0 }):
 		// A few that visit a bench may outnumber it, though it is far smaller than their fleet.
-		if e.overdue || !e.lacksFleet && 2*e.listed >= d.size && !some(func(w referee) bool { return w.Unsure }) {
+		if e.overdue || !e.lacksFleet && (d.stayed || 2*e.listed >= d.size) && !some(func(w referee) bool { return w.Unsure }) {
 			return ownFolder
 		}
 	case some(func(w referee) bool { return !w.companion && !w.Unsure && len(w.Tags) > 0 }):

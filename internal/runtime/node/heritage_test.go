@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
@@ -186,6 +188,9 @@ func TestAFleetInDoubtHidesNoDarkGatewayAndForgetsNoNewcomer(t *testing.T) {
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
+	if page := (*fernmoor.Gateway)(center).RetiredPage(0, 1); !page.Unfetched && len(page.Retired) == 0 {
+		t.Error("it says that none is retired")
+	}
 	must(t, center.Close())
 	restart()
 	other := nodetest.Start(t, node.Config{ID: 0x98, Keys: []wire.Key{newKey}, Seeds: nodetest.Seeds(f.nodes[0]), Picture: f.configs[0].Picture})
@@ -212,4 +217,30 @@ func TestACenterThatWasOnABenchThroughARotationTakesItsRecordBack(t *testing.T) 
 	if got := (*fernmoor.Gateway)(center).Outage().Dark[0]; !got.Gateway.Address.IsValid() {
 		t.Errorf("the center has forgotten what it saw of %+v", got)
 	}
+}
+
+// The center counts itself cut off there, so its folder stays in doubt.
+func TestAVisitToASmallBenchLeavesNothingInTheRecord(t *testing.T) {
+	t.Parallel()
+	fleet, bench := startKeyedFleet(t, keyOf(t, 1), 1, 11), startKeyedFleet(t, keyOf(t, 2), 0x10, 4)
+	fleet.settle()
+	bench.settle()
+	nodetest.Eventually(t, "the fleet's size is saved", func() bool {
+		found, _ := filepath.Glob(filepath.Join(fleet.configs[0].DataDir, "fleet"))
+		return len(found) > 0
+	})
+	fleet.stop(0)
+	visitor := (*fernmoor.Gateway)(fleet.start(0, keyOf(t, 2), nodetest.Seeds(bench.nodes[0])...))
+	nodetest.Eventually(t, "it has seen the bench", func() bool {
+		picture, _ := visitor.Picture(fernmoor.PictureRequest{Range: skipplus.WholeLine})
+		return picture.Up == 5
+	})
+	fleet.stop(0)
+	center := (*fernmoor.Gateway)(fleet.start(0, keyOf(t, 1), nodetest.Seeds(fleet.nodes[1])...))
+	nodetest.Eventually(t, "its list is complete", func() bool { return center.Outage().Complete })
+	var shown error
+	if dark := idsOf(center.Outage().Dark); slices.Contains(dark, 0x10) {
+		shown = fmt.Errorf("it lists %v as dark", dark)
+	}
+	knownbug.Sometimes(t, "n-visit-to-a-bench-enters-the-record", shown)
 }

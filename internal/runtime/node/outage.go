@@ -45,6 +45,8 @@ type memory struct {
 	// rosterIDs is the size of the roster, which it has had since rosterGrewAt.
 	rosterIDs    int
 	rosterGrewAt time.Duration
+	// settled: it has had the fleet's roster and retirements in this run.
+	settled bool
 	// inventoried: there is an inventory, which stands in for the roster.
 	inventoried bool
 	canvass     canvass
@@ -131,7 +133,8 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 	m, now, roster, retirements := &n.memory, steadyNow(), n.core.Roster(), n.retirements()
 	n.dateRegister()
 	// With an old or empty disk, it would list some who are retired, or leave out some who no longer are.
-	trusted := n.retirementsCaughtUp(!tick) && !m.recalling.Load() && !n.core.FolderWithheld(n.remembers) && (m.inventoried || n.core.RosterTrusted())
+	trusted := n.retirementsCaughtUp(!tick) && !m.recalling.Load() && !n.foldersWithheld() && (m.inventoried || n.core.RosterTrusted())
+	m.settled = m.settled || trusted
 	if d := n.heritage.doubted(); d != nil {
 		roster = d.roster
 	}

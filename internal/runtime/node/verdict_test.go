@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
@@ -32,5 +33,18 @@ func TestAFolderIsSetAsideOnlyOnTheWordOfAWholeFleetThatNeverHadItsKey(t *testin
 		if got := d.judge(c.evidence); got != c.want {
 			t.Errorf("%s: got verdict %d, want %d", name, got, c.want)
 		}
+	}
+}
+
+func TestAFleetThatHasShrunkKeepsItsFoldersAtANewKey(t *testing.T) {
+	d := doubt{size: 16, stayed: true}
+	if got := d.judge(evidence{listed: 6, shared: 6, referees: []referee{{wire.Heritage{Tags: []uint32{2}}, true}}}); got != ownFolder {
+		t.Errorf("got verdict %d", got)
+	}
+}
+
+func TestAFolderInDoubtKeepsItsFleetsSize(t *testing.T) {
+	if (keepsake{interim: true}).replaces(gateway.FleetMemory{Size: 6}, gateway.FleetMemory{Size: 19}) {
+		t.Error("it takes that of the fleet which it visits")
 	}
 }

@@ -121,6 +121,15 @@ func (h *History) Save(now time.Time, last bool) error {
 	if err := h.open(now); err != nil {
 		return err
 	}
+	err := h.storeNews(now, last)
+	if err != nil && !isFull(err) || !h.opened || !h.outgrown() || now.Before(h.trimAt) {
+		return err
+	}
+	h.trimAt = now.Add(trimPause)
+	return errors.Join(err, h.trim())
+}
+
+func (h *History) storeNews(now time.Time, last bool) error {
 	lapses := h.presentLapses() // before the entries, which then have the gap of each that has ended
 	for taken := false; !taken || h.check; taken = true {
 		if err := h.flush(h.lapses, time.Time{}); err != nil {
@@ -132,11 +141,7 @@ func (h *History) Save(now time.Time, last bool) error {
 	if last || now.Sub(h.untilAt) >= untilEvery {
 		until, h.untilAt = h.ledger.TimeOfDay(now), now
 	}
-	if err := h.flush(lapses, until); err != nil || !h.outgrown() || now.Before(h.trimAt) {
-		return err
-	}
-	h.trimAt = now.Add(trimPause)
-	return h.trim()
+	return h.flush(lapses, until)
 }
 
 // flush adds the entries that wait, and lines for the lapses if they have changed, and for the time unless that is zero. After a failure they wait on.

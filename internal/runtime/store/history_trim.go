@@ -99,6 +99,9 @@ func (h *History) trimBy(replace func(lines func(io.Writer) error) error) error 
 	if err = h.scan(h.known); err != nil {
 		h.opened = false
 	}
+	for i := range h.unsaved {
+		h.told.Add(&h.unsaved[i])
+	}
 	h.check = true // Entries may have decayed since they were added up.
 	return err
 }
