@@ -34,6 +34,9 @@ func (g *Gateway) onRelay(from *session.Sender, m *wire.Relay) {
 	}
 	to, first := m.To, !m.From.Address.IsValid()
 	if next, ok := g.port.PassOn(from, m); ok {
+		if m.Repair {
+			g.tenure.Vetoes.OnPassedOn(m.From.Address, to)
+		}
 		m.Busy = m.Busy || g.pacer.Busy()
 		g.pacer.Post(lane, next, m)
 		if ends := g.tenure.Vetoes.Ends(); ends != nil && next == to {

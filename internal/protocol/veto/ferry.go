@@ -1,0 +1,45 @@
+package veto
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+)
+
+const maxFares = 32
+
+// fare is the last datagram of repair that this gateway has passed from one address to another.
+type fare struct {
+	from, to netip.AddrPort
+	at       base.Time
+}
+
+// OnPassedOn notes that this gateway relays repair from one address to another.
+//
+// If several pairs with no gateway in common have just begun to need that both ways, it may be the only way between two sides. Their datagrams
+// will soon fill its budget, and word of some would cross after their verdicts. So it has all losses held until there can be a proof.
+func (v *Vetoes) OnPassedOn(from, to netip.AddrPort) {
+	now := v.Self.Now
+	v.fares = slices.DeleteFunc(v.fares, func(f fare) bool { return (now - f.at).Abs() > safety.VetoEvery })
+	if i := v.findFare(from, to); i >= 0 {
+		v.fares[i].at = now
+		return
+	}
+	v.fares = append(v.fares[max(len(v.fares)+1-maxFares, 0):], fare{from, to, now})
+	var paired []netip.AddrPort
+	for _, f := range v.fares {
+		if v.findFare(f.to, f.from) >= 0 && !slices.Contains(paired, f.from) && !slices.Contains(paired, f.to) {
+			paired = append(paired, f.from, f.to)
+		}
+	}
+	if len(paired) >= 2*wallCrossings && !v.Tied() && !v.Pacer.Slowed() { // a narrow one testifies unasked
+		began := now - safety.VetoEvery
+		v.awaitUntil(began, began+safety.VetoLasts)
+	}
+}
+
+func (v *Vetoes) findFare(from, to netip.AddrPort) int {
+	return slices.IndexFunc(v.fares, func(f fare) bool { return f.from == from && f.to == to })
+}

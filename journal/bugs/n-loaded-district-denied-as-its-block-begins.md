@@ -1,0 +1,24 @@
+# A loaded district with one healthy pair had members denied as its block began
+
+Status: fixed.
+
+## Found by
+A model that played the independent check's phase of the district, with its load, in the simulator.
+
+## How it showed
+A running member was denied, with no mark, about 2.5 s into the block (P8). That happened in 5 of 28 seeds at 200 gateways. It has not been seen on real agents.
+
+## Cause
+Within a second, the relayed probes of both sides are more than the pair's budget carries. Word of some members crossed only after their verdicts, and the proof of a wall came later still.
+
+## Fix
+The relay has the first evidence. Once it carries repair both ways for two pairs with no gateway in common, it has the losses around held until 5 s after their first missed tries (`veto/ferry.go`). None of 84 seeds then denied anybody.
+
+## Cost
+A death at such a moment is denied after 5 s. Seven seeds of the phase of mixed links had 157 late requests, against 145.
+
+## Tried in vain
+Waiting for three pairs left 1 seed of 28.
+
+## Test
+`TestALoadedDistrictThatKeepsOneHealthyPairIsNotDeniedAsItsBlockBegins`. It keeps six of 30 seeds, of which seven failed before and none does now.
