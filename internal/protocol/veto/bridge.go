@@ -76,6 +76,7 @@ func (v *Vetoes) complain(id skipplus.ID, by wire.Pointer) *complaint {
 // HeardFrom notes any datagram. One from a new run at another address is no word of the run that is held here.
 func (v *Vetoes) HeardFrom(from *session.Sender) {
 	v.EndInquest(from.ID)
+	v.heardThroughJam(from)
 	if len(v.complaints) == 0 {
 		return
 	}
