@@ -95,6 +95,18 @@ An earlier build at 300, seed 730114, shared its cores with a test suite. It had
 ## After the heal, and on mixed links
 Seed 8428212 had 61 violations there. [They were traced](../checks-own-network.md) to two faults of the check's own router, a stall of the check that is not explained, and last calls that went on too long.
 
+## With the check's own load in the simulator
+These are late requests in seven seeds at 300 gateways. One build's sum varies by about a fifth.
+
+| Phase | Before | After | Cause |
+|---|---|---|---|
+| Mixed links | 579 | 68 | [The jam as links narrow](n-feeder-that-narrows-jams.md), and [its false block](n-full-links-prove-a-block.md). With the links narrowed 25 s before the storm, the storm had hardly any |
+| Trouble | 290 | 215 | Nine in ten waited for word through a slow bridge. That was 15 s beside a singly blocked gateway, which is fixed. It is still 7.5 s for every death, while any two have fallen silent beside a round trip of 3 s |
+
+So a quicker view or another keeper would not help in the phase of trouble: every neighbor of the dead has its verdict, and waits all the same. Neither was built.
+The check's agents lack [the kernel settings](r051-lossy-death-without-kernel-settings.md). In the simulator, that took the mixed links from 146 to 258.
+[The district](n-busy-bridge-refuses-ranges.md) has its own page.
+
 ## Test
 That command, which is expected to fail. So is `TestTroubleOfSingleGatewaysHoldsUpNoAnswer`. The part that is fixed has `TestADistantGatewayDoesNotHoldUpAnswersAboutThoseItIsNoWayTo` and `detector/sight_test.go`.
 
