@@ -64,7 +64,7 @@ While it stands, those losses are not denied, and no range grows. A gateway that
 
 The word names the *ways* that carried the proof. A keeper asks them to search for a gateway that gives no answer, and after 10 s to hold an *inquest*. Each way tries the last address, and has two gateways on either side do so. The id may be denied while every way has just said that all those tries fail.
 
-Until there can be proof, several losses at once are held: for 1.5 s and two round trips of a slow gateway beside them, for 5 s after any word from across or once a relay serves two separate pairs, and for 15 s beside a tie.
+Until there can be proof, several losses at once are held: for 1.5 s and two round trips of a slow gateway beside them, for 5 s after any word from across or once a relay serves two separate pairs, one through a second relay, and for 15 s beside a tie.
 A gateway with a round trip of half a second or more may be one end of a pair. While it is silent too, they are held for four of those, up to 7.5 s in all. While word comes of it or through it, they are held for up to 15 s. A side that is cut off waits six round trips of a distant neighbor.
 
 A gateway that finds its place after the block began is an *arrival*, which the far side has not lost. It sends a veto on its own id to the ways every 1.5 s, and they lodge it on every side. In a fleet of over 1,024, one on the large side does so for a minute only.

@@ -12,13 +12,13 @@ A running member was denied, with no mark, about 2.5 s into the block (P8). That
 Within a second, the relayed probes of both sides are more than the pair's budget carries. Word of some members crossed only after their verdicts, and the proof of a wall came later still.
 
 ## Fix
-The relay has the first evidence. Once it carries repair both ways for two pairs with no gateway in common, it has the losses around held until 5 s after their first missed tries (`veto/ferry.go`). None of 84 seeds then denied anybody.
+The relay has the first evidence. Once it carries repair both ways for two pairs with no gateway in common, one of them through a second relay, it has the losses around held until 5 s after their first missed tries (`veto/ferry.go`). None of the 28 seeds then denied anybody. A relay that is narrow, or near a gateway that is short of CPU, does not do this.
 
 ## Cost
-A death at such a moment is denied after 5 s. Seven seeds of the phase of mixed links had 157 late requests, against 145.
+A death at such a moment is denied after 5 s.
 
 ## Tried in vain
-Waiting for three pairs left 1 seed of 28.
+Waiting for three pairs left 1 seed of 28. A rule without the second relay and the CPU passed 84 seeds, but held up verdicts beside moved gateways and slow machines.
 
 ## Test
-`TestALoadedDistrictThatKeepsOneHealthyPairIsNotDeniedAsItsBlockBegins`. It keeps six of 30 seeds, of which seven failed before and none does now.
+`TestALoadedDistrictThatKeepsOneHealthyPairIsNotDeniedAsItsBlockBegins`. It keeps six of 30 seeds, of which seven failed before.

@@ -35,7 +35,7 @@ func (g *Gateway) onRelay(from *session.Sender, m *wire.Relay) {
 	to, first := m.To, !m.From.Address.IsValid()
 	if next, ok := g.port.PassOn(from, m); ok {
 		if m.Repair {
-			g.tenure.Vetoes.OnPassedOn(m.From.Address, to)
+			g.tenure.Vetoes.OnPassedOn(m.From.Address, to, !first || next != to)
 		}
 		m.Busy = m.Busy || g.pacer.Busy()
 		g.pacer.Post(lane, next, m)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 )
 
@@ -14,27 +15,32 @@ const maxFares = 32
 type fare struct {
 	from, to netip.AddrPort
 	at       base.Time
+	// chained: it goes through another relay too.
+	chained bool
 }
 
 // OnPassedOn notes that this gateway relays repair from one address to another.
 //
-// If several pairs with no gateway in common have just begun to need that both ways, it may be the only way between two sides. Their datagrams
-// will soon fill its budget, and word of some would cross after their verdicts. So it has all losses held until there can be a proof.
-func (v *Vetoes) OnPassedOn(from, to netip.AddrPort) {
+// If several pairs with no gateway in common have just begun to need that both ways, and one needs a second relay, those two may be the only way between two sides.
+// The datagrams will soon fill their budgets, and word of some would cross after their verdicts. So it has all losses held until there can be a proof.
+func (v *Vetoes) OnPassedOn(from, to netip.AddrPort, chained bool) {
 	now := v.Self.Now
 	v.fares = slices.DeleteFunc(v.fares, func(f fare) bool { return (now - f.at).Abs() > safety.VetoEvery })
 	if i := v.findFare(from, to); i >= 0 {
 		v.fares[i].at = now
 		return
 	}
-	v.fares = append(v.fares[max(len(v.fares)+1-maxFares, 0):], fare{from, to, now})
+	v.fares = append(v.fares[max(len(v.fares)+1-maxFares, 0):], fare{from, to, now, chained})
 	var paired []netip.AddrPort
+	var anyChained bool
 	for _, f := range v.fares {
 		if v.findFare(f.to, f.from) >= 0 && !slices.Contains(paired, f.from) && !slices.Contains(paired, f.to) {
-			paired = append(paired, f.from, f.to)
+			paired, anyChained = append(paired, f.from, f.to), anyChained || f.chained
 		}
 	}
-	if len(paired) >= 2*wallCrossings && !v.Tied() && !v.Pacer.Slowed() { // a narrow one testifies unasked
+	// A narrow relay testifies unasked, and lag gets anybody relayed.
+	excused := v.Pacer.Slowed() || v.Self.Lagging() || v.count((*overlay.Neighbor).Lagging) > 0
+	if len(paired) >= 2*wallCrossings && anyChained && !excused && !v.Tied() {
 		began := now - safety.VetoEvery
 		v.awaitUntil(began, began+safety.VetoLasts)
 	}
