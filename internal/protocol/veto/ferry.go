@@ -38,8 +38,8 @@ func (v *Vetoes) OnPassedOn(from, to netip.AddrPort, chained bool) {
 			paired, anyChained = append(paired, f.from, f.to), anyChained || f.chained
 		}
 	}
-	// A narrow relay testifies unasked, and lag gets anybody relayed.
-	excused := v.Pacer.Slowed() || v.Self.Lagging() || v.count((*overlay.Neighbor).Lagging) > 0
+	// A narrow relay testifies unasked, lag gets anybody relayed, and the trials of a small fleet allow for a detour.
+	excused := v.Detector.Ways().Small() || v.Pacer.Slowed() || v.Self.Lagging() || v.count((*overlay.Neighbor).Lagging) > 0
 	if len(paired) >= 2*wallCrossings && anyChained && !excused && !v.Tied() {
 		began := now - safety.VetoEvery
 		v.awaitUntil(began, began+safety.VetoLasts)
