@@ -125,7 +125,8 @@ func (n *Node) checkRevocations(entries []register.Entry) error {
 func (n *Node) needsRollCall(signer credential.Signer, entries []register.Entry, before, after register.Table) bool {
 	if !n.credentials.Trust.Changing() {
 		// With the key file, even a gateway of another authority is in.
-		return before.Summary().Len == 0 && after.Get(skipplus.ID(credential.FleetKey)).Version == credential.ForcedFleetKeyVersion-1
+		unforced := after.Get(skipplus.ID(credential.FleetKey)).Version == credential.ForcedFleetKeyVersion-1
+		return unforced && before.Summary().Len == 0 && len(n.Status().Neighbors) > 0
 	}
 	forced := after.Get(skipplus.ID(signer.Handover())).Version == credential.ForcedHandoverVersion
 	return !forced && (!n.inUse(signer, before) || slices.ContainsFunc(entries, revokes(signer.Handover())))
