@@ -1,10 +1,13 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -237,4 +240,20 @@ func TestABreakInsideALineIsAskedAgain(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneLongChunkOfAListCountsAsItArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		only := newSite(t)
+		only.answering("/v1/watch/outage", 200, `{"dark":[]`+strings.Repeat(" ", 400_000)+"}")
+		client := clientOf(t, only)
+		client.http.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			only.conns <- narrow{far, leastBytesPerSecond}
+			return near, nil
+		}
+		if _, err := client.Outage(t.Context()); err != nil {
+			t.Error(err)
+		}
+	})
 }

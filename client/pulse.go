@@ -249,7 +249,8 @@ type pulsingBody struct {
 }
 
 func (b pulsingBody) Read(into []byte) (int, error) {
-	count, err := b.ReadCloser.Read(into)
+	// Within a chunk, net/http returns only once it has filled the buffer.
+	count, err := b.ReadCloser.Read(into[:min(len(into), leastBytesPerSecond)])
 	if count > 0 {
 		b.pulse.heard()
 	}

@@ -18,7 +18,7 @@ For the lists of the dark and the retired, the timeout starts afresh with each p
 With several agents, the command's lookups of disputed gateways now get a timeout of their own.
 
 ## Tried in vain
-Counting every piece. A model testing the fix found that the command then never ended on a link that kept breaking.
+Counting every piece. A model testing the fix found that the command then never ended on a link that kept breaking. It also found that one large read could outlast the timeout, so reads are now small.
 
 ## Test
-`TestAListThatKeepsBreakingOffGetsNoMoreTime`, `TestAListMayOutlastTheTimeoutOnlyWhileItArrives`.
+`TestOneLongChunkOfAListCountsAsItArrives`, `TestAListThatKeepsBreakingOffGetsNoMoreTime`, `TestAListMayOutlastTheTimeoutOnlyWhileItArrives`.
