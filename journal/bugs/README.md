@@ -295,13 +295,21 @@ Some came from the fixes above, and were in no release.
 | [Refusals and slow repair that no test shows yet](r051-refusals-that-have-no-test.md) | untested |
 | [Many agent processes on one core have requests refused in a storm](r060-many-processes-on-a-core.md) | open |
 | [Garbage among slow links and small budgets can outlast the bound on repair](r061-repair-misses-its-bound.md) | open |
+| [Repair grew faster than log² n above 4,000 gateways](r062-repair-outgrows-its-law.md) | open |
 | [On long, lossy paths, ranges are refused for over 10 s](r063-ranges-on-long-paths.md) | open |
+| [A narrow link that reorders datagrams is measured too fast](r064-shuffled-train-reads-too-fast.md) | open |
+| [A link that narrows while idle fills a deep queue once](r065-idle-link-fills-a-deep-queue.md) | open |
+| [A loaded small fleet takes 16 to 38 s to recover from a fault](r066-loaded-fleet-recovers-slowly.md) | open |
+| [A fleet with nearly all links under 128 kbit/s cannot carry the field load](r067-narrow-fleet-under-field-load.md) | open |
 | [A watch can stay stale or marked after 30 calm seconds](r068-watch-stays-stale.md) | open |
 | [The mark outlasts a heal for as long as deaths go on](r069-mark-outlasts-a-heal.md) | open |
+| [A last link among hundreds of silent addresses is found late](r072-old-reserve-is-passed-slowly.md) | open |
+| [A black start of 60,000 gives up requests](r075-black-start-gives-up-requests.md) | open |
 | [A blocked gateway is denied when its only way crashes](r078-only-way-crashes.md) | impossible |
 | [A spare from a bench with another key or authority brought its ids and retirements](r080-bench-with-another-key.md) | fixed |
 | [A gateway can be found at an address that works only at its own site](r083-address-that-works-only-at-its-site.md) | open |
 | [A lone gateway behind NAT is found at its router's address](r084-lone-gateway-behind-nat.md) | impossible |
+| [A hub took 140 s over 10,000 dead pointers](r086-hub-drains-too-slowly.md) | fixed |
 | [Strangers can crowd newcomers out of the key exchange](r092-strangers-crowd-out-newcomers.md) | open |
 | [The proofs of 60,000 gateways took up to 28 MB](r093-proofs-of-a-whole-fleet.md) | fixed |
 | [Of two decisions that crossed, the earlier stood, or neither](r104-decisions-that-cross.md) | fixed |
@@ -352,6 +360,7 @@ Some came from the fixes above, and were in no release.
 | [After a missed key, a heal waited for further knocks](r151-heal-waits-after-a-missed-key.md) | fixed |
 | [Revocations in a row keep the stolen group key in use](r152-revocations-in-a-row-keep-the-key.md) | open |
 | [A bench's revocation ended the fleet's key file on a spare](n-bench-ends-the-fleets-key-file.md) | fixed |
+| [A link that came up for a moment behind a tie got its gateway denied](n-blink-behind-a-tie.md) | fixed |
 | [A connection that broke inside a line ended a batch or a stream](n-break-inside-a-line.md) | fixed |
 | [One large revocation split the fleet by key](n-bulk-revocation-splits-the-fleet.md) | fixed |
 | [A callers file that breaks off within its last line can lift that token's limits](n-callers-file-cut-after-a-hash.md) | fixed |
@@ -370,18 +379,22 @@ Some came from the fixes above, and were in no release.
 | [A feeder whose links narrow under load jammed for 10 to 15 s](n-feeder-that-narrows-jams.md) | fixed |
 | [A dual-stack gateway stayed at the address of an IP version that had failed](n-found-at-a-dead-ip-version.md) | fixed |
 | [A history with no room for a copy was not trimmed](n-full-disk-stops-trimming.md) | fixed |
+| [The full links of a narrow feeder proved a block that was not there](n-full-links-prove-a-block.md) | fixed |
 | [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | fixed |
+| [Beside a tie, some of the dead were refused for as long as the block lasted](n-inquests-never-begin.md) | fixed |
 | [A gateway that returned or joined behind a tie was denied](n-joiner-behind-a-tie-is-denied.md) | fixed |
 | [A slow disk forgot every revocation](n-late-disk-forgets-revocations.md) | fixed |
 | [A start on slow disks forgot the dark for good](n-late-disk-forgets-the-dark.md) | fixed |
 | [A link-local address for clients on a missing interface ended the agent](n-link-local-address-for-clients.md) | fixed |
+| [A loaded district with one healthy pair had members denied as its block began](n-loaded-district-denied-as-its-block-begins.md) | fixed |
 | [A gateway that is cut off alone, and dies later, is dated from the cut](n-lone-cut-is-dated-as-a-death.md) | impossible |
 | [With a utility's own CA, one blocked pair had lookups refused for 10 to over 33 s](n-long-chain-refused-across-a-blocked-pair.md) | fixed |
 | [With a utility's own CA, a slow gateway jammed as it joined](n-long-chains-jam-a-slow-gateway.md) | fixed |
 | [A long outage list never crossed a slow link](n-long-outage-list-never-crosses.md) | fixed |
 | [A listing never crossed a narrow link](n-long-page-never-crosses-a-narrow-link.md) | fixed |
 | [One range with profiles crashed a feeder's agents on IPv6](n-long-profiles-crash-ipv6-agents.md) | fixed |
-| [A rollback, or one damaged line, took long profiles from stored events](n-long-profiles-lost-from-the-history.md) | fixed |
+| [A rollback takes long profiles from stored events](n-long-profiles-lost-from-the-history.md) | open |
+| [Renewing many revocations split off the gateways that were behind](n-long-renewal-splits-the-fleet.md) | fixed |
 | [An alert paged for dark gateways while all ran](n-low-estimate-pages-for-dark-gateways.md) | fixed |
 | [A merged outage list was complete with most of a running fleet as dark](n-marked-denials-complete-an-outage.md) | fixed |
 | [Outage lists, batches and retirements went by one agent of several](n-merged-lists-pass-over-an-agent.md) | fixed |
@@ -390,7 +403,7 @@ Some came from the fixes above, and were in no release.
 | [With certificates, an old watch called clean stops silent](n-old-watch-calls-goodbyes-silent.md) | fixed |
 | [One gateway that died just after a fade held all later deaths for 5 s](n-old-word-holds-later-deaths.md) | fixed |
 | [Any client's watch set or cleared `partitioned` for the whole outage list](n-one-watchs-mark-stands-for-all.md) | fixed |
-| [An outage beside a center has it marked `partitioned` for seconds](n-outage-beside-a-center-marks-it.md) | open |
+| [An outage beside a center had it marked `partitioned` for seconds](n-outage-beside-a-center-marks-it.md) | fixed |
 | [A blink of the client's own link ruled its second agent out](n-own-link-rules-an-agent-out.md) | fixed |
 | [The page did not say that a retirement had been made in part](n-page-miscounts-a-partial-retirement.md) | fixed |
 | [A district that was cut off, and got one link back, stayed denied](n-partly-healed-district-is-denied.md) | fixed |
@@ -399,24 +412,30 @@ Some came from the fixes above, and were in no release.
 | [A dead agent behind a proxy whose 503 is JSON stopped all denials](n-proxys-json-passes-for-the-agent.md) | fixed |
 | [A reboot with a full disk stopped forwarding](n-reboot-on-a-full-disk-stops-forwarding.md) | fixed |
 | [A fleet can retire only 98,304 different ids in its life](n-register-holds-98304-ids.md) | impossible |
+| [A relayed knock took the turn of a direct one](n-relayed-knock-takes-a-turn.md) | fixed |
 | [A renewal in one half of a partition lost a revocation of the other](n-renewal-in-half-a-fleet.md) | fixed |
 | [The cursor of a reset was taken after a trim](n-reset-cursor-outlasts-a-trim.md) | fixed |
-| [A restored center listed its backup's retirements, and undid none with exit 0](n-restored-center-goes-by-its-backup.md) | fixed |
+| [A restored center listed its backup's retirements, and undid none with exit 0](n-restored-center-goes-by-its-backup.md) | open |
 | [What is left of several fixed bugs, with no test yet](n-rests-that-have-no-test.md) | untested |
 | [Lists took no account of retirements that were still to be fetched](n-retired-list-before-the-fetch.md) | fixed |
 | [A gateway that returned beyond a cut got a false length, shown as exact](n-return-beyond-a-cut-is-exact.md) | fixed |
 | [Some fetches of revocations were not encrypted](n-revocations-fetched-in-the-open.md) | fixed |
+| [The roll call before a revocation missed running gateways](n-roll-call-misses-running-gateways.md) | fixed |
 | [After a rollout beside a tie, a dead gateway is refused](n-rollout-beside-a-tie-refuses-the-dead.md) | open |
 | [An outage in a second quick cut was in neither the history nor a gap](n-second-cut-leaves-no-gap.md) | fixed |
+| [A site of several machines kept an IP version that its router had stopped passing](n-site-keeps-a-dead-ip-version.md) | fixed |
 | [A block between a few gateways held every other feeder for 15 s](n-small-block-holds-other-feeders.md) | fixed |
+| [An unseen death's span can begin just after it](n-span-begins-after-a-late-up.md) | open |
 | [A large batch behind a deep queue got that agent's gateways denied](n-stalled-answer-passes-for-silence.md) | fixed |
 | [An agent that is short of CPU saves the fleet's size and new neighbors late](n-starved-agent-saves-late.md) | fixed |
-| [What a stolen revoker signed after step 3 did not lapse](n-stolen-revokers-work-stays.md) | fixed |
+| [What a stolen revoker signed after step 3 does not lapse](n-stolen-revokers-work-stays.md) | open |
 | [A streamed range outlasted its --timeout](n-stream-outlasts-its-timeout.md) | fixed |
 | [A first lookup missed the twin at a distant agent that was cut off](n-twin-at-a-distant-agent.md) | fixed |
 | [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | fixed |
 | [Two agents that no longer watched retired nothing](n-unwatching-agents-retire-nothing.md) | fixed |
+| [A center that visits a bench takes what it sees there for its own fleet's](n-visit-to-a-bench-enters-the-record.md) | open |
 | [A watch of a feeder behind one healthy pair never synced](n-watch-across-a-tie-never-syncs.md) | fixed |
 | [A watch was accepted just after a last gasp](n-watch-after-a-last-gasp.md) | fixed |
 | [As a block begins, gateways behind a slow or narrow pair are denied for seconds](n-weak-pair-is-proved-too-late.md) | open |
 | [A small new fleet stays marked once a founder with a wrong seed has gone](n-whole-fleet-is-marked.md) | impossible |
+| [One waiting proof with a wrong number kept a gateway from being proved](n-wrong-number-uses-up-a-certificate.md) | fixed |
