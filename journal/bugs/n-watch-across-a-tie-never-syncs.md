@@ -15,10 +15,10 @@ A member counts only by its own answer. The question needs both ends of the pair
 A watcher also sends its later tries through the tie's ways, if a search has found the member. A way hands such a question to the other end. Each end notes the way back, in up to half of its table of paths.
 
 ## Cost
-In the simulator such a watch syncs in 4 to 7 s, and sees a death in 5 to 15 s. Its questions share the pair with lookups. A watcher inside the district turns stale whenever its own mark comes or goes. Districts of over 128 were not tried.
+On 12 simulated seeds such watches sync in 7 to 26 s, and see a death in 8 to 17 s. On one of them a running member was still suspect for over a second. An earlier build once took over 30 s over the death, which was not traced. Its questions share the pair with lookups. A watcher inside the district turns stale whenever its own mark comes or goes. Districts of over 128 were not tried.
 
 ## Tried in vain
-Taking a way in place of the usual relay. The tries for a new member double their gaps, and one way of two is on the far side, so 5 of 6 watches took over 30 s.
+Taking a way in place of the usual relay. The tries for a new member double their gaps, and one way of two is on the far side, so 5 of 6 watches took over 30 s. Using only the ways on its own side left a watcher with none, if it had heard only of the far one.
 
 ## Test
 `TestAWatchFollowsAFeederBehindOnePair`.

@@ -90,6 +90,17 @@ func (v *Vetoes) Ways() (ways []wire.Pointer) {
 	return ways
 }
 
+// FirstRelays returns where to send what has to cross a tie: to the ways, or else to the relay of one on the far side.
+func (v *Vetoes) FirstRelays() (relays []netip.AddrPort) {
+	for _, w := range v.Ways() {
+		relays = append(relays, w.Address)
+	}
+	if i := slices.IndexFunc(v.across, func(w way) bool { return v.Port.Relays(w.Address) }); i >= 0 && relays == nil && v.Tied() {
+		relays = append(relays, v.Port.NextHop(v.across[i].Address))
+	}
+	return relays
+}
+
 func (v *Vetoes) auditWays() {
 	now := v.Self.Now
 	v.across = append([]way(nil), slices.DeleteFunc(v.across, func(w way) bool {
