@@ -136,6 +136,8 @@ All of these stand. Their runs on earlier cores are kept as they were.
 | [loops](loops.md) | 60,000 gateways on one machine |
 | [many-machines](many-machines.md) | The fleet on separate machines |
 | [rig-density](rig-density.md) | How many agents a small machine holds |
+| [model-of-the-record](model-of-the-record.md) | What the seeded model of retirements and the history can find |
+| [trying-the-clients-leads](trying-the-clients-leads.md) | The leads on clients and the forwarder |
 
 ## Baselines
 

@@ -54,7 +54,7 @@ func TestEveryBugIsInTheIndexAndEachOpenOneInTheKnownIssuesAndAMarkedTest(t *tes
 				t.Errorf("%s is %.20q, and among the known issues of %s: %t", name, status, list, listed)
 			}
 		}
-		if marked := strings.Contains(marking, `"`+strings.TrimSuffix(name, ".md")+`"`); marked == (status == "fixed" || status == "untested") {
+		if marked := strings.Contains(marking, `"`+strings.TrimSuffix(name, ".md")+`"`); marked == (status == "fixed") {
 			t.Errorf("%s is %.20q, and has a test that is marked to fail: %t", name, status, marked)
 		}
 	}

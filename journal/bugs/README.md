@@ -1,7 +1,7 @@
 # Bugs
 
 Each page says who found a bug, how it showed, its cause, the fix and its cost, what was tried in vain, and its test. The finders were models.
-*Open* includes those that are partly fixed. *Impossible* means that the page argues that no whole fix exists. *Untested* means open, with no test that shows it. All three stand in the [known issues](../../docs/known-issues.md).
+*Open* includes those that are partly fixed. *Impossible* means that the page argues that no whole fix exists. Both stand in the [known issues](../../docs/known-issues.md).
 
 [Loosened tests](loosened-tests.md) says what became of the tests and checkers that hid some of these. [Differences](differences.md) does so for the places where the manual said less than the brief, or contradicted itself. [Leads](leads.md) lists what nobody had time for.
 
@@ -292,7 +292,6 @@ Some came from the fixes above, and were in no release.
 | [A watch goes stale if its link cannot carry the roll call](r047-wide-watch-on-a-narrow-link.md) | open |
 | [Storms in bad weather, and crowds for a weak gateway, have requests refused for 10 s](r049-crowds-and-storms-in-weather.md) | open |
 | [Without the kernel settings, a death on a lossy link holds its feeder for 16 to 19 s](r051-lossy-death-without-kernel-settings.md) | open |
-| [Refusals and slow repair that no test shows yet](r051-refusals-that-have-no-test.md) | untested |
 | [Many agent processes on one core have requests refused in a storm](r060-many-processes-on-a-core.md) | open |
 | [Garbage among slow links and small budgets can outlast the bound on repair](r061-repair-misses-its-bound.md) | open |
 | [Repair grew faster than log² n above 4,000 gateways](r062-repair-outgrows-its-law.md) | open |
@@ -416,7 +415,6 @@ Some came from the fixes above, and were in no release.
 | [A renewal in one half of a partition lost a revocation of the other](n-renewal-in-half-a-fleet.md) | fixed |
 | [The cursor of a reset was taken after a trim](n-reset-cursor-outlasts-a-trim.md) | fixed |
 | [A restored center listed its backup's retirements, and undid none with exit 0](n-restored-center-goes-by-its-backup.md) | open |
-| [What is left of several fixed bugs, with no test yet](n-rests-that-have-no-test.md) | untested |
 | [Lists took no account of retirements that were still to be fetched](n-retired-list-before-the-fetch.md) | fixed |
 | [A gateway that returned beyond a cut got a false length, shown as exact](n-return-beyond-a-cut-is-exact.md) | fixed |
 | [Some fetches of revocations were not encrypted](n-revocations-fetched-in-the-open.md) | fixed |

@@ -61,13 +61,13 @@ A loss stays only where users gained and the changelog says so. Tests after "Ope
 |---|---|---|---|
 | 1 | Neighbors | Not put back: [impossible](n-exact-skip-plus-passes-two-bounds.md) beside exact SKIP+ | Open: `TestExactSkipPlusKeepsToTheBoundOnNeighbors` |
 | 2 | Repair | 90 s from any state stands. The sole link's time is impossible to avoid, by the same page. A forgotten address is [an open bug](k16-last-link-forgotten.md) | `TestEveryTinyStartGraphIsRepaired`. Open: `TestALastLinkOutlastsMoreLossesThanATableHolds` |
-| 3 | Growth | Back in P2, and [broken](r051-refusals-that-have-no-test.md) | **None: no time** |
+| 3 | Growth | Back in P2, and [broken](r062-repair-outgrows-its-law.md) | On that page. **It has not been run** |
 | 4 | Finding | Back in P4. An origin over its budget may still be refused, or P5 could not hold | `TestEveryLookupIsFoundThirtySecondsAfterJunkInEveryVariable` |
 | 5 | Scale | All figures are back in P6, and [broken](k24-mass-rejoin-at-full-size.md) at 60,000. **Nothing was run at that size** | `TestAHubFullOfDeadPointersTakesANeighborAndDrains`, and the scenarios `rejoin`, `hub-pointers` and `partition` |
 | 6 | A restart is never denied | Back in P8 | `TestNoPlotDeniesAnAcknowledgedGateway`, `TestABlackStartExcusesNoDenialOfTheAcknowledged` |
 | 7 | Never stops answers | Back in P9, and broken by the known refusals, such as [K19](k19-refusals-near-a-slow-gateway.md). The checker still counts a stop from 10 s | `TestTroubleOfSingleGatewaysHoldsUpNoAnswer`, which has a mark |
 | 8 | Excuses | Unchanged. A merge is a heal, and a cold start's pointers are planted garbage, as the manual now says. A standing block or a link beyond P8 is a fault that has not stopped, and [excuses only those beside it](n-checks-excuse-too-much.md). A black start excuses only refusals | `TestP2RepairsIntoExactlySkipPlus` |
-| 9 | Any mix of links | Back, and [broken](r051-refusals-that-have-no-test.md) | **None: no time** |
+| 9 | Any mix of links | Back, and [broken](r067-narrow-fleet-under-field-load.md) | On that page |
 | 10 | Four clauses | Back in P2, P5, P7 and their preface. Attempts of 3 s have [an open bug](n-flapping-link-holds-its-feeder.md) | `TestP2NeedsWeakConnectivityAndNoMore`, `TestJunkInTheRouterDrains`, `TestAFleetThatWasNeverCountedRejoinsWithoutItsSeeds`. Open: `TestALinkThatFlapsInStepWithAClientsAttemptsDoesNotHoldItUp` |
 | 11 | Saving | All back. A starved agent [saves late](n-starved-agent-saves-late.md). The picture's save begins within a second, and its test only pins that period | `TestTheOutagePictureHasATurnAtTheDiskEachSecond`, `TestACrashJustAfterARestoreLosesNoLaterRetirement`, `TestASaveNeverWritesIntoTheOldFileOfPeers`, `TestANewNeighborIsSoonOnDiskHoweverLongThePeersWouldWait`, `TestANewFleetSizeIsSavedThoughThePeersWouldWaitAnHour`, `TestDamageCostsOnlyItsOwnLines`, `TestADamagedOrForeignRosterGivesNothing`, `TestARunAsRootLeavesEveryFileToTheFoldersOwner`. Open: `TestAStarvedNodeSavesANewFleetSizeWithinASecond` |
 | 12 | Memory | All back. 64 MiB has [an open bug](k61-clients-pass-64-mib.md). Ending the oldest watches stays, as it serves that limit | `TestClientsCannotSwellTheAgent`, `TestClientsThatStarveTheSeatDoItsWork`, `TestWatchersThatVanishCrowdNobodyOutAndAreClosed` |
@@ -76,7 +76,7 @@ A loss stays only where users gained and the changelog says so. Tests after "Ope
 | 15 | Marks | Both back | `TestADenialIsMarkedIfItsRequestBeganInACut`, `TestTheSizeOfAnotherNetworksFleetIsNotRecalled`, `TestACountFromABenchDoesNotExcuseSilentSeeds` |
 | 16 | Several agents | Both back | `TestARangeListsAnIsolatedAgentsOwnGateway`, `TestTwinsAreAConflictWhoeverReachesThem` |
 | 17 | DNS | Back | `TestNoWayOfAskingGivesAStolenGatewayAsAPlainAnswer` |
-| 18 | Retirements | The later stands again, but for [two power cuts](n-crossing-after-two-power-cuts.md). A member's power is [an open bug](n-retirements-need-no-proof.md). **The cap of 98,304 ids stays: there was no time to let entries expire, and it has no page of its own** | `TestOfDecisionsThatCrossTheLaterStands`, `TestAFullRegisterRefusesNewIDsAndChangesNothing`. Open: `TestAMemberCannotWriteAnUndoing` |
+| 18 | Retirements | The later stands again, but for [two power cuts](n-crossing-after-two-power-cuts.md). A member's power is [an open bug](n-retirements-need-no-proof.md). [The cap of 98,304 ids](n-register-holds-98304-ids.md) stays | `TestOfDecisionsThatCrossTheLaterStands`, `TestAFullRegisterRefusesNewIDsAndChangesNothing`. Open: `TestAMemberCannotWriteAnUndoing` |
 | 19 | A bench's ids | Not put back: setting them aside [lost a site's dead](n-restarted-site-forgets-its-dead.md). A bench with another key is set aside again | `TestWhatMayBeABenchsIsListedAsDarkUnlessThereIsAnInventory`, `TestSparesFromABenchWithAnotherKeyBringNothingOfIt` |
 | 20 | Security | Back, but for the group key, without which a fleet could not restart with the key that it had | `TestADatagramCountsOnlyOnceFromOneSource`, `TestOtherSitesCannotUseALoopbackAPI`. **None searches the folder for other secrets** |
 | 21 | The agent | Back. A member still runs on without its port for clients, which keeps it in the directory, as the changelog says. `--json` is for the commands that print an agent's answer | `TestRefusalsHaveExitCodesAndCauses`, `TestASeedKeepsItsAddressesWhileDNSFails`, `TestALastGaspSaysGoodbyeWhileTheDiskHangs`, `TestEachCommandThatAsksTakesJSON`, `TestAStallEndsTenureAndEveryProofOfLife`. **That a suspend counts as a stall was only read** |
