@@ -18,10 +18,10 @@ import (
 )
 
 // answering has a site give one answer at a path.
-func (s *site) answering(path string, code int, body string) {
+func (s *site) answering(path, body string) {
 	s.before = func(w http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Path == path {
-			respond(code, "", body)(w, r)
+			respond(200, "", body)(w, r)
 		}
 		return r.URL.Path == path
 	}
@@ -86,7 +86,7 @@ func TestARetirementNamesNoIDThatWasNotSettled(t *testing.T) {
 func TestARetryKeepsTheMarksOfItsStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		only := newSite(t)
-		only.answering("/v1/gateways", 200, `{"state":"waiting","id":"2","partitioned":true}
+		only.answering("/v1/gateways", `{"state":"waiting","id":"2","partitioned":true}
 {"status":"retry","reason":"repair","next":"0","partitioned":true}`)
 		if caveats, err := endings["stream"](t.Context(), clientOf(t, only)); !isRetry(err) || !caveats.Partitioned {
 			t.Errorf("got %+v, %v", caveats, err)
@@ -98,7 +98,7 @@ func TestABatchFindsAnIsolatedAgentsOwnGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newSite(t)
 		b.isolate(2)
-		b.answering("/v1/lookups", 200, `{"id":"2","status":"retry","reason":"this gateway has no neighbors"}`)
+		b.answering("/v1/lookups", `{"id":"2","status":"retry","reason":"this gateway has no neighbors"}`)
 		if _, err := endings["batch"](t.Context(), clientOf(t, newSite(t, 1), b)); err != nil {
 			t.Error(err)
 		}
@@ -197,7 +197,7 @@ func TestOneThatWasRetiredDuringACutIsDarkOnlyIfItRanSince(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			a, b := cutInTwo(t)
 			a.Silent = a.Silent[1:]
-			a.answering("/v1/picture/retired", 200, fmt.Sprintf(`{"retired":[{"gateway":{"id":"2"},"retired_at":%q}]}`, time.Now().Add(-ago).Format(time.RFC3339)))
+			a.answering("/v1/picture/retired", fmt.Sprintf(`{"retired":[{"gateway":{"id":"2"},"retired_at":%q}]}`, time.Now().Add(-ago).Format(time.RFC3339)))
 			if outage, err := clientOf(t, a, b).Outage(t.Context()); err != nil || !outage.Complete || len(outage.Dark) != want {
 				t.Errorf("retired %s ago: got %+v, %v", ago, outage, err)
 			}
@@ -245,7 +245,7 @@ func TestABreakInsideALineIsAskedAgain(t *testing.T) {
 func TestOneLongChunkOfAListCountsAsItArrives(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		only := newSite(t)
-		only.answering("/v1/watch/outage", 200, `{"dark":[]`+strings.Repeat(" ", 400_000)+"}")
+		only.answering("/v1/watch/outage", `{"dark":[]`+strings.Repeat(" ", 400_000)+"}")
 		client := clientOf(t, only)
 		client.http.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
 			near, far := net.Pipe()
