@@ -42,7 +42,7 @@ A verdict shows no death if the suspect is blocked from all but a few *bridges*,
 A gateway that has lost a neighbor, and then has word of it through another, *pleads* for that one's *testimony*: its neighbors, and when it last heard each. A weak gateway also testifies unasked, to accusers that it knows to be wrong.
 If the lost one has been heard since it was first missed, and still answers no direct try, a block is proved. The gateway then *lodges* a veto on every id in the testimony. A veto spreads among those who could deny its id, and holds up answers about no other.
 
-- Where loss, lag or a narrow link could explain the silence, the proof needs two words, 1.5 s apart. Across a full narrow link, any direct datagram ends it.
+- Where loss, lag or a narrow link could explain the silence, the proof needs two words, 1.5 s apart. Any direct datagram ends it, if its sender says that its narrow link is full.
 - A veto is renewed about once a second, and lapses after 5 s. Renewals go on for up to 10 s without new testimony if the bridge is weak. If they stop, others that lost the same gateways plead in turn. A veto ends at once wherever its gateway answers.
 - A gateway whose neighbors are nearly all silent asks the rest to spread a veto on its own id.
 - If the bridge sees many on both sides, or there is proof for two, the veto also covers those who were lost around them at the same time, up to the next gateway that answers. For a gateway that is cut off, lasting word from across the cut covers all that it has lost.

@@ -100,7 +100,7 @@ These are late requests in seven seeds at 300 gateways. One build's sum varies b
 
 | Phase | Before | After | Cause |
 |---|---|---|---|
-| Mixed links | 579 | 68 | [The jam as links narrow](n-feeder-that-narrows-jams.md), and [its false block](n-full-links-prove-a-block.md). With the links narrowed 25 s before the storm, the storm had hardly any |
+| Mixed links | 579 | 75 | [The jam as links narrow](n-feeder-that-narrows-jams.md), and [its false block](n-full-links-prove-a-block.md). With the links narrowed 25 s before the storm, the storm had hardly any |
 | Trouble | 290 | 215 | Nine in ten waited for word through a slow bridge. That was 15 s beside a singly blocked gateway, which is fixed. It is still 7.5 s for every death, while any two have fallen silent beside a round trip of 3 s |
 
 So a quicker view or another keeper would not help in the phase of trouble: every neighbor of the dead has its verdict, and waits all the same. Neither was built.
