@@ -20,5 +20,9 @@ One exchange of the chain.
 ## Tried in vain
 Nothing.
 
+## A second look
+
+At first a fetched chain waited for the asker's next demand. Only three of those get through a block, so two lost datagrams had the lookup refused, and the test failed on 5 of 60 seeds. The chain is now passed on as it comes, and all 60 pass.
+
 ## Test
 `TestAGatewayWithALongChainIsFoundAcrossABlockedPair`.

@@ -187,8 +187,17 @@ func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
 	if proof.Number != m.Number {
 		pieces := g.Certificates.Pieces(proof.ID, credential.Number(proof.Number))
 		if g.outbox.Post(from, g.rotated(pieces)...); len(pieces) == 0 {
-			g.fetch(m.Pointer) // for the asker's next demand
+			g.waiting.fetchedFor.Put(m.Pointer, from, aFew)
+			g.fetch(m.Pointer)
 		}
 	}
 	g.outbox.Post(from, proof)
+}
+
+// passOnFetched does not wait for the next demand. An asker behind a block has only three that get through.
+func (g *Guard) passOnFetched(gateway wire.Pointer) {
+	if asker, _ := g.waiting.fetchedFor.Get(gateway, aFew); asker.IsValid() && g.canPassOn(gateway) {
+		g.waiting.fetchedFor.Put(gateway, netip.AddrPort{}, aFew)
+		g.onDemand(asker, &wire.Proof{Pointer: gateway})
+	}
 }

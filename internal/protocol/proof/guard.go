@@ -155,6 +155,7 @@ func (g *Guard) Audit() {
 		g.waiting.asked.Age()
 		g.waiting.long.askedAt.Age()
 		g.waiting.fetchedAt.Age()
+		g.waiting.fetchedFor.Age()
 		g.Certificates.partial.Age()
 	}
 	if (now - g.agedAt).Abs() > ageEvery {

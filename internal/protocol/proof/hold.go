@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -31,6 +32,8 @@ type waiting struct {
 	long  longChains
 	// fetchedAt is when a proof was last asked for on behalf of others.
 	fetchedAt Cache[wire.Pointer, base.Time]
+	// fetchedFor is the last who has asked for such a one.
+	fetchedFor Cache[wire.Pointer, netip.AddrPort]
 	// proved: something has been since the last look, and lookAt is when the next is due in any case.
 	proved bool
 	lookAt base.Time

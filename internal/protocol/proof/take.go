@@ -71,6 +71,7 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 		// Whoever this is passed on to checks it.
 		g.located.Put(m.Pointer, signed{number, slices.Clone(m.Signature)}, aPage)
 		g.Certificates.keep(m.ID, number, from)
+		g.passOnFetched(m.Pointer)
 	default:
 		return true
 	}
