@@ -33,3 +33,35 @@ Each of the 31 cases in `walled` and `rare` was replayed 10 times, and 51 others
 
 The third and fifth rows are plain tests that pass on their first seeds, so a change of luck can make them fail.
 Of 66 runs of `--shapes ties`, seeds 19 and 31 denied, both among poor links, and 15 had a refusal. 100 wide runs with certificates, from seed 7700000, denied nobody. There was no time for larger searches.
+
+## After the fixes to arrivals, inquests and stale word
+
+The storms are of seeds 1 and 2 again, as 0.6.0 > now. None had a false denial. The build lacks one later change to when a keeper begins an inquest.
+
+| Storm | Gave up | Violations | Storm p99, s | Dead p99, s | Repair, s |
+|---|---|---|---|---|---|
+| `storm` | 0 | 0 | 2.4 > 2.5 | 2.8 | 3.5 |
+| `cuts` | 1 > 0 | 0 | 3.8 > 3.7 | 5.7 > 5.2 | 3.3 > **6.1** |
+| `sites` | 15 > 8 | 0 | 5.5 > 4.7 | 5.3 > 3.2 | 8.3 > **12.7** |
+| `fades` | 12 > 5 | 0 | 5.9 > 5.1 | 7.9 > 5.4 | 12.1 > 6.0 |
+| `mixed-storm` | 66 > 58 | 1 > 0.5 | 8.7 > 8.5 | 8.8 > **9.4** | 1.3 |
+
+[One bug](bugs/n-old-word-holds-later-deaths.md) explains the earlier give-ups in `fades`. The repair times are not attributed, and vary widely. In the first 70 s of `sites` 2 and 3, 0.6.0 took 18.9 and 14.8 s, and drafts of these fixes 16.9 and 4.1 s.
+
+These searches ran with `--answers-only`, 6,520 runs in all. Only the last three rows are of 000bcc84, which has all the fixes.
+
+| Build | Search, and first seed | Runs | Seeds that denied the living |
+|---|---|---|---|
+| d5701286, before | Wide, 9100000 | 2,500 | Merges: 9100710, 9100739, 9100888, 9101043, 9101281, 9101373. Ties: 9100619, 9101346. Bridges: 9101455 |
+| | `ties`, 9200000 | 100 | 9200010, 9200085 |
+| | `bridges`, 9200000 | 100 | 9200005 |
+| | `walls`, 9200000 | 300 | 9200026, 9200275 |
+| b5c893e3, with the first fixes | Wide, 9300000 | 1,563 | Ties: 9300203 |
+| 000bcc84 | Wide, 9400000 | 1,617 | Ties: 9400488 |
+| | `ties`, 9200000 | 40 | 9200010, 9200013 |
+| | `walls`, 9200000 | 300 | None. 47 had a refusal, which all its runs are now judged for |
+
+Five of the six merges shrink to [a request within 0.1 s of the tie's start](bugs/n-pair-merged-by-a-restart.md). 9101043 denies later, on slow links. The others are not traced. The script of 9200013 denied in 7 of 10 replays, and in 4 of 10 before these fixes.
+
+Of 84 saved cases, 54 were replayed 40 times, and the larger ones less often, mostly 6 times. The four that are known to deny always did, and `narrow-bridge-among-poor-links` did in 5 of 6.
+No other denied. But `both-fleets-list-one-gateway` did in 4 of 120 on an earlier build, within 0.3 s of the tie's start, and nothing was done for that.
