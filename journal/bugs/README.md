@@ -416,6 +416,7 @@ Some came from the fixes above, and were in no release.
 | [The cursor of a reset was taken after a trim](n-reset-cursor-outlasts-a-trim.md) | fixed |
 | [A restored center listed its backup's retirements, and undid none with exit 0](n-restored-center-goes-by-its-backup.md) | open |
 | [Lists took no account of retirements that were still to be fetched](n-retired-list-before-the-fetch.md) | fixed |
+| [A retirement just after a join retired nobody](n-retirement-just-after-a-join.md) | fixed |
 | [A gateway that returned beyond a cut got a false length, shown as exact](n-return-beyond-a-cut-is-exact.md) | fixed |
 | [Some fetches of revocations were not encrypted](n-revocations-fetched-in-the-open.md) | fixed |
 | [The roll call before a revocation missed running gateways](n-roll-call-misses-running-gateways.md) | fixed |

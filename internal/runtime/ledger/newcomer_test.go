@@ -72,6 +72,18 @@ func TestOneThatJoinsSlowlyAsTheAgentStartsIsNotDark(t *testing.T) {
 	knownbug.Always(t, "r004-joiner-at-an-agents-start", shown)
 }
 
+func TestARetirementWaitsForAnIDThatIsAboutToCountAsDark(t *testing.T) {
+	b := newBench(t, 1)
+	b.SetRosterGrown(b.now)
+	if b.search(1, 2); !b.Outdated(skipplus.Only(2), b.now) || b.Outdated(skipplus.Only(1), b.now) {
+		t.Error("only the unseen id must be waited for")
+	}
+	b.run(5)
+	if b.Await(listing(1, 2), true, b.now); b.Outdated(skipplus.Only(2), b.now) {
+		t.Error("it is still waited for")
+	}
+}
+
 func listing(ids ...skipplus.ID) Roster {
 	return func(skipplus.Range) iter.Seq[skipplus.ID] { return slices.Values(ids) }
 }

@@ -45,8 +45,15 @@ func (l *Ledger) Retire(r skipplus.Range, t time.Time) (int, error) {
 }
 
 // Outdated reports whether a range has a gateway that might be retired, and for whose state no watch vouches.
-func (l *Ledger) Outdated(r skipplus.Range) bool {
-	return l.hasUnwatched(r, func(m *member) bool { return m.phase != retired })
+// That includes an id of the roster that is about to count as dark.
+func (l *Ledger) Outdated(r skipplus.Range, t time.Time) bool {
+	if l.hasUnwatched(r, func(m *member) bool { return m.phase != retired }) {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	soon := instantOf(t).add(joinShowsWithin)
+	return slices.ContainsFunc(l.newcomers, func(n newcomer) bool { return n.dueAt <= soon && r.Contains(n.id) })
 }
 
 // Unretire counts the retired gateways of a range as dark again, with the dates that they had, and returns how many they are.

@@ -146,7 +146,7 @@ func (n *Node) logSetAside() {
 // It fails with [ErrUnwatched] if that takes too long, unless this gateway reaches no other: then all are dark to it.
 func (n *Node) lookAgain(r skipplus.Range) (done func(), err error) {
 	outdated := func() (is bool) {
-		n.ReadLedger(func(known *ledger.Ledger, _ time.Time) { is = known.Outdated(r) })
+		n.ReadLedger(func(known *ledger.Ledger, now time.Time) { is = known.Outdated(r, now) })
 		return is
 	}
 	if !outdated() {
