@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -107,6 +108,28 @@ func TestADistrictThatStartsBeforeItsLinkIsNotDenied(t *testing.T) {
 		heal()
 		if err := denials(d.askAcross(world, random, sides)); err != nil {
 			t.Errorf("%v ahead: %v", ahead, err)
+		}
+	}
+}
+
+func TestADistrictThatDoublesBehindATieIsNotDenied(t *testing.T) {
+	t.Parallel()
+	world := sim.NewWorld(sim.Settings{Seed: 1})
+	sides, ends := districtOf36(0, blockedDistrict{}).block(t, world, rand.New(rand.NewPCG(1, 0)))
+	world.RunFor(calmAfter)
+	var joiners []*sim.Node
+	for _, seed := range allBut(sides[0], ends...) {
+		joiners = append(joiners, world.Add(seed.ID()+1, sim.FieldLink))
+		joiners[len(joiners)-1].Start(seed.Address())
+	}
+	world.Block(joiners, sides[1])
+	world.Block(sides[1], joiners)
+	world.RunFor(calmAfter)
+	for _, origin := range allBut(sides[1], ends...) {
+		for _, n := range joiners {
+			if !n.Status().Joined || origin.Lookup(n.ID()).Outcome == search.NotFound {
+				t.Fatalf("%v denied %v, or that has not joined", origin.ID(), n.ID())
+			}
 		}
 	}
 }

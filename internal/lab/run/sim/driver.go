@@ -56,7 +56,8 @@ func (d driver) Answer(answer search.Answer) {
 		return
 	}
 	delete(d.calls, answer.Tag)
-	if d.missedTurnFor(call) {
+	// A denial is kept even if it is late, since it may be false.
+	if denies := answer.Outcome == search.NotFound || answer.Outcome == search.Complete; !denies && d.missedTurnFor(call) {
 		d.abort(call)
 	}
 	if !call.ended {

@@ -130,7 +130,7 @@ func TestStrangersCannotKeepANewcomerFromItsSeed(t *testing.T) {
 }
 
 func TestAFloodFromForgedAddressesKeepsNoNewcomerOut(t *testing.T) {
-	knownbug.Sometimes(t, "r092-strangers-crowd-out-newcomers", flooded(t, 0, func(i uint16) netip.AddrPort {
+	knownbug.Always(t, "r092-strangers-crowd-out-newcomers", flooded(t, 0, func(i uint16) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 7470)
 	}))
 }

@@ -77,7 +77,7 @@ func TestAStormHoldsUpNoAnswerAmongManyProcessesOnACore(t *testing.T) {
 		vigils = append(vigils, f.insistFrom(nodes[size-1-i], dead, LookupCall(dead.ID()), longestRefusal))
 	}
 	vigils = append(vigils, f.insistOnFieldLoad(longestRefusal, nodes[feederSize:], feederSize)...)
-	knownbug.Sometimes(t, "r060-many-processes-on-a-core", f.lateness(vigils))
+	knownbug.Always(t, "r060-many-processes-on-a-core", f.lateness(vigils))
 }
 
 func TestNoAnswerIsMarkedLongAfterAHealWhileDeathsGoOn(t *testing.T) {
@@ -98,5 +98,5 @@ func TestNoAnswerIsMarkedLongAfterAHealWhileDeathsGoOn(t *testing.T) {
 	if marked := slices.DeleteFunc(f.finish(calls), func(c *Call) bool { return !c.Answer.Partitioned }); len(marked) > 0 {
 		shown = fmt.Errorf("%d answers were marked over %d s after the heal", len(marked), grace)
 	}
-	knownbug.Sometimes(t, "r069-mark-outlasts-a-heal", shown)
+	knownbug.Always(t, "r069-mark-outlasts-a-heal", shown)
 }

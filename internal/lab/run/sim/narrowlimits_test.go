@@ -19,7 +19,7 @@ func TestALinkThatHasNarrowedWhileIdleAnswersItsFirstCrowd(t *testing.T) {
 		vigils = append(vigils, f.insistFrom(origin, slow, LookupCall(slow.ID()), longestRefusal))
 		f.RunFor(time.Second / 2)
 	}
-	knownbug.Sometimes(t, "r065-idle-link-fills-a-deep-queue", f.lateness(vigils))
+	knownbug.Always(t, "r065-idle-link-fills-a-deep-queue", f.lateness(vigils))
 }
 
 func TestAFleetOnTheNarrowestLinksCarriesTheFieldLoad(t *testing.T) {
@@ -27,5 +27,5 @@ func TestAFleetOnTheNarrowestLinksCarriesTheFieldLoad(t *testing.T) {
 	f, nodes := convergedFleet(t, 2*feederSize)
 	f.Degrade(nodes, link.Profile{DelayMs: 100, Loss: 0.015, KbitS: 64})
 	f.insistOnFieldLoad(15*time.Second, nodes, feederSize)
-	knownbug.Sometimes(t, "r067-narrow-fleet-under-field-load", f.lateness(f.insistOnFieldLoad(15*time.Second, nodes, feederSize)))
+	knownbug.Always(t, "r067-narrow-fleet-under-field-load", f.lateness(f.insistOnFieldLoad(15*time.Second, nodes, feederSize)))
 }
