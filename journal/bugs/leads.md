@@ -33,3 +33,12 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - `TestASpellOfPoorLink...` fails on 1 other seed of 60, untraced. `TestGatewaysThatRunOnlyEveryFade...` fails on 3 of 50, where a healthy neighbor warns of a lossy link. `only-a-slow-neighbor-is-left` has a refusal in 1 replay of 200.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.
+
+## Tests that pass by their seeds
+
+The seven that were known were each played with 20 to 60 other seeds, by adding to every world's seed.
+
+- Five passed all 60, on 41f4daa7 or just before. Their earlier failures did not come back, so no cause was found.
+- `TestRadiosThatNarrowUnderACrowdLearnTheirRate` failed once in 60. That seed passes since [a full link's rate is read from its arrivals](n-feeder-that-narrows-jams.md).
+- `TestJunkPassesForWordOfASilentSeedOnlyForAMoment` fails 2 times in 40. In the one that was traced, the gateway had not joined again 10 s after the junk, and still had word of a fleet that was founded apart. The promise allows 30 s.
+- `small-budget-renews-too-seldom` passes its limit on idle traffic on about 1 seed in 12, since word of a tie goes round for 80 s after the heal. No marked test shows that.
