@@ -148,10 +148,26 @@ func (a *agent) status(ctx context.Context) (status directory.Status, err error)
 	return status, err
 }
 
+// sentLoad counts what an answer has brought as load. Its sender may have as much again in a queue, and a lost segment waits behind that.
+type sentLoad struct {
+	pulse *pulse
+	bytes int64
+}
+
+func (s *sentLoad) Write(part []byte) (int, error) {
+	s.bytes += int64(len(part))
+	s.pulse.load.Add(int64(len(part)))
+	return len(part), nil
+}
+
+func (s *sentLoad) end() { s.pulse.load.Add(-s.bytes) }
+
 func (a *agent) read(ctx context.Context, reply *http.Response, body any) (response, error) {
 	answer := io.LimitReader(reply.Body, maxBodyBytes)
 	if reply.StatusCode == http.StatusOK {
-		answer = renewing(ctx, answer)
+		sent := &sentLoad{pulse: &a.pulse}
+		defer sent.end()
+		answer = renewing(ctx, io.TeeReader(answer, sent))
 		defer a.pulse.carry(answerLoad)()
 	}
 	text, err := io.ReadAll(answer)

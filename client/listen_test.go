@@ -298,6 +298,25 @@ func TestAnAgentThatFallsSilentInsideAnAnswerIsRuledOutInTime(t *testing.T) {
 	})
 }
 
+// A segment that a deep queue has dropped comes again only behind the rest of the answer.
+func TestAnAgentWhoseLongAnswerStallsIsNotRuledOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		far, until := newSite(t, 2), time.Now().Add(12*time.Second)
+		defer wait(time.Until(until))
+		far.before = func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path != "/v1/status" {
+				_, _ = io.WriteString(w, strings.Repeat(" ", 96<<10))
+				_ = http.NewResponseController(w).Flush()
+			}
+			time.Sleep(time.Until(until))
+			return false
+		}
+		if page, err := besideDistant(t, far, nil).Range(t.Context(), fernmoor.Prefix(0, 0), 0); !isRetry(err) {
+			t.Errorf("got %+v, %v", page, err)
+		}
+	})
+}
+
 func TestAListThatKeepsBreakingOffGetsNoMoreTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		far, began := newSite(t), time.Now()
