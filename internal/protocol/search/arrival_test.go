@@ -133,3 +133,35 @@ func TestADistrictThatDoublesBehindATieIsNotDenied(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallSiteThatReturnsBehindAPairIsNotDenied(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			world, random := sim.NewWorld(sim.Settings{Seed: seed}), rand.New(rand.NewPCG(seed, 0))
+			sides, ends := blockedDistrict{fleet: 36, size: 3}.block(t, world, random)
+			hidden, far := allBut(sides[0], ends...), allBut(sides[1], ends...)
+			world.RunFor(10 * time.Second)
+			for _, n := range hidden {
+				n.PowerCut()
+			}
+			world.RunFor(28 * time.Second)
+			for _, n := range hidden {
+				n.Start(ends[0].Address())
+			}
+			var requests []districtRequest
+			for end := world.Now() + 25*time.Second; world.Now() < end; world.RunFor(100 * time.Millisecond) {
+				if n := hidden[random.IntN(len(hidden))]; n.Status().Joined {
+					r := districtRequest{Call: sim.LookupCall(n.ID()), origin: far[random.IntN(len(far))], living: 1}
+					r.origin.Ask(0, r.Call)
+					requests = append(requests, r)
+				}
+			}
+			world.RunFor(11 * time.Second)
+			if err := denials(requests); err != nil || len(requests) == 0 {
+				t.Errorf("of %d: %v", len(requests), err)
+			}
+		})
+	}
+}
