@@ -65,3 +65,21 @@ Five of the six merges shrink to [a request within 0.1 s of the tie's start](bug
 
 Of 84 saved cases, 54 were replayed 40 times, and the larger ones less often, mostly 6 times. The four that are known to deny always did, and `narrow-bridge-among-poor-links` did in 5 of 6.
 No other denied. But `both-fleets-list-one-gateway` did in 4 of 120 on an earlier build, within 0.3 s of the tie's start, and nothing was done for that.
+
+## With the hold for relayed pairs
+
+The same seeds on 08979576, as 0.6.0 > now. None had a false denial, and only `mixed-storm` a violation, on both builds.
+
+| Storm | Gave up | Without that hold | Storm p99, s | Repair, s |
+|---|---|---|---|---|
+| `storm` | 0 | | 2.4 > 2.5 | 3.5 > 3.7 |
+| `cuts` | 1 > **12** | 0 | 3.8 > **5.4** | 3.3 > 4.9 |
+| `sites` | 15 > **44** | 9 | 5.5 > **7.0** | 8.3 > 13.6 |
+| `fades` | 12 > **36** | 19 | 5.9 > **7.4** | 12.1 > 10.9 |
+| `storm-weather` | 108 > 99 | | 9.4 > 9.1 | 0.6 |
+| `mixed-storm` | 66 > 58 | | 8.7 > 8.6 | 1.3 > 1.5 |
+
+So most of the loss is the price of veto/ferry.go. It stays, since it ends [a denial](bugs/n-loaded-district-denied-as-its-block-begins.md). `storm-weather` also has 124 marked answers, against none, which was not traced.
+
+88 saved cases were replayed 40 times each on that build, with `--answers-only`. Ten broke a promise in at least one replay. Which promise, and how often, was not kept.
+They are the four that always deny, `narrow-bridge-among-poor-links`, `all-who-lodge-die-as-the-way-fades`, `both-fleets-list-one-gateway`, `watch-stays-stale`, `heard-neighbor-given-up-on-a-full-link` and `bridge-narrows-as-a-wall-begins-2727`.

@@ -380,6 +380,7 @@ Some came from the fixes above, and were in no release.
 | [A history with no room for a copy was not trimmed](n-full-disk-stops-trimming.md) | fixed |
 | [The full links of a narrow feeder proved a block that was not there](n-full-links-prove-a-block.md) | fixed |
 | [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | fixed |
+| [A fleet that reaches only two hubs stays overloaded](n-hub-only-fleet-stays-overloaded.md) | open |
 | [Beside a tie, some of the dead were refused for as long as the block lasted](n-inquests-never-begin.md) | fixed |
 | [A gateway that returned or joined behind a tie was denied](n-joiner-behind-a-tie-is-denied.md) | fixed |
 | [A slow disk forgot every revocation](n-late-disk-forgets-revocations.md) | fixed |
@@ -387,6 +388,7 @@ Some came from the fixes above, and were in no release.
 | [A link-local address for clients on a missing interface ended the agent](n-link-local-address-for-clients.md) | fixed |
 | [A loaded district with one healthy pair had members denied as its block began](n-loaded-district-denied-as-its-block-begins.md) | fixed |
 | [A gateway that is cut off alone, and dies later, is dated from the cut](n-lone-cut-is-dated-as-a-death.md) | impossible |
+| [A long answer that overflowed a queue ruled its agent out](n-long-answer-rules-its-agent-out.md) | fixed |
 | [With a utility's own CA, one blocked pair had lookups refused for 10 to over 33 s](n-long-chain-refused-across-a-blocked-pair.md) | fixed |
 | [With a utility's own CA, a slow gateway jammed as it joined](n-long-chains-jam-a-slow-gateway.md) | fixed |
 | [A long outage list never crossed a slow link](n-long-outage-list-never-crosses.md) | fixed |
@@ -424,6 +426,7 @@ Some came from the fixes above, and were in no release.
 | [An outage in a second quick cut was in neither the history nor a gap](n-second-cut-leaves-no-gap.md) | fixed |
 | [A site of several machines kept an IP version that its router had stopped passing](n-site-keeps-a-dead-ip-version.md) | fixed |
 | [A block between a few gateways held every other feeder for 15 s](n-small-block-holds-other-feeders.md) | fixed |
+| [A small site that restarted behind a pair was denied](n-small-site-returns-behind-a-pair.md) | fixed |
 | [An unseen death's span can begin just after it](n-span-begins-after-a-late-up.md) | open |
 | [A large batch behind a deep queue got that agent's gateways denied](n-stalled-answer-passes-for-silence.md) | fixed |
 | [An agent that is short of CPU saves the fleet's size and new neighbors late](n-starved-agent-saves-late.md) | fixed |

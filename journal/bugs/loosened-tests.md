@@ -189,25 +189,21 @@ Three new tests of the key exchange were relaxed by their author after they fail
 
 ## Changes after d5701286
 
-A model that had written none of them read these. Afterwards seed 11 of the weak pair became plain, and seed 20 `Always`. So did r060, r065, r067, r069 and r092. The joiners' old workload is back, as `TestADistrictThatDoublesBehindATieIsNotDenied`. The simulator keeps a late denial, and the three mutations apply again, though they were not run. The other looser ones stand.
+A model that had written none of them read these. The heard site has since got its lost check back. The other looser ones stand.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins` | Seed 11 at 2 s was `Always`, and became plain in 279cf05e. 196c8e6e changed the core, and made it `Sometimes` together with a new seed 20. A plain case at 0.85 s is new | **Looser.** The only mark that went from `Always` to `Sometimes`. Seed 11 now demands nothing. If it passes, it should be plain. If not, a change broke it and it was marked |
-| `TestAGatewayThatJoinsBehindATieIsNotDenied` | It is plain, with three ties and both sides. But 3 gateways join, where one joined beside each hidden member of the district of 36 | **Looser workload,** with a stricter demand. No test shows that the workload which had the bug is fixed |
 | The client's isolated agent (`isolate`, `deafen`), in the mixes, health, watches, ranges and batches | It lost its neighbors, so the limits of a second still pass. The old agent has a new test, of requests only, which allows 4 s | **Looser.** The old limit cannot hold beside the fix of r027, and the changelog says so. A watch's `down` and a health report have no limit left beside the old agent |
 | `TestDownsWithNoTimeFitTheMemoryOfWatches` | After it failed on a slow machine, it got a fake clock, on which the watches begin within 0.4 s | **Looser timing.** Copies are shared only within a quarter second. The failing run, spread over half a minute, is neither mended nor marked |
 | `TestADownWaitsForItsLookup` | "Never answered" takes 30 s, where it took 4. A district has 1 s, and its old case stays as "an unlisted crowd" | **Looser** in that one case, and stricter in the rest. The old limit contradicts the new case "found slowly". The changelog says so |
-| The mutations | The table is unchanged. c6593907 rewrote the line of "Only a trusted roster shows its digest" | **Broken.** That edit no longer applies. Nor do "A gap needs tenure" and "A stranded gateway gains no stranger by a death", as at d5701286. The text of the other 258 is found |
-| The simulator's late answers on machines | They count as none | Stricter for the checker, which reports P1. **Looser** for `mustNeverGet` in `machine_test.go`: the answer is dropped, so a late false denial reads as a retry |
 | `scripts/old-manual.sh` | It waits up to two minutes for one key, and goes on either way. It masks each word of eight hex digits, not just a line's first. It adds certificates and a picture | **Slightly looser** in the wait and the mask. It plays more |
 | `TestASiteWithCertificatesThatIsHeardOneWayIsNotDenied` | It is plain, with 100 lookups, long chains and a heal | Stricter, but it lost the check that a member is found during the block |
 | `TestNoInterimKeySealsBesideAnOlderGateway` | It runs 65 s, not 40, and gains `Always` for r152 | Stricter in length. **The mark is a constant in effect:** the line before demands the old key, so the error must follow |
 | New `Always`: r005 and n-stolen-revokers-work-stays | r005's constant error is gone. The revoker's plain test, of the same day, was marked when its fix was undone | Computed. But a plain test beside each demands the same outcome, so no fix can pass both |
 | New `Always`: n-long-profiles-lost-from-the-history | A plain test of the same day had only long profiles. 8f56dab6 took back part of its fix, gave it 3 long ones in 10, and marked the case of all | Computed. **A change broke it and it was marked,** but the fix had broken the older limit on the disk. The bug is open again |
-| New `Sometimes` in seeded simulations: r060, r062, r065, r066, r067, r069, r075, and r092 with forged addresses | New tests. r062, r066 and r075 need `-large` | Computed, but **they pass whether or not the bug shows.** Those of r062 and r075 have never been run, their pages say |
+| New `Sometimes` behind `-large`: r062, r066, r075 | New tests | Computed, but **they pass whether or not the bug shows.** Those of r062 and r075 have never been run, their pages say |
 | New `Sometimes` on real agents: k61 with a full batch, n-visit-to-a-bench-enters-the-record | New tests | Computed |
-| New `Always`: r051, r064, r072, n-span-begins-after-a-late-up, n-restored-center-goes-by-its-backup, n-register-holds-98304-ids, n-lone-cut-is-dated-as-a-death | New tests | Computed. The last only illustrates its limit, since the death is no input of the ledger |
+| New `Always`: r051, r060, r064, r065, r067, r069, r072, r092 with forged addresses, n-span-begins-after-a-late-up, n-restored-center-goes-by-its-backup, n-register-holds-98304-ids, n-lone-cut-is-dated-as-a-death | New tests | Computed. The last only illustrates its limit, since the death is no input of the ledger |
 | `TestACrowdGetsTheKeyFromOneSeed` | Calls have 10 s, not 3. Each lookup must find, where it only had not to deny | Stricter |
 | `TestAHealGoesOnAsSoonAsTheKeyHasCome`, the hub of dead pointers | Each has 90 s, where they had 300 and 153 | Stricter. The heal's author says that 2 of 8 other seeds miss it |
 | A slow isolated agent, a distant twin, six revocations a second, a flood from one address, a rotation with a thief, a feeder's fade, a callers file that breaks off, a fleet that waits for its reader | Marks became plain demands, with the same workloads or more | Stricter |
@@ -222,3 +218,7 @@ A model that had written none of them read these. Afterwards seed 11 of the weak
 | The index of bugs, in `archtest` | The status "untested" no longer spares a bug its marked test | Stricter |
 | `verify` | Two phases are new. `inDoubt` names the forwarder, which excuses nothing | Stricter |
 | The forwarder's broker and subscriber, the node's keys, the pacer's sender, `OnWord`, `Install`, `Equip`, `answering`, the issuer, the upload's batch | Own addresses and keys, one pipe, and changed arguments | Equal |
+| `TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins` | Seed 11 was `Always`, and is plain at 0.85 s and 2 s. A new seed 20 is `Always` | Stricter. Both were `Sometimes` until e518ae5f. No mark has now gone from `Always` to `Sometimes` |
+| `TestAGatewayThatJoinsBehindATieIsNotDenied` | It is plain, with three ties and both sides, but only 3 joiners. The old workload is back, plain, as `TestADistrictThatDoublesBehindATieIsNotDenied` | Stricter |
+| The mutations | Three edits no longer applied, and were mended | Equal. The text of each of the 261 is found once. This review did not run them |
+| The simulator's late answers on machines | A late `found` or `retry` counts as none. A late denial or complete range is kept, so that a false one shows | Stricter. Those that are kept still have the old slack of 1.5 s |

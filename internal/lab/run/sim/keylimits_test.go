@@ -42,6 +42,7 @@ func TestASiteWithCertificatesThatIsHeardOneWayIsNotDenied(t *testing.T) {
 			if answer := nodes[1].Lookup(nodes[9].ID() + 1); answer.Outcome != search.NotFound || answer.Partitioned {
 				t.Errorf("an id of no site gets %+v", answer)
 			}
+			f.mustFind(nodes[1], nodes[9])
 			unblock()
 			f.mustSettle(f.Nodes())
 		})
