@@ -426,7 +426,7 @@ Some came from the fixes above, and were in no release.
 | [An outage in a second quick cut was in neither the history nor a gap](n-second-cut-leaves-no-gap.md) | fixed |
 | [A site of several machines kept an IP version that its router had stopped passing](n-site-keeps-a-dead-ip-version.md) | fixed |
 | [A block between a few gateways held every other feeder for 15 s](n-small-block-holds-other-feeders.md) | fixed |
-| [A small site that restarted behind a pair was denied](n-small-site-returns-behind-a-pair.md) | fixed |
+| [A small site that restarts behind a pair is denied](n-small-site-returns-behind-a-pair.md) | open |
 | [An unseen death's span can begin just after it](n-span-begins-after-a-late-up.md) | open |
 | [A large batch behind a deep queue got that agent's gateways denied](n-stalled-answer-passes-for-silence.md) | fixed |
 | [An agent that is short of CPU saves the fleet's size and new neighbors late](n-starved-agent-saves-late.md) | fixed |

@@ -185,6 +185,7 @@ func TestBackReturnsToThePlaceInALongList(t *testing.T) {
 	p, a := openPage(t)
 	fleet := stormyFleet(a)
 	p.click("#to-picture")
+	p.sees("", "result", "12,000 gateways dark") // Until then, the button may move from under a click.
 	p.click("[data-expand]")
 	p.sees("", "result", "Show the latest only")
 	p.leaveAndReturn(".feeders li:nth-child(150) a", "Lost power at", func() { fleet.tell(watch.Down, fleet.Members[50000:51000]...) })
