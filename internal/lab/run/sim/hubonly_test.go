@@ -28,7 +28,9 @@ func TestAFleetThatReachesOnlyTwoHubsLeavesThemRoomForRequests(t *testing.T) {
 	}
 	f.RunFor(time.Minute)
 	const seconds, eighthOfBudget = 20, 40
-	sent := func() uint64 { return hubs[0].Status().Counters.SentDatagrams + hubs[1].Status().Counters.SentDatagrams }
+	sent := func() uint64 {
+		return hubs[0].Status().Counters.SentDatagrams + hubs[1].Status().Counters.SentDatagrams
+	}
 	before := sent()
 	f.RunFor(seconds * time.Second)
 	var shown error
