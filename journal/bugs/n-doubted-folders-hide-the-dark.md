@@ -24,7 +24,7 @@ A model testing that fix on real agents.
 2. It saves all but the fleet's size, with the roster in `interim-roster`.
 3. They are also taken back by the keys that the referees name.
 4. A fleet of under half the folder's size is not taken for its own, unless the seeds are the same.
-5. Those gateways are dropped before the files are set aside.
+5. That goes to [interim files](n-visit-to-a-bench-enters-the-record.md).
 
 ## Cost
 The last flag of a Standing. A center with an empty disk beside a spare has no complete list during that one's hearing.
@@ -34,9 +34,9 @@ Ranges do not name the earlier dead during the doubt. A center that runs 0.6.0, 
 A model testing the first form of this fix showed four faults on real agents, which are mended.
 
 - Saving a larger size during the doubt. A center that had visited a larger fleet was marked at home.
-- Heeding any neighbor for all of a first run. One spare held a settled center's list. Only a script shows this one.
+- Heeding any neighbor for all of a first run. One spare held a settled center's list.
 - Rule 4 whatever the seeds. A fleet that had shrunk by half stayed in doubt.
 - Leaving `--retired` out. It said `0 retired.` at an empty center.
 
 ## Test
-`TestAFleetInDoubtHidesNoDarkGatewayAndForgetsNoNewcomer`, `TestACenterThatWasOnABenchThroughARotationTakesItsRecordBack` and `TestAFolderIsSetAsideOnlyOnTheWordOfAWholeFleetThatNeverHadItsKey` in runtime/node, with `TestAFleetThatHasShrunkKeepsItsFoldersAtANewKey` and `TestAFolderInDoubtKeepsItsFleetsSize`.
+`TestAFleetInDoubtHidesNoDarkGatewayAndForgetsNoNewcomer`, `TestACenterThatWasOnABenchThroughARotationTakesItsRecordBack` and `TestAFolderIsSetAsideOnlyOnTheWordOfAWholeFleetThatNeverHadItsKey` in runtime/node, with `TestOneSpareInDoubtDoesNotHoldTheListOfACenterInItsFirstRun`, `TestAFleetThatHasShrunkKeepsItsFoldersAtANewKey` and `TestAFolderInDoubtKeepsItsFleetsSize`.

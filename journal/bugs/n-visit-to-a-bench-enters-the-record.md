@@ -1,6 +1,6 @@
-# A center that visits a bench takes what it sees there for its own fleet's
+# A center that visited a bench took what it saw there for its own fleet's
 
-Status: open.
+Status: fixed.
 
 ## Found by
 A model testing [the fixes for folders in doubt](n-doubted-folders-hide-the-dark.md).
@@ -9,16 +9,18 @@ A model testing [the fixes for folders in doubt](n-doubted-folders-hide-the-dark
 A center of a fleet of 9 ran for 15 s on a bench of 3 with another key. Back home it listed the three as dark, in 2 runs of 2. A retired id that ran on a bench of any size also lost its retirement in the whole fleet, in 3 of 3.
 
 ## Cause
-Its watch writes to the folder's record while that is in doubt. On a bench of under half the fleet's size no verdict comes for a day.
+Its watch wrote to the folder's record while that was in doubt. On a bench of under half the fleet's size no verdict comes for a day.
 
 ## Fix
-None. There was no time. A record of its own for the time of the doubt would be the next thing to try.
+During the doubt, what the gateway sees goes to `interim-outage`, and to a copy of the history. `interim-lineage` names their fleet. They join the record if the folder turns out to be that fleet's.
+They are removed if it does not, or at a start under other keys. Only an operator's decisions go to the folder's own retirements. This replaces the dropping of strangers at a verdict.
 
 ## Cost
-None.
+The history is copied once, which takes up to 100 MB for the time of the doubt. With no room for that, its events wait in memory.
+If a whole fleet gets a new key, and goes back to the old one before the verdict, the history has a gap for that time. A cursor from then is refused.
 
 ## Tried in vain
 Nothing.
 
 ## Test
-`TestAVisitToASmallBenchLeavesNothingInTheRecord` in runtime/node is marked.
+`TestAVisitToABenchLeavesNothingInTheRecord` in runtime/node, and `TestWhatIsSeenInDoubtCountsOnlyInThatFleet` in runtime/store.

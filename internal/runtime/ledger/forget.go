@@ -4,15 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
-
-// DropStrangers drops the gateways that this process has seen run, unless they are of the record's own fleet.
-func (l *Ledger) DropStrangers(own func(skipplus.ID) bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.drop(func(m *member) bool { return m.sighted && !own(m.ID) })
-}
 
 func (l *Ledger) drop(goes func(*member) bool) {
 	l.members = slices.DeleteFunc(l.members, goes)

@@ -262,11 +262,12 @@ func (d *disk) save(network string, k keepsake) error {
 		if fleet := d.fleetMemory(); try(fleetFile, k.replaces(d.savedFleet, fleet), func() error { return folder.SaveFleet(fleet) }) {
 			d.savedFleet, saved = fleet, true
 		}
-		if try(rosterFile, k.outdates(d.savedRoster) || k.interim != d.savedInterim, func() error { return k.saveRoster(folder, network) }) {
+		otherFiles := k.interim != d.savedInterim
+		if try(rosterFile, k.outdates(d.savedRoster) || otherFiles, func() error { return k.saveRoster(folder, network) }) {
 			d.savedRoster, d.savedInterim, saved = k.roster, k.interim, true
 		}
 		sameLineage := k.lineage.Seeds == d.savedLineage.Seeds && slices.Equal(k.lineage.Tags, d.savedLineage.Tags)
-		if !k.interim && try(lineageFile, !sameLineage, func() error { return folder.SaveLineage(k.lineage) }) {
+		if try(lineageFile, !sameLineage || otherFiles, func() error { return k.saveLineage(folder) }) {
 			d.savedLineage = k.lineage
 		}
 		if try(linkFile, k.rate != d.savedRate, func() error { return folder.SaveRate(k.rate) }) {
@@ -290,6 +291,13 @@ func (k keepsake) saveRoster(folder *store.Folder, network string) error {
 		return folder.SaveInterimRoster(network, k.lineage, k.roster)
 	}
 	return folder.SaveRoster(network, k.roster)
+}
+
+func (k keepsake) saveLineage(folder *store.Folder) error {
+	if k.interim {
+		return folder.SaveInterimLineage(k.lineage)
+	}
+	return folder.SaveLineage(k.lineage)
 }
 
 // note takes in how the write of a file went, and returns its error.

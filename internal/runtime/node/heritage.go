@@ -99,6 +99,22 @@ func (n *Node) recallLineage(l *legacy) {
 	}
 }
 
+// recallInterim follows recall.
+func (n *Node) recallInterim() {
+	_, lineage, d := n.heritage.read()
+	if err := n.disk.record.LoadInterim(lineage, d != nil, n.setClock()); err != nil {
+		n.log.Warn("cannot use the data folder's interim files", "error", err)
+	}
+}
+
+// acceptInterim has the disk's turn.
+func (n *Node) acceptInterim() error {
+	if n.heritage.doubted() != nil {
+		return nil
+	}
+	return n.disk.record.Accept()
+}
+
 // holdBack merges entries into the retirements of a folder in doubt, and returns those. It reports false of any other folder.
 func (h *heritage) holdBack(entries ...register.Entry) (table register.Table, held bool) {
 	h.mu.Lock()
@@ -143,11 +159,6 @@ func (n *Node) acceptFolder() {
 func (n *Node) rejectFolder(fleetTags []uint32) error {
 	d, m, h := n.disk, &n.memory, &n.heritage
 	return d.write(func(folder *store.Folder) (err error) {
-		m.scribe.flush()
-		if !m.ledger.Empty() {
-			m.ledger.DropStrangers(h.doubted().roster.Known.Has)
-			_ = d.record.Save(n.setClock(), true) // At worst they are dark once the files are taken back.
-		}
 		if err = folder.PutAside(h.doubted().lineage); err != nil {
 			return err
 		}

@@ -1,14 +1,12 @@
 package node_test
 
 import (
-	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
@@ -219,28 +217,61 @@ func TestACenterThatWasOnABenchThroughARotationTakesItsRecordBack(t *testing.T) 
 	}
 }
 
-// The center counts itself cut off there, so its folder stays in doubt.
-func TestAVisitToASmallBenchLeavesNothingInTheRecord(t *testing.T) {
+// The center counts itself cut off on the small bench, so its folder stays in doubt. On the large one it is set aside.
+func TestAVisitToABenchLeavesNothingInTheRecord(t *testing.T) {
 	t.Parallel()
-	fleet, bench := startKeyedFleet(t, keyOf(t, 1), 1, 11), startKeyedFleet(t, keyOf(t, 2), 0x10, 4)
-	fleet.settle()
-	bench.settle()
-	nodetest.Eventually(t, "the fleet's size is saved", func() bool {
-		found, _ := filepath.Glob(filepath.Join(fleet.configs[0].DataDir, "fleet"))
+	for name, benchSize := range map[string]int{"small": 3, "large": 9} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// The ids of the fleet's dark and retired gateways run on the bench.
+			fleet, bench := startKeyedFleet(t, keyOf(t, 1), 1, 11), startKeyedFleet(t, keyOf(t, 2), 10, benchSize)
+			dark, retired := fleet.loseTwo()
+			bench.settle()
+			fleet.awaitFile(0, "fleet")
+			fleet.stop(0)
+			visitor := (*fernmoor.Gateway)(fleet.start(0, keyOf(t, 2), nodetest.Seeds(bench.nodes[0])...))
+			nodetest.Eventually(t, "its history has the bench", func() bool { return len(runsIn(t, visitor)[12]) > 0 })
+			if name == "large" {
+				fleet.awaitFile(0, "former-*.lineage")
+			}
+			fleet.stop(0)
+			center := (*fernmoor.Gateway)(fleet.start(0, keyOf(t, 1), nodetest.Seeds(fleet.nodes[1])...))
+			mustShow(t, fleet.nodes[:2], dark, retired)
+			if runs := runsIn(t, center); len(runs[dark[0]]) != 1 || len(runs[retired[0]]) != 1 || len(runs[12]) > 0 {
+				t.Errorf("its history has the runs %v", runs)
+			}
+		})
+	}
+}
+
+func (f *keyedFleet) awaitFile(i int, pattern string) {
+	f.t.Helper()
+	nodetest.Eventually(f.t, "the folder has "+pattern, func() bool {
+		found, _ := filepath.Glob(filepath.Join(f.configs[i].DataDir, pattern))
 		return len(found) > 0
 	})
-	fleet.stop(0)
-	visitor := (*fernmoor.Gateway)(fleet.start(0, keyOf(t, 2), nodetest.Seeds(bench.nodes[0])...))
-	nodetest.Eventually(t, "it has seen the bench", func() bool {
-		picture, _ := visitor.Picture(fernmoor.PictureRequest{Range: skipplus.WholeLine})
-		return picture.Up == 5
-	})
-	fleet.stop(0)
-	center := (*fernmoor.Gateway)(fleet.start(0, keyOf(t, 1), nodetest.Seeds(fleet.nodes[1])...))
-	nodetest.Eventually(t, "its list is complete", func() bool { return center.Outage().Complete })
-	var shown error
-	if dark := idsOf(center.Outage().Dark); slices.Contains(dark, 0x10) {
-		shown = fmt.Errorf("it lists %v as dark", dark)
+}
+
+// runsIn returns the boot numbers that a history has of each gateway, as far as it can be read.
+func runsIn(t *testing.T, g *fernmoor.Gateway) map[fernmoor.ID][]uint32 {
+	runs := map[fernmoor.ID][]uint32{}
+	for e := range g.History(t.Context(), fernmoor.HistoryRequest{}) {
+		if id := e.Gateway.ID; e.Gateway.Boot != 0 && !slices.Contains(runs[id], e.Gateway.Boot) {
+			runs[id] = append(runs[id], e.Gateway.Boot)
+		}
 	}
-	knownbug.Sometimes(t, "n-visit-to-a-bench-enters-the-record", shown)
+	return runs
+}
+
+// The spare expects a larger fleet, and so stays in doubt.
+func TestOneSpareInDoubtDoesNotHoldTheListOfACenterInItsFirstRun(t *testing.T) {
+	t.Parallel()
+	fleet, bench := startKeyedFleet(t, keyOf(t, 1), 1, 4), startKeyedFleet(t, keyOf(t, 2), 5, 2)
+	fleet.settle()
+	bench.settle()
+	bench.stop(0, 1)
+	bench.configs[0].ExpectGateways = 100
+	spare := bench.start(0, keyOf(t, 1), nodetest.Seeds(fleet.nodes[0])...)
+	nodetest.AwaitStable(t, append(fleet.nodes, spare))
+	mustShow(t, slices.DeleteFunc(fleet.nodes, func(n *node.Node) bool { return len(n.Status().Neighbors) < 3 }), nil, nil)
 }

@@ -107,7 +107,8 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 	n.recallLineage(&l)
 	progress <- l
 
-	if l.retirements = n.recall(); n.heritage.doubted() != nil {
+	l.retirements = n.recall()
+	if n.recallInterim(); n.heritage.doubted() != nil {
 		n.heritage.holdBack(slices.Collect(l.retirements.All())...)
 		l.retirements = register.Table{}
 	}

@@ -212,6 +212,7 @@ func (n *Node) saveOutage(last bool, change func()) error {
 	}
 	return d.write(func(*store.Folder) error {
 		m.scribe.flush()
+		acceptErr := n.acceptInterim()
 		replaced, err := d.record.Refresh(n.setClock())
 		if n.logUnread(err); replaced {
 			n.log.Warn("the outage file has been changed from outside: keeping both what it has and what this run knows")
@@ -231,7 +232,7 @@ func (n *Node) saveOutage(last bool, change func()) error {
 			n.turn(n.planTending)
 		}
 		failing := d.failing.Load()&outageFile != 0
-		if failure := d.note(outageFile, errors.Join(err, n.saveHistory(last))); failure != nil && !failing {
+		if failure := d.note(outageFile, errors.Join(err, acceptErr, n.saveHistory(last))); failure != nil && !failing {
 			n.log.Warn("cannot save the outage picture", "error", failure)
 		}
 		return err

@@ -54,7 +54,11 @@ type Event struct {
 type History struct {
 	folder *Folder
 	ledger *ledger.Ledger
-	path   string
+	// path is ownPath, or that of an interim copy.
+	path, ownPath string
+	// interim: only such a copy may be written. copyErr is why there is none yet.
+	interim bool
+	copyErr error
 	// kept is KeptEntries, but for tests.
 	kept uint64
 
@@ -76,7 +80,8 @@ type History struct {
 
 // History has read nothing yet.
 func (f *Folder) History(network string, l *ledger.Ledger) *History {
-	return &History{folder: f, ledger: l, path: filepath.Join(f.dir, fmt.Sprintf("%s%08x", historyName, ledger.NetworkTag(network))), kept: KeptEntries}
+	path := filepath.Join(f.dir, fmt.Sprintf("%s%08x", historyName, ledger.NetworkTag(network)))
+	return &History{folder: f, ledger: l, path: path, ownPath: path, kept: KeptEntries}
 }
 
 // Last returns the cursor of the newest entry that is stored.
@@ -119,6 +124,9 @@ func (h *History) scan(found fs.FileInfo) error {
 // Save stores the ledger's new entries, and syncs them. Last says that the agent stops watching.
 func (h *History) Save(now time.Time, last bool) error {
 	if err := h.open(now); err != nil {
+		return err
+	}
+	if err := h.divert(now); err != nil {
 		return err
 	}
 	err := h.storeNews(now, last)

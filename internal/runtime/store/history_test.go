@@ -57,9 +57,13 @@ type chronicler struct {
 func startChronicler(t testing.TB, dir string, now time.Time) *chronicler {
 	r := startRun(t, dir, "net")
 	r.now = now
+	return r.chronicle()
+}
+
+func (r *run) chronicle() *chronicler {
 	r.Chronicle(everyID)
 	c := &chronicler{r, r.outage.History, r.Open(everyID)}
-	c.watch.Note(watch.Event{Kind: watch.Synced}, now)
+	c.watch.Note(watch.Event{Kind: watch.Synced}, r.now)
 	return c
 }
 

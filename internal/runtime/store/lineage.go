@@ -17,7 +17,7 @@ const (
 	lineageName   = "lineage"
 	lineageHeader = "fernmoor lineage 1"
 	// interimName is that of the roster of the present fleet, while it is in doubt whether the other files are of that too.
-	interimName  = "interim-roster"
+	interimName  = interimPrefix + rosterName
 	formerPrefix = "former-"
 	// maxTags keeps a lineage within an answer to an inquiry. It is over three years of monthly rotations.
 	maxTags = 40
@@ -62,12 +62,14 @@ func (f *Folder) readLineage(name string) Lineage {
 }
 
 // SaveLineage replaces it, atomically and durably.
-func (f *Folder) SaveLineage(l Lineage) error {
+func (f *Folder) SaveLineage(l Lineage) error { return f.writeLineage(lineageName, l) }
+
+func (f *Folder) writeLineage(name string, l Lineage) error {
 	line := fmt.Appendf(nil, "%s %08x", lineageHeader, l.Seeds)
 	for _, tag := range l.Tags {
 		line = fmt.Appendf(line, " %08x", tag)
 	}
-	return f.replace(lineageName, seal(string(line)+"\n"))
+	return f.replace(name, seal(string(line)+"\n"))
 }
 
 // interimFleet stands in for the network's name in an interim roster, which a bench may share.
@@ -88,8 +90,11 @@ func (f *Folder) SaveInterimRoster(network string, present Lineage, roster gatew
 	return f.replace(interimName, formatRoster(interimFleet(network, present.Tags[len(present.Tags)-1]), roster))
 }
 
-// PutAside renames the files that are of a lineage, which must have tags. Nothing is deleted.
+// PutAside renames the files that are of a lineage, which must have tags. It drops what was seen in the interim.
 func (f *Folder) PutAside(l Lineage) error {
+	if err := f.dropInterim(); err != nil {
+		return err
+	}
 	return f.renameFleets("", fmt.Sprintf("%s%08x.", formerPrefix, l.Tags[len(l.Tags)-1]))
 }
 

@@ -38,6 +38,8 @@ type Outage struct {
 	ledger      *ledger.Ledger
 	network     uint32
 	networkName string
+	// prefix begins the names of its files.
+	prefix string
 	// cleared have been taken from the ledger, and are yet to be saved.
 	cleared []skipplus.ID
 	// known is the file as it was last read or written, or nil if there was none.
@@ -60,7 +62,7 @@ func (f *Folder) Outage(network string, l *ledger.Ledger) *Outage {
 	return o
 }
 
-func (o *Outage) path(name string) string { return filepath.Join(o.folder.dir, name) }
+func (o *Outage) path(name string) string { return filepath.Join(o.folder.dir, o.prefix+name) }
 
 // Load reads what earlier runs have left. An error says what is missing from the ledger.
 func (o *Outage) Load(now time.Time) error {

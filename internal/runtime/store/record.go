@@ -31,6 +31,8 @@ type Record struct {
 	decided    bool
 	// found: the register's files have brought something that the fleet has yet to be shown.
 	found bool
+	// interim is nil unless the folder is in doubt.
+	interim *interim
 }
 
 // Record ties a new ledger to the folder, and to the fleet.
@@ -54,6 +56,9 @@ func (r *Record) Refresh(now time.Time) (replaced bool, err error) {
 		_ = r.retirements.Save(held) // The save tries again.
 	}
 	replaced, err = r.outage.Refresh(now)
+	if r.interim != nil {
+		_, _ = r.interim.outage.takeIn(now, false) // The ledger tells of any loss.
+	}
 	r.share(now)
 	return replaced, errors.Join(registerErr, err)
 }
@@ -68,7 +73,9 @@ func (r *Record) readRetirements() error {
 
 func (r *Record) share(now time.Time) register.Table {
 	table, news := r.fleet(nil), r.ledger.Decisions()
-	r.decided = r.decided || len(news) > 0
+	if r.decided = r.decided || len(news) > 0; r.interim != nil {
+		r.interim.noteOrders(news)
+	}
 	if stored := r.retirements.Table(); stored.Summary() != table.Summary() {
 		_, lacking := table.With(stored.Since(table))
 		if r.found {
@@ -90,7 +97,11 @@ func (r *Record) share(now time.Time) register.Table {
 // What others have decided may be left for a later call, unless this is the last: see [Record.Pending].
 func (r *Record) Save(now time.Time, last bool) (err error) {
 	// The register comes first, as no backup can be copied over it.
-	if table := r.share(now); r.retirements.Has(table) {
+	table := r.share(now)
+	if r.interim != nil {
+		return errors.Join(r.retirements.Save(r.interim.orders), r.interim.outage.Save(now, last))
+	}
+	if r.retirements.Has(table) {
 		r.decided, err = false, r.retirements.Save(table) // which only tidies up
 	} else if last || r.decided || !now.Before(r.restsUntil) {
 		err = r.retirements.Save(table)
@@ -100,4 +111,4 @@ func (r *Record) Save(now time.Time, last bool) (err error) {
 }
 
 // Pending reports whether Save has left something for later.
-func (r *Record) Pending() bool { return !r.retirements.Has(r.fleet(nil)) }
+func (r *Record) Pending() bool { return r.interim == nil && !r.retirements.Has(r.fleet(nil)) }

@@ -101,8 +101,8 @@ func (f *Folder) removeUnfinishedSaves() {
 	for _, entry := range entries {
 		stem := strings.TrimRight(entry.Name(), "0123456789")
 		begins := func(prefix string) bool { return strings.HasPrefix(stem, prefix) }
-		if slices.ContainsFunc([]string{permit.FilePrefix, "." + outageName + ".", "." + historyName, "." + RetirementsName + "-", "." + clearedName + "-"}, begins) ||
-			slices.Contains([]string{"." + peersName, "." + fleetName, "." + tieName, "." + linkName, "." + lineageName, "." + interimName, "." + outageName, "." + rosterName, "." + sightingsName}, stem) {
+		if slices.ContainsFunc([]string{permit.FilePrefix, "." + outageName + ".", "." + historyName, "." + interimPrefix, "." + RetirementsName + "-", "." + clearedName + "-"}, begins) ||
+			slices.Contains([]string{"." + peersName, "." + fleetName, "." + tieName, "." + linkName, "." + lineageName, "." + outageName, "." + rosterName, "." + sightingsName}, stem) {
 			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
 		}
 	}

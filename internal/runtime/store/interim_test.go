@@ -1,0 +1,71 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+)
+
+func TestWhatIsSeenInDoubtCountsOnlyInThatFleet(t *testing.T) {
+	const home, away = 1, 2
+	const before, meanwhile = "unrecorded, unwatched, up 1, up 2, down 1, down 2, retired 1", ", unrecorded, unwatched, up 1, up 9, retired 2"
+	var dir string
+	var now time.Time
+	start := func(doubted bool, tags ...uint32) *chronicler {
+		now = now.Add(time.Hour)
+		r := startRun(t, dir, "net")
+		r.now = now
+		must(t, r.outage.LoadInterim(Lineage{Tags: tags}, doubted, now))
+		return r.chronicle()
+	}
+	retire := func(c *chronicler, id skipplus.ID) {
+		_, err := c.Retire(skipplus.Only(id), c.now)
+		must(t, err)
+		c.store().crash()
+	}
+	for name, then := range map[string]func(){
+		"it goes home": func() {
+			c := start(false, home)
+			c.expect(false, 1, 2)
+			c.mustTell(Cursor{}, before)
+		},
+		"it goes home after a rotation": func() {
+			c := start(true, 3)
+			must(t, c.outage.Accept())
+			c.mustTell(Cursor{}, before)
+			c.store().expect(false, 1, 2)
+		},
+		"it restarts, and is found to be at home": func() {
+			c := start(true, away)
+			must(t, c.outage.Accept())
+			c.save().crash()
+			c = start(false, home, away)
+			c.expect(false, 2)
+			c.mustTell(Cursor{}, before+meanwhile)
+		},
+		"it has crashed at that verdict": func() {
+			c := start(false, home, away)
+			must(t, c.outage.Accept())
+			c.save().expect(false, 2)
+			c.mustTell(Cursor{}, before+meanwhile)
+		},
+		"an earlier release has gone on with the history": func() {
+			startChronicler(t, dir, now.Add(time.Minute)).tell(watch.Up, 5).store().crash()
+			c := start(true, away)
+			must(t, c.outage.Accept())
+			c.save()
+			c.mustTell(Cursor{}, before+", unrecorded, unwatched, up 5, (retired 2)")
+		},
+	} {
+		t.Log(name)
+		dir, now = t.TempDir(), noon
+		retire(start(false, home).tell(watch.Up, 1, 2).tell(watch.Down, 1, 2), 1)
+		retire(start(true, away).tell(watch.Up, 1, 9), 2)
+		then()
+		if left := (&Folder{dir: dir}).interimRecord(); len(left) > 0 {
+			t.Errorf("%v are left", left)
+		}
+	}
+}
