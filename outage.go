@@ -97,7 +97,7 @@ func (g *Gateway) Retired(ranges ...Range) []Dark {
 
 // RetiredPage is like [Gateway.Retired], with up to limit gateways from an id on.
 func (g *Gateway) RetiredPage(start ID, limit int, ranges ...Range) (page Retirements) {
-	page.Unfetched = g.node().RetirementsUnknown()
+	page.Unfetched = !g.node().AwaitRetirements()
 	g.node().ReadLedger(func(known *ledger.Ledger, now time.Time) {
 		page.Retired, page.Next = pageOfDeaths(known.Deaths(ledger.Retired, start, ranges), limit, known.TimeOfDay(now))
 	})

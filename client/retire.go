@@ -152,31 +152,43 @@ func (a *agent) tryChange(ctx context.Context, change call) (count int, folder s
 
 // Retired is like [fernmoor.example/fernmoor.Gateway.Retired]. It has each gateway that any agent has retired.
 // It is a retry while an agent that is neither gone nor isolated gives no list.
+// If no agent has fetched the fleet's retirements yet, it returns those of their data folders with the retry.
 func (c *Client) Retired(ctx context.Context, ranges ...directory.Range) ([]directory.Dark, error) {
-	return ask(ctx, c, question[[]directory.Dark]{
+	list, err := ask(ctx, c, question[directory.Retirements]{
 		thorough: true, long: true,
-		try: func(ctx context.Context, a *agent) reply[[]directory.Dark] {
-			retired, err := a.retired(ctx, ranges)
-			return ownReply(retired, err, true)
+		try: func(ctx context.Context, a *agent) reply[directory.Retirements] {
+			list, err := a.retirements(ctx, ranges)
+			return ownReply(list, err, !list.Unfetched)
 		},
-		merge: func(replies []reply[[]directory.Dark]) []directory.Dark {
-			all := []directory.Dark{}
+		merge: func(replies []reply[directory.Retirements]) directory.Retirements {
+			all, unfetched := []directory.Dark{}, replies[0].value.Unfetched
 			for _, r := range replies {
-				all = append(all, r.value...)
+				if r.value.Unfetched == unfetched {
+					all = append(all, r.value.Retired...)
+				}
 			}
-			return distinct(all, idOfDark)
+			return directory.Retirements{Retired: distinct(all, idOfDark), Unfetched: unfetched}
 		},
 	})
+	if err == nil && list.Unfetched {
+		err = &directory.RetryError{Reason: "the list may be out of date: the agent has yet to fetch the fleet's retirements", After: maxBackoff}
+	}
+	return list.Retired, err
 }
 
-func (a *agent) retired(ctx context.Context, ranges []directory.Range) (retired []directory.Dark, err error) {
+func (a *agent) retired(ctx context.Context, ranges []directory.Range) ([]directory.Dark, error) {
+	list, err := a.retirements(ctx, ranges)
+	return list.Retired, err
+}
+
+func (a *agent) retirements(ctx context.Context, ranges []directory.Range) (list directory.Retirements, err error) {
 	query := rangesQuery(ranges...)
 	for next := directory.ID(0); ; {
 		var page directory.Retirements
 		query.Set("page", next.String())
 		err := a.getOwn(ctx, "v1/picture/retired", query, &page, func() bool { return page.Retired != nil && (page.Next == nil || *page.Next > next) })
-		if retired = append(retired, page.Retired...); err != nil || page.Next == nil {
-			return retired, err
+		if list.Retired, list.Unfetched = append(list.Retired, page.Retired...), list.Unfetched || page.Unfetched; err != nil || page.Next == nil {
+			return list, err
 		}
 		next = *page.Next
 	}

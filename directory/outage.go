@@ -55,8 +55,8 @@ type Dark struct {
 type Retirements struct {
 	// Retired is in id order.
 	Retired []Dark `json:"retired"`
-	// Unfetched says that the gateway has yet to fetch the fleet's retirements. Over HTTP that is a retry.
-	Unfetched bool `json:"-"`
+	// Unfetched says that the gateway has yet to fetch the fleet's retirements. It lists those of its data folder, which may be a backup.
+	Unfetched bool `json:"unfetched,omitempty"`
 	// Next is where the following page starts, if this is one and not the last.
 	Next *ID `json:"next,omitempty"`
 }

@@ -1,6 +1,6 @@
 # A restored center listed its backup's retirements, and undid none with exit 0
 
-Status: open. It is fixed for `--unretire`, and for an agent that reaches its fleet within 5 s.
+Status: fixed.
 
 ## Found by
 A model testing the operator's tools.
@@ -13,13 +13,14 @@ Until it had fetched, `outage --retired` gave the backup's list. `--unretire` of
 
 ## Fix
 Both wait for the fetch in the first 5 s of a run. An undoing that finds nothing before the fetch is a retry.
+Until the fetch, a list has the field `unfetched`, and an empty one is a retry. The command prints it, and exits 3. Beside the list of an agent that has fetched, it is left out.
 
 ## Cost
-An agent that reaches nobody for longer lists the retirements that it last knew, as one that is cut off does. Its outage list is not complete. No file tells a restore from a restart, and a center that restarts in a storm must still show what it has confirmed.
+No file tells a restore from a restart. So a center that restarts with no link also exits 3, though it shows what it has confirmed. A client of release 0.6.0 does not read the field.
 
 ## Tried in vain
 Refusing the list until the fetch, whatever the folder has. The commands' tests pass with that. It was not kept, since a center that restarts with no link could then not show its retirements at all.
-Not built, for want of time: a field in the reply, so that the command gives the list and exits 3.
 
 ## Test
-`TestARestoredCenterTakesNoBackupForTheFleetsRetirements` in runtime/node. Its check of the list with no link is marked.
+`TestARestoredCenterTakesNoBackupForTheFleetsRetirements` in runtime/node.
+`TestAListFromABackupIsARetryAndYieldsToAnother` in client.

@@ -70,17 +70,8 @@ func (n *Node) retirementsLag() bool {
 	return n.now-n.memory.levelAt > briefFetch
 }
 
-// RetirementsUnknown reports whether this run has yet to hear the fleet's retirements, and its data folder has brought no record.
-// Just after the start it waits for them, since that record may be a backup.
-func (n *Node) RetirementsUnknown() bool {
-	heard := n.awaitRetirements()
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return !heard && !n.memory.hadRecord
-}
-
-// awaitRetirements reports whether this run has heard the fleet's retirements.
-func (n *Node) awaitRetirements() bool {
+// AwaitRetirements reports whether this run has heard the fleet's retirements. Just after the start it waits for them.
+func (n *Node) AwaitRetirements() bool {
 	for {
 		n.mu.Lock()
 		fleetOfOne := len(n.coreConfig.Seeds) == 0 && !n.remembers && n.seen.stable == 0

@@ -79,12 +79,12 @@ func (d *doubt) judge(e evidence) verdict {
 	return undecided
 }
 
-// hear settles the doubt about the folder, if there is one, unless the node stops first.
-func (n *Node) hear() {
+// hear settles a doubt about the folder, unless the node stops or another replaces it first.
+func (n *Node) hear(d *doubt) {
 	began, last, rounds := Clock(), undecided, 0
 	for n.turn(func() {}) {
-		present, _, d := n.heritage.read()
-		if d == nil {
+		present, _, open := n.heritage.read()
+		if open != d {
 			return
 		}
 		found, pause := undecided, hearingPause
@@ -101,9 +101,9 @@ func (n *Node) hear() {
 		switch rounds++; {
 		case d.lineage.Has(present.Tags), found == ownFolder && rounds >= verdictRounds:
 			n.log.Info("the data folder is this fleet's, though the key or authority has changed")
-			n.acceptFolder()
+			n.acceptFolder(d)
 		case found == foreignFolder && rounds >= verdictRounds:
-			if err := n.rejectFolder(e.fleetTags()); err != nil {
+			if err := n.rejectFolder(d, e.fleetTags()); err != nil {
 				n.log.Warn("cannot set another fleet's files aside", "error", err)
 				pause = failedSavePause
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -31,6 +32,8 @@ type doubt struct {
 	size int
 	// stayed: it had counted a fleet, with the seeds that the gateway still has.
 	stayed bool
+	// strayed: the record has what was seen in a fleet that the gateway has left again.
+	strayed bool
 	// retirements are under the heritage's mutex.
 	retirements register.Table
 }
@@ -39,21 +42,82 @@ func sumOfSeeds(seeds []string) uint32 {
 	return crc32.ChecksumIEEE([]byte(strings.Join(slices.Sorted(slices.Values(seeds)), " ")))
 }
 
-// noteKeys follows the start, and any change of the keys.
-func (n *Node) noteKeys() {
-	var tags []uint32
+func (n *Node) tags() (tags []uint32) {
 	for _, key := range n.keys {
 		tags = append(tags, wire.KeyFingerprint(key))
 	}
 	if n.credentials != nil {
 		tags = append(tags, n.credentials.Trust.Tags()...)
 	}
+	return tags
+}
+
+// noteKeys follows a change of the keys. One that keeps none of the old is no rotation: it puts the folder in doubt, as a start would.
+func (n *Node) noteKeys() {
 	h := &n.heritage
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.present.Tags = tags; len(h.lineage.Tags) > 0 {
-		h.lineage = h.lineage.Then(h.present)
+	present, lineage, before := h.read()
+	present.Tags = n.tags()
+	roster, d := n.core.Roster(), before
+	inFleet := roster.Known.Len() > 1
+	switch {
+	case len(lineage.Tags) == 0:
+	case lineage.Has(present.Tags) || !inFleet && before == nil || n.Recalling() || n.closing || n.rejoin != nil:
+	case before == nil:
+		size := n.disk.fleetMemory().Size
+		d = &doubt{lineage: lineage, roster: roster, size: size, stayed: size > 0}
+	default:
+		d = &doubt{lineage: before.lineage, roster: before.roster, size: before.size, stayed: before.stayed, strayed: before.strayed || inFleet}
 	}
+	h.mu.Lock()
+	if h.present = present; d != before {
+		if d.retirements = n.core.Retirements(); before != nil {
+			d.retirements = before.retirements
+		}
+		h.lineage, h.doubt = present, d
+	} else if len(h.lineage.Tags) > 0 {
+		h.lineage = h.lineage.Then(present)
+	}
+	h.mu.Unlock()
+	if d == before {
+		return
+	}
+	if inFleet {
+		config := n.coreConfig
+		config.Remembered, config.Fleet, config.Roster = n.core.Remembered(), n.core.Fleet(), n.rosterOfOne()
+		config.MeasuredRate = n.core.OwnLink().MeasuredRate
+		n.joinAnew(config)
+	}
+	go n.reopen(d)
+}
+
+// reopen does with the folder what a start under the new keys would, until that works.
+func (n *Node) reopen(d *doubt) {
+	present, _, _ := n.heritage.read()
+	for ; n.turn(func() {}); time.Sleep(openHearingPause) {
+		returned := false
+		err := n.disk.write(func(folder *store.Folder) error {
+			returned = !d.lineage.Has(present.Tags) && folder.HasPutAside(present.Tags)
+			return nil
+		})
+		switch {
+		case returned:
+			err = n.rejectFolder(d, present.Tags)
+		case d.strayed:
+			err = n.dropInterim(d)
+		default:
+			n.hear(d)
+		}
+		if err == nil {
+			return
+		}
+	}
+}
+
+// rosterOfOne tells a core that it has been in a fleet, and no more.
+func (n *Node) rosterOfOne() (r gateway.Roster) {
+	r.Known, _ = r.Known.With(n.id)
+	r.Renewed = r.Known
+	return r
 }
 
 func (h *heritage) read() (present, lineage store.Lineage, _ *doubt) {
@@ -92,10 +156,8 @@ func (n *Node) recallLineage(l *legacy) {
 		return
 	}
 	h.lineage, h.doubt = h.present, &doubt{lineage: stored, roster: l.roster, size: l.fleet.Size, stayed: l.fleet.Size > 0 && stored.Seeds == h.present.Seeds}
-	// Its own id tells the core that it has been in a fleet.
 	if l.roster = n.disk.folder.LoadInterimRoster(n.network, h.present); l.roster.Known.Len() == 0 && h.doubt.roster.Known.Has(n.id) {
-		l.roster.Known, _ = l.roster.Known.With(n.id)
-		l.roster.Renewed = l.roster.Known
+		l.roster = n.rosterOfOne()
 	}
 }
 
@@ -107,12 +169,15 @@ func (n *Node) recallInterim() {
 	}
 }
 
-// acceptInterim has the disk's turn.
-func (n *Node) acceptInterim() error {
-	if n.heritage.doubted() != nil {
-		return nil
+// followDoubt comes before a save of the record, and has the disk's turn.
+func (n *Node) followDoubt() error {
+	switch _, lineage, d := n.heritage.read(); {
+	case d == nil:
+		return n.disk.record.Accept()
+	case !n.disk.record.InInterim():
+		return n.disk.record.LoadInterim(lineage, true, n.setClock())
 	}
-	return n.disk.record.Accept()
+	return nil
 }
 
 // holdBack merges entries into the retirements of a folder in doubt, and returns those. It reports false of any other folder.
@@ -138,12 +203,14 @@ func (n *Node) retirements() register.Table {
 	return n.core.Retirements()
 }
 
-// acceptFolder ends the doubt, and gives the fleet what the folder holds.
-func (n *Node) acceptFolder() {
+// acceptFolder ends a doubt, unless another has replaced it, and gives the fleet what the folder holds.
+func (n *Node) acceptFolder(d *doubt) {
 	n.call(func() {
 		h := &n.heritage
+		if h.doubted() != d {
+			return
+		}
 		h.mu.Lock()
-		d := h.doubt
 		h.lineage, h.doubt = d.lineage.Then(h.present), nil
 		h.mu.Unlock()
 		n.core.AdoptRoster(n.now, d.roster)
@@ -155,11 +222,13 @@ func (n *Node) acceptFolder() {
 }
 
 // rejectFolder puts the files aside, and goes on with any that were put aside under one of the fleet's tags, or else with none.
-// All watches end, since they are entered in the old record.
-func (n *Node) rejectFolder(fleetTags []uint32) error {
-	d, m, h := n.disk, &n.memory, &n.heritage
-	return d.write(func(folder *store.Folder) (err error) {
-		if err = folder.PutAside(h.doubted().lineage); err != nil {
+func (n *Node) rejectFolder(foreign *doubt, fleetTags []uint32) error {
+	d := n.disk
+	return d.write(func(folder *store.Folder) error {
+		if n.heritage.doubted() != foreign {
+			return nil
+		}
+		if err := folder.PutAside(foreign.lineage); err != nil {
 			return err
 		}
 		n.log.Warn("the data folder was kept in another fleet, as on a test bench: its roster, record and retirements are set aside as former-*")
@@ -167,27 +236,46 @@ func (n *Node) rejectFolder(fleetTags []uint32) error {
 		next := &doubt{lineage: folder.LoadLineage()}
 		next.roster, _ = folder.LoadRoster(n.network) // The fleet's is at hand.
 		d.savedFleet, d.savedRoster, d.savedLineage = gateway.FleetMemory{}, gateway.Roster{}, store.Lineage{}
-		forget := func() {
-			n.closeFeeds()
-			m.scribe.post(m.ledger.Forget)
-			h.mu.Lock()
-			defer h.mu.Unlock()
-			h.doubt = next
-		}
-		if !n.call(forget) {
-			n.mu.Lock() // The last save is still to come.
-			forget()
-			n.mu.Unlock()
-		}
-		m.scribe.flush()
-		h.holdBack(slices.Collect(n.recall().All())...)
-		if d.historyGrown != nil {
-			close(d.historyGrown)
-			d.historyGrown = nil
-		}
-		n.acceptFolder()
+		n.recallAnew(next)
+		n.acceptFolder(next)
 		return nil
 	})
+}
+
+// dropInterim goes back to the record as the folder had it, and has that heard.
+func (n *Node) dropInterim(strayed *doubt) error {
+	return n.disk.write(func(folder *store.Folder) error {
+		if n.heritage.doubted() != strayed {
+			return nil
+		}
+		if err := folder.DropInterim(); err != nil {
+			return err
+		}
+		next := &doubt{lineage: strayed.lineage, roster: strayed.roster, size: strayed.size, stayed: strayed.stayed}
+		n.recallAnew(next)
+		go n.hear(next)
+		return nil
+	})
+}
+
+// recallAnew has the disk's turn. All watches end, since they are entered in the old record.
+func (n *Node) recallAnew(next *doubt) {
+	m, h := &n.memory, &n.heritage
+	forget := func() {
+		n.closeFeeds()
+		m.scribe.post(m.ledger.Forget)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.doubt = next
+	}
+	if !n.call(forget) {
+		n.mu.Lock() // The last save is still to come.
+		forget()
+		n.mu.Unlock()
+	}
+	m.scribe.flush()
+	h.holdBack(slices.Collect(n.recall().All())...)
+	n.disk.wakeReaders()
 }
 
 func (n *Node) closeFeeds() {

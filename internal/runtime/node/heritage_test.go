@@ -275,3 +275,43 @@ func TestOneSpareInDoubtDoesNotHoldTheListOfACenterInItsFirstRun(t *testing.T) {
 	nodetest.AwaitStable(t, append(fleet.nodes, spare))
 	mustShow(t, slices.DeleteFunc(fleet.nodes, func(n *node.Node) bool { return len(n.Status().Neighbors) < 3 }), nil, nil)
 }
+
+func TestAGatewayThatGetsAnotherFleetsKeyAsItRunsBringsNothingAlong(t *testing.T) {
+	t.Parallel()
+	// The bench retires the id of the fleet's dark gateway.
+	bench, fleet := startKeyedFleet(t, keyOf(t, 1), 1, 5), startKeyedFleet(t, keyOf(t, 2), 5, 6)
+	dark, retired := bench.loseTwo()
+	fleet.settle()
+	fleet.stop(0)
+	bench.stop(2)
+	spare := bench.start(2, keyOf(t, 1), nodetest.Seeds(bench.nodes[0], fleet.nodes[1])...)
+	nodetest.AwaitFound(t, bench.nodes[0], spare)
+	must(t, spare.SetKeys([]wire.Key{keyOf(t, 2)}))
+	bench.awaitFile(2, "former-*.lineage")
+	mustShow(t, append(fleet.nodes[1:], spare), retired, nil)
+
+	must(t, spare.SetKeys([]wire.Key{keyOf(t, 1)}))
+	mustShow(t, []*node.Node{spare, bench.nodes[0]}, dark, retired)
+}
+
+func TestACenterInDoubtThatGetsItsOwnKeyBackAsItRunsForgetsTheBench(t *testing.T) {
+	t.Parallel()
+	fleet, bench := startKeyedFleet(t, keyOf(t, 1), 1, 11), startKeyedFleet(t, keyOf(t, 2), 10, 3)
+	dark, retired := fleet.loseTwo()
+	fleet.awaitFile(0, "fleet")
+	fleet.stop(0)
+	center := fleet.start(0, keyOf(t, 2), nodetest.Seeds(bench.nodes[0], fleet.nodes[1])...)
+	nodetest.Eventually(t, "its history has the bench", func() bool { return len(runsIn(t, (*fernmoor.Gateway)(center))[12]) > 0 })
+	must(t, center.SetKeys([]wire.Key{keyOf(t, 1)}))
+	mustShow(t, fleet.nodes[:2], dark, retired)
+}
+
+func TestAFleetThatIsGivenANewKeyAsItRunsKeepsItsRecord(t *testing.T) {
+	t.Parallel()
+	f := startKeyedFleet(t, keyOf(t, 1), 1, 6)
+	dark, retired := f.loseTwo()
+	for _, n := range f.nodes[:4] {
+		must(t, n.SetKeys([]wire.Key{keyOf(t, 2)}))
+	}
+	mustShow(t, f.nodes[:4], dark, retired)
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -31,7 +32,7 @@ func (n *Node) Recorded() []skipplus.Range {
 func (n *Node) CatchUpHistory() (complete bool) {
 	n.ReadLedger(func(known *ledger.Ledger, now time.Time) { complete = known.Trust(n.memory.standing, now).Complete() })
 	// A disk that fails is tried at the pace of the saves, and not of the clients.
-	return n.disk.failing.Load()&outageFile == 0 && n.useHistory(func() error { return n.saveHistory(false) }) == nil && complete
+	return n.disk.failing.Load()&outageFile == 0 && n.useHistory(func() error { return errors.Join(n.followDoubt(), n.saveHistory(false)) }) == nil && complete
 }
 
 // History is [store.History.Read]. Readers that are far behind take turns, so a crowd of them costs about what one does.
@@ -82,9 +83,15 @@ func (n *Node) saveHistory(last bool) error {
 	}
 	before := d.record.History.Last()
 	err := d.record.History.Save(n.setClock(), last)
-	if d.record.History.Last() != before && d.historyGrown != nil {
+	if d.record.History.Last() != before {
+		d.wakeReaders()
+	}
+	return err
+}
+
+func (d *disk) wakeReaders() {
+	if d.historyGrown != nil {
 		close(d.historyGrown)
 		d.historyGrown = nil
 	}
-	return err
 }

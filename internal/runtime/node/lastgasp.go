@@ -71,6 +71,9 @@ func (n *Node) startCore(config gateway.Config) {
 	config.Address, config.Keys, config.Workspace = n.socket.Address(), n.usableKeys(), n.workspace
 	if n.core != nil {
 		config.Retirements, config.Witnessed, config.Keyring = n.core.Retirements(), n.core.Witnessed(), n.core.Keyring()
+		if n.heritage.doubted() != nil {
+			config.Retirements = register.Table{} // They may be another fleet's.
+		}
 	}
 	n.core = gateway.New(n.now, config, (*driver)(n))
 	config.Remembered, config.Roster, config.Workspace = nil, gateway.Roster{}, nil

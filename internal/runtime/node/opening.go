@@ -151,12 +151,11 @@ func (n *Node) Remembers() bool {
 func (n *Node) takeUpRecord(l legacy) {
 	if n.dateRegister(); l.recalled {
 		n.memory.recalling.Store(false)
-		n.memory.runsDue, n.memory.hadRecord = true, l.retirements.Summary().Len > 0 || l.recorded
-		n.memory.recalledAt = Clock()
+		n.memory.runsDue, n.memory.recalledAt = true, Clock()
 		n.takeUpKept(l.kept)
-		if n.heritage.doubted() != nil {
+		if d := n.heritage.doubted(); d != nil {
 			n.log.Info("the data folder was kept under another key or authority: asking the fleet whether it is theirs")
-			go n.hear()
+			go n.hear(d)
 		}
 	}
 	if len(n.memory.kept) > 0 || l.recorded {
@@ -201,14 +200,19 @@ func (n *Node) takeInLate(l legacy, seedless bool) {
 		return
 	}
 	n.log.Info("the data folder has answered: joining again with what it knows")
+	config := n.coreConfig
+	l.peers = append(l.peers, n.core.Remembered()...)
+	n.inherit(&config, l)
+	n.joinAnew(config)
+}
+
+// joinAnew ends all requests, and replaces the core.
+func (n *Node) joinAnew(config gateway.Config) {
 	n.waiting.dismissAll(search.ReasonStopping)
 	if n.seen.joined {
 		n.seen.joined = false
 		n.publish(Observation{Kind: Unjoined})
 	}
-	config := n.coreConfig
-	l.peers = append(l.peers, n.core.Remembered()...)
-	n.inherit(&config, l)
 	n.replaceCore(config)
 }
 

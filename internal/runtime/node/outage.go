@@ -50,8 +50,7 @@ type memory struct {
 	// inventoried: there is an inventory, which stands in for the roster.
 	inventoried bool
 	canvass     canvass
-	// hadRecord: the data folder has brought an outage record or retirements. It was read at recalledAt.
-	hadRecord  bool
+	// recalledAt is when the stored record was read.
 	recalledAt time.Duration
 	// levelAt is when the register was last seen to lack nothing.
 	levelAt time.Duration
@@ -212,7 +211,7 @@ func (n *Node) saveOutage(last bool, change func()) error {
 	}
 	return d.write(func(*store.Folder) error {
 		m.scribe.flush()
-		acceptErr := n.acceptInterim()
+		doubtErr := n.followDoubt()
 		replaced, err := d.record.Refresh(n.setClock())
 		if n.logUnread(err); replaced {
 			n.log.Warn("the outage file has been changed from outside: keeping both what it has and what this run knows")
@@ -232,7 +231,7 @@ func (n *Node) saveOutage(last bool, change func()) error {
 			n.turn(n.planTending)
 		}
 		failing := d.failing.Load()&outageFile != 0
-		if failure := d.note(outageFile, errors.Join(err, acceptErr, n.saveHistory(last))); failure != nil && !failing {
+		if failure := d.note(outageFile, errors.Join(err, doubtErr, n.saveHistory(last))); failure != nil && !failing {
 			n.log.Warn("cannot save the outage picture", "error", failure)
 		}
 		return err

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -272,11 +271,9 @@ func TestARestoredCenterTakesNoBackupForTheFleetsRetirements(t *testing.T) {
 	if count, err := (*node.Node)(c.agents[1]).Unretire(fernmoor.Prefix(stopped, 64)); !errors.Is(err, node.ErrUnfetched) {
 		t.Errorf("with no link, it has undone %d: %v", count, err)
 	}
-	var shown error
-	if page := c.agents[1].RetiredPage(0, 1); !page.Unfetched && len(page.Retired) == 0 {
-		shown = errors.New("with no link, it gives its folder's list with no mark")
+	if !c.agents[1].RetiredPage(0, 1).Unfetched {
+		t.Error("with no link, it gives its folder's list with no mark")
 	}
-	knownbug.Always(t, "n-restored-center-goes-by-its-backup", shown)
 	must(t, (*node.Node)(c.agents[1]).Kill())
 	c.configs[1].Faults = node.Faults{}
 	began := time.Now()

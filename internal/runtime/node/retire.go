@@ -37,7 +37,7 @@ func (n *Node) Retire(r skipplus.Range) (int, error) {
 
 // Unretire is like Retire, for [ledger.Ledger.Unretire]. If it finds none, and the fleet may have some, it fails with [ErrUnfetched].
 func (n *Node) Unretire(r skipplus.Range) (int, error) {
-	heard := n.awaitRetirements()
+	heard := n.AwaitRetirements()
 	return n.change("undid the retirement of gateways", r, func() (count int, err error) {
 		if count = n.memory.ledger.Unretire(r, n.setClock()); count == 0 && !heard {
 			err = ErrUnfetched

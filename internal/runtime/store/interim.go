@@ -32,7 +32,8 @@ func (f *Folder) interimRecord() []string {
 	return slices.DeleteFunc(f.namesWith(interimPrefix), func(name string) bool { return name == interimName })
 }
 
-func (f *Folder) dropInterim() (err error) {
+// DropInterim removes the record's interim files.
+func (f *Folder) DropInterim() (err error) {
 	for _, name := range f.interimRecord() {
 		err = errors.Join(err, os.Remove(filepath.Join(f.dir, name)))
 	}
@@ -45,7 +46,7 @@ func (r *Record) LoadInterim(present Lineage, doubted bool, now time.Time) error
 	f := r.outage.folder
 	if !f.readLineage(interimPrefix + lineageName).Has(present.Tags) {
 		// Where nothing can be removed, nothing can be written.
-		if err := f.dropInterim(); err != nil || !doubted {
+		if err := f.DropInterim(); err != nil || !doubted {
 			return err
 		}
 	}
@@ -59,6 +60,9 @@ func (r *Record) LoadInterim(present Lineage, doubted bool, now time.Time) error
 	return errors.Join(err, f.SaveInterimLineage(present))
 }
 
+// InInterim reports whether the record goes to interim files.
+func (r *Record) InInterim() bool { return r.interim != nil }
+
 // Accept makes any interim files part of the record. The next save finishes that.
 func (r *Record) Accept() error {
 	if r.interim == nil {
@@ -68,7 +72,7 @@ func (r *Record) Accept() error {
 		return err
 	}
 	if r.interim = nil; r.ledger.Empty() {
-		return r.outage.folder.dropInterim()
+		return r.outage.folder.DropInterim()
 	}
 	for _, name := range r.outage.folder.interimRecord() {
 		r.outage.retire(name)

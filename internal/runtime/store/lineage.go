@@ -92,31 +92,36 @@ func (f *Folder) SaveInterimRoster(network string, present Lineage, roster gatew
 
 // PutAside renames the files that are of a lineage, which must have tags. It drops what was seen in the interim.
 func (f *Folder) PutAside(l Lineage) error {
-	if err := f.dropInterim(); err != nil {
+	if err := f.DropInterim(); err != nil {
 		return err
 	}
 	return f.renameFleets("", fmt.Sprintf("%s%08x.", formerPrefix, l.Tags[len(l.Tags)-1]))
 }
 
-// TakeBack swaps the files for those that were put aside under one of some tags, if there are such.
+// HasPutAside reports whether there are files that were put aside under one of some tags.
+func (f *Folder) HasPutAside(tags []uint32) bool { return f.prefixOf(tags) != "" }
+
+func (f *Folder) prefixOf(tags []uint32) string {
+	for _, name := range f.namesWith(formerPrefix) {
+		if prefix, is := strings.CutSuffix(name, lineageName); is && f.readLineage(name).Has(tags) {
+			return prefix
+		}
+	}
+	return ""
+}
+
+// TakeBack swaps the files for those, if there are such.
 func (f *Folder) TakeBack(tags []uint32) error {
-	present := f.LoadLineage()
-	if present.Has(tags) {
+	present, prefix := f.LoadLineage(), f.prefixOf(tags)
+	if present.Has(tags) || prefix == "" {
 		return nil
 	}
-	for _, name := range f.namesWith(formerPrefix) {
-		prefix, is := strings.CutSuffix(name, lineageName)
-		if !is || !f.readLineage(name).Has(tags) {
-			continue
+	if len(present.Tags) > 0 {
+		if err := f.PutAside(present); err != nil {
+			return err
 		}
-		if len(present.Tags) > 0 {
-			if err := f.PutAside(present); err != nil {
-				return err
-			}
-		}
-		return f.renameFleets(prefix, "")
 	}
-	return nil
+	return f.renameFleets(prefix, "")
 }
 
 // renameFleets gives a fleet's files another prefix. The lineage goes last, so that the work is taken up again after a power cut.

@@ -106,7 +106,8 @@ func (h *handler) retired(w http.ResponseWriter, r *http.Request) {
 	if !admitted {
 		return
 	}
-	if h.Directory.RetiredPage(list.start, 1, list.ranges...).Unfetched {
+	first := h.Directory.RetiredPage(list.start, 1, list.ranges...)
+	if first.Unfetched && len(first.Retired) == 0 {
 		fail(w, &fernmoor.RetryError{Reason: "this agent has yet to fetch the fleet's retirements", After: time.Second})
 		return
 	}
@@ -115,6 +116,7 @@ func (h *handler) retired(w http.ResponseWriter, r *http.Request) {
 		return chunk.Retired, chunk.Next
 	})
 	endObject(w, struct {
-		Next *fernmoor.ID `json:"next,omitempty"`
-	}{next})
+		Unfetched bool         `json:"unfetched,omitempty"`
+		Next      *fernmoor.ID `json:"next,omitempty"`
+	}{first.Unfetched, next})
 }

@@ -130,18 +130,18 @@ func (f *outageFlags) printChange(cmd *cobra.Command, title string, count int, b
 
 func (f *outageFlags) listRetired(cmd *cobra.Command, agent *client.Client, ids fernmoor.Range) error {
 	retired, err := agent.Retired(cmd.Context(), ids)
-	if err != nil {
+	if err != nil && len(retired) == 0 {
 		return err
 	}
 	if f.json {
-		return printJSON(cmd.OutOrStdout(), fernmoor.Retirements{Retired: retired})
+		return cmp.Or(printJSON(cmd.OutOrStdout(), fernmoor.Retirements{Retired: retired}), err)
 	}
 	lines := bufio.NewWriter(cmd.OutOrStdout())
 	for _, gateway := range retired {
 		fmt.Fprintln(lines, darkLine(gateway))
 	}
 	fmt.Fprintf(lines, "%d retired.\n", len(retired))
-	return lines.Flush()
+	return cmp.Or(lines.Flush(), err)
 }
 
 // awaitPicture returns the picture once it is complete, or else the last before the deadline.

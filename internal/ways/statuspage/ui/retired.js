@@ -8,10 +8,12 @@ import { advice, refusal, stateWords } from "./views.js";
 const retiredShown = 200;
 
 export function retiredView(answer, range) {
-  const { retired, next } = answer;
+  const { retired, next, unfetched } = answer;
   if (!retired) return [refusal(answer), ...advice(answer, "retired ")];
   const total = `${next ? "Over " : ""}${count(retired.length, "retired gateway")}`;
-  const head = notice("warn", total, "A retired gateway was removed on purpose, and does not count as dark unless it runs again.");
+  const head = notice("warn", total, unfetched
+    ? "This agent has yet to fetch the fleet's retirements, so this list may be out of date."
+    : "A retired gateway was removed on purpose, and does not count as dark unless it runs again.");
   if (!retired.length) return [head];
   const rows = retired.slice(0, retiredShown).map(({ gateway, ...death }) => [
     html("span", {}, idLink(gateway.id), html("div", { class: "name" }, gateway.name ?? ""), undoButton(gateway.id, "Undo…")),
