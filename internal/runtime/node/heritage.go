@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"hash/crc32"
 	"slices"
 	"strings"
@@ -82,12 +83,16 @@ func (n *Node) noteKeys() {
 		return
 	}
 	if inFleet {
-		config := n.coreConfig
-		config.Remembered, config.Fleet, config.Roster = n.core.Remembered(), n.core.Fleet(), n.rosterOfOne()
-		config.MeasuredRate = n.core.OwnLink().MeasuredRate
-		n.joinAnew(config)
+		n.joinInDoubt(n.core.Fleet())
 	}
 	go n.reopen(d)
+}
+
+func (n *Node) joinInDoubt(fleet gateway.FleetMemory) {
+	config := n.coreConfig
+	config.Remembered, config.Fleet, config.Roster = n.core.Remembered(), fleet, n.rosterOfOne()
+	config.MeasuredRate = n.core.OwnLink().MeasuredRate
+	n.joinAnew(config)
 }
 
 // reopen does with the folder what a start under the new keys would, until that works.
@@ -140,8 +145,9 @@ func (n *Node) describeHeritage() (tags []uint32, displaced bool) {
 
 // takeBackFiles has the disk's turn.
 func (n *Node) takeBackFiles(tags []uint32) {
-	if err := n.disk.folder.TakeBack(tags); err != nil {
-		n.log.Warn("cannot take back the files that were set aside for this fleet", "error", err)
+	present, _, _ := n.heritage.read()
+	if err := errors.Join(n.disk.folder.TakeBack(tags), n.disk.folder.PutStraysAside(present)); err != nil {
+		n.log.Warn("cannot sort the files of this fleet from another's", "error", err)
 	}
 }
 
@@ -236,6 +242,14 @@ func (n *Node) rejectFolder(foreign *doubt, fleetTags []uint32) error {
 		next := &doubt{lineage: folder.LoadLineage()}
 		next.roster, _ = folder.LoadRoster(n.network) // The fleet's is at hand.
 		d.savedFleet, d.savedRoster, d.savedLineage = gateway.FleetMemory{}, gateway.Roster{}, store.Lineage{}
+		fleet, _ := folder.LoadFleet() // It can be counted again.
+		n.call(func() {
+			// Back under those files' own key, it must not expect the size of the fleet that it has left.
+			if next.lineage.Has(n.tags()) && !n.closing && n.rejoin == nil {
+				d.fleet.Store(&fleet)
+				n.joinInDoubt(fleet)
+			}
+		})
 		n.recallAnew(next)
 		n.acceptFolder(next)
 		return nil

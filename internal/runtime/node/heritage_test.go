@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -255,8 +256,8 @@ func (f *keyedFleet) awaitFile(i int, pattern string) {
 // runsIn returns the boot numbers that a history has of each gateway, as far as it can be read.
 func runsIn(t *testing.T, g *fernmoor.Gateway) map[fernmoor.ID][]uint32 {
 	runs := map[fernmoor.ID][]uint32{}
-	for e := range g.History(t.Context(), fernmoor.HistoryRequest{}) {
-		if id := e.Gateway.ID; e.Gateway.Boot != 0 && !slices.Contains(runs[id], e.Gateway.Boot) {
+	for e, err := range g.History(t.Context(), fernmoor.HistoryRequest{}) {
+		if id := e.Gateway.ID; err == nil && e.Gateway.Boot != 0 && !slices.Contains(runs[id], e.Gateway.Boot) {
 			runs[id] = append(runs[id], e.Gateway.Boot)
 		}
 	}
@@ -314,4 +315,24 @@ func TestAFleetThatIsGivenANewKeyAsItRunsKeepsItsRecord(t *testing.T) {
 		must(t, n.SetKeys([]wire.Key{keyOf(t, 2)}))
 	}
 	mustShow(t, f.nodes[:4], dark, retired)
+}
+
+func TestARestoreOverABenchsFolderBringsNoneOfItsRetirements(t *testing.T) {
+	t.Parallel()
+	// The bench retires the id of the fleet's dark gateway.
+	bench, fleet := startKeyedFleet(t, keyOf(t, 1), 1, 5), startKeyedFleet(t, keyOf(t, 2), 1, 6)
+	bench.loseTwo()
+	bench.stop(0, 1, 2)
+	dark, retired := fleet.loseTwo()
+	fleet.stop(0)
+	backup, err := filepath.Glob(filepath.Join(fleet.configs[0].DataDir, "*"))
+	must(t, err)
+	fleet.configs[0].DataDir = bench.configs[0].DataDir
+	for _, path := range backup {
+		content, err := os.ReadFile(path)
+		must(t, err)
+		must(t, os.WriteFile(filepath.Join(fleet.configs[0].DataDir, filepath.Base(path)), content, 0o600))
+	}
+	fleet.start(0, keyOf(t, 2), nodetest.Seeds(fleet.nodes[1])...)
+	mustShow(t, fleet.nodes[:2], dark, retired)
 }

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -62,7 +64,10 @@ func (f *Folder) readLineage(name string) Lineage {
 }
 
 // SaveLineage replaces it, atomically and durably.
-func (f *Folder) SaveLineage(l Lineage) error { return f.writeLineage(lineageName, l) }
+func (f *Folder) SaveLineage(l Lineage) error {
+	f.mark = l.mark()
+	return f.writeLineage(lineageName, l)
+}
 
 func (f *Folder) writeLineage(name string, l Lineage) error {
 	line := fmt.Appendf(nil, "%s %08x", lineageHeader, l.Seeds)
@@ -96,6 +101,30 @@ func (f *Folder) PutAside(l Lineage) error {
 		return err
 	}
 	return f.renameFleets("", fmt.Sprintf("%s%08x.", formerPrefix, l.Tags[len(l.Tags)-1]))
+}
+
+func (l Lineage) mark() string {
+	if len(l.Tags) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(".%08x", l.Tags[len(l.Tags)-1])
+}
+
+// PutStraysAside renames the retirements that were saved under a tag which neither the folder nor the gateway has.
+// A backup replaces all other files of the folder that it is copied over, which may be another fleet's.
+func (f *Folder) PutStraysAside(present Lineage) (err error) {
+	stored := f.LoadLineage()
+	if f.mark = cmp.Or(stored.mark(), present.mark()); len(stored.Tags) == 0 || len(stored.Tags) >= maxTags {
+		return nil
+	}
+	for _, name := range f.namesWith(RetirementsName) {
+		_, mark, _ := strings.Cut(name, ".")
+		tag, unmarked := strconv.ParseUint(mark, 16, 32)
+		if tags := []uint32{uint32(tag)}; unmarked == nil && !stored.Has(tags) && !present.Has(tags) {
+			err = errors.Join(err, os.Rename(filepath.Join(f.dir, name), filepath.Join(f.dir, formerPrefix+mark+"."+name)))
+		}
+	}
+	return err
 }
 
 // HasPutAside reports whether there are files that were put aside under one of some tags.

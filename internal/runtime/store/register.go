@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -166,6 +167,9 @@ func (r *Register) write() error {
 		return err
 	}
 	name := r.prefix + rand.Text()[:wordBytes]
+	if strings.HasPrefix(name, RetirementsName) {
+		name += r.folder.mark
+	}
 	path := filepath.Join(r.folder.dir, name)
 	err := replaceFile(path, func(file *os.File) error {
 		out := bufio.NewWriter(file)

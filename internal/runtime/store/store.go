@@ -37,6 +37,8 @@ type Folder struct {
 	// locked is the lock's file, and moved says that it is not the one that Moved last saw.
 	locked fs.FileInfo
 	moved  bool
+	// mark ends the names of new files of retirements: see [Folder.PutStraysAside].
+	mark string
 }
 
 // Open creates the folder if need be, and locks it until Close or the end of the process.
