@@ -358,6 +358,7 @@ Some came from the fixes above, and were in no release.
 | [A crowd of new gateways jammed its seeds](r149-crowd-jams-the-key-exchange.md) | fixed |
 | [After a missed key, a heal waited for further knocks](r151-heal-waits-after-a-missed-key.md) | fixed |
 | [Revocations in a row keep the stolen group key in use](r152-revocations-in-a-row-keep-the-key.md) | open |
+| [An agent refused an inventory that ends in a count of rows](n-agent-refuses-a-count-of-rows.md) | fixed |
 | [A bench's revocation ended the fleet's key file on a spare](n-bench-ends-the-fleets-key-file.md) | fixed |
 | [A link that came up for a moment behind a tie got its gateway denied](n-blink-behind-a-tie.md) | fixed |
 | [A connection that broke inside a line ended a batch or a stream](n-break-inside-a-line.md) | fixed |

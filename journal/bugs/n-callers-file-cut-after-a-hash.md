@@ -16,14 +16,16 @@ The limits come last in a line, and are optional. Such a file has the same bytes
 
 ## Fix
 
-No reader of the file can tell the two apart, so the token does. One that has limits ends in their length, and is refused if its line is the last, has no line end, and has shorter limits.
-A line that has been edited keeps working. Release 0.6.0 reads the same file.
+No reader of the file can tell the two apart, so the token does. One that has limits ends in their length, and is refused if its line has shorter limits.
+Release 0.6.0 reads the same file.
 
 ## Cost
 
-A token of release 0.6.0 has no such ending, and must be made anew to be protected.
+A token of release 0.6.0 has no such ending, and must be made anew to be protected. A new one's limits cannot be lifted by an edit.
 
 ## Tried in vain
+
+The first fix checked only a last line with no line end. A model testing the operator's tools found that the next `fernmoor token` adds that line end, and so lifted the limits after all.
 
 On paper: limits before the hash would keep 0.6.0 from reading the file. Refusing every last line with no line end would lock out callers after an ordinary edit.
 

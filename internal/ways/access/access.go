@@ -39,8 +39,8 @@ type Caller struct {
 	Within *fernmoor.Range
 	// Expires is zero if it never does.
 	Expires time.Time
-	// unended are the limits of a line that may have broken off, as it is the last and has no line end.
-	unended *string
+	// limitsBytes is the length of the limits in its line.
+	limitsBytes int
 }
 
 // Expired goes by this machine's clock.
@@ -83,7 +83,7 @@ const limitsMark = "-limits"
 func (c Caller) brokeOff(token string) bool {
 	_, text, _ := strings.Cut(token, limitsMark)
 	length, _ := strconv.Atoi(text) // Without it, the token has none.
-	return c.unended != nil && len(*c.unended) < length
+	return c.limitsBytes < length
 }
 
 // NewLine returns a new token, and its line for the file. Prefix and expires may be empty.
@@ -111,7 +111,7 @@ func parseFields(fields []string) (c Caller, hash [sha256.Size]byte, err error) 
 	if len(fields) < fixed {
 		return c, hash, errors.New("want a name, a role and a hash, as 'fernmoor token' writes them")
 	}
-	c = Caller{Name: fields[0], Role: Role(fields[1])}
+	c = Caller{Name: fields[0], Role: Role(fields[1]), limitsBytes: len(strings.Join(fields[fixed:], " "))}
 	raw, err := hex.DecodeString(fields[2])
 	odd := func(r rune) bool { return !unicode.IsGraphic(r) || unicode.IsSpace(r) || r == '#' }
 	switch {

@@ -70,14 +70,13 @@ func TestAFileThatBreaksOffGrantsNoMore(t *testing.T) {
 	for _, limits := range [][2]string{{"0/16", "2999-01-01T10:00:00+09:00"}, {"0/16", ""}, {"", "2999-01-01"}, {}} {
 		token, line, _ := NewLine("crew", Read, limits[0], limits[1])
 		for end := range len(line) + 1 {
-			list, _ := Parse(line[:end])
-			if _, found := list.Find(token); found != (end >= len(line)-1) {
-				t.Errorf("%q of %q grants: %v", line[:end], line, found)
+			// An editor, or the next token, adds a line end.
+			for _, rest := range []string{"", "\n"} {
+				list, _ := Parse(line[:end] + rest)
+				if _, found := list.Find(token); found != (end >= len(line)-1) {
+					t.Errorf("%q of %q grants: %v", line[:end]+rest, line, found)
+				}
 			}
-		}
-		lifted, _ := Parse(strings.Join(strings.Fields(line)[:fixed], " ") + "\n")
-		if _, found := lifted.Find(token); !found {
-			t.Errorf("the limits of %q cannot be deleted", line)
 		}
 	}
 }

@@ -16,7 +16,7 @@ func Parse(text string) (List, error) {
 	var first error
 	bad, lines := 0, strings.Split(text+"\n", "\n")
 	for i, line := range lines[:len(lines)-1] {
-		if err := p.add(fieldsOf(line), fieldsOf(lines[i+1]), i == len(lines)-2); err != nil {
+		if err := p.add(fieldsOf(line), fieldsOf(lines[i+1])); err != nil {
 			bad, first = bad+1, cmp.Or(first, fmt.Errorf("line %d: %w", i+1, err))
 		}
 	}
@@ -38,7 +38,7 @@ type parser struct {
 	lines map[[sha256.Size]byte][]string
 }
 
-func (p parser) add(fields, next []string, unended bool) error {
+func (p parser) add(fields, next []string) error {
 	if len(fields) == 0 {
 		return nil
 	}
@@ -57,9 +57,6 @@ func (p parser) add(fields, next []string, unended bool) error {
 	}
 	if p.lines[hash] = fields; p.names[c.Name] {
 		return fmt.Errorf("the name %q is there twice", c.Name)
-	}
-	if unended {
-		c.unended = new(strings.Join(fields[fixed:], " "))
 	}
 	p.list[hash], p.names[c.Name] = c, true
 	return nil

@@ -150,7 +150,7 @@ func (v *Inventory) inspect() (evidence columnEvidence, err error) {
 func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) error {
 	feeders := feederNamer{prefixBits: v.feederBits, spellings: map[string]string{}}
 	summaries, firstSummary := 0, 0
-	counted := 0 // by the last row that gave their number
+	read, counted := 0, 0 // Counted are those up to the last row that gave their number.
 	for row := range v.rows() {
 		ambiguity := v.ambiguity(row)
 		if ambiguity == nil && v.isTitle(row) {
@@ -159,7 +159,6 @@ func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) error {
 			}
 			continue
 		}
-		read := len(v.Entries) + len(v.BadRows)
 		isCount := row.counts(read - counted)
 		if isCount {
 			counted = read
@@ -169,6 +168,7 @@ func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) error {
 			feeders.endBlock()
 			continue
 		}
+		read++
 		entry, err := v.entryOf(row, &feeders, evidence, trustIDs)
 		if err = v.add(entry, cmp.Or(ambiguity, err)); err != nil {
 			return err

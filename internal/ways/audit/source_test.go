@@ -53,3 +53,10 @@ func TestTheMemoryForAnInventorysIDsDoesNotGrowWithItsWidth(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgentReadsADatabasesExportAsTheAuditDoes(t *testing.T) {
+	ids, err := ReadIDs(strings.NewReader("id\n----\n0101000000000001\n0101000000000002\n(2 rows)\n"), ReadOptions{}, 2)
+	if err != nil || len(ids) != 2 {
+		t.Errorf("got %v, %v", ids, err)
+	}
+}
