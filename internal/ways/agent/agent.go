@@ -31,6 +31,7 @@ type agent struct {
 	scale int
 	// mostMemory is the soft limit for all its gateways and clients.
 	mostMemory int64
+	own        ownMemory
 	doors      doors
 }
 
@@ -79,6 +80,7 @@ func (a *agent) start(settings *config.Settings) error {
 	}
 	a.secrets.followKeys(settings.KeyFile, a.setKeys)
 	a.secrets.checkModes(a.log)
+	a.weighGateway()
 	if err = a.openDoors(dnsConfig, settings); err != nil {
 		return errors.Join(err, a.close())
 	}

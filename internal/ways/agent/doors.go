@@ -31,7 +31,8 @@ type doors struct {
 	// closed ends the tries.
 	closed chan struct{}
 	// heldByDNS is the memory of its clients, for which those of the API make room.
-	heldByDNS atomic.Int64
+	heldByDNS  atomic.Int64
+	keptForDNS int64
 
 	mu      sync.Mutex
 	servers []io.Closer
@@ -59,6 +60,9 @@ type opening func() (opened, error)
 // openDoors returns an error only if the operator is likely to be there to read it: a bad setting, or a port in use at a first start.
 func (a *agent) openDoors(dnsConfig dns.Config, settings *config.Settings) error {
 	var openings []opening
+	if dnsConfig.Address != "" {
+		a.doors.keptForDNS = dns.MostHeld
+	}
 	remembers, process := false, new(api.Process)
 	for _, m := range a.members {
 		more, err := a.apiOpenings(m, process, settings)
@@ -143,7 +147,7 @@ func (a *agent) apiOpenings(m *member, process *api.Process, settings *config.Se
 		DataDir: dataDir, Log: m.log, Tally: &m.tally, Process: process,
 	})
 	for i, wanted := range m.Listeners {
-		served := door.Config{Handler: handler, Gateway: m.turnstile, Scale: a.scale, Elsewhere: &a.doors.heldByDNS, Tally: &m.tally, Log: m.log}
+		served := door.Config{Handler: handler, Gateway: m.turnstile, Scale: a.scale, Elsewhere: a.doors.keptForDNS, Tally: &m.tally, Log: m.log}
 		if wanted.TLS {
 			served.Certificate = a.secrets.certificate
 		}

@@ -9,12 +9,22 @@ func TestAChargeThatIsNotUsedYetHidesNoneOfTheGatewaysMemory(t *testing.T) {
 	const gateway, batch = 30 << 20, 11 << 20
 	var own ownMemory
 	now := time.Now()
-	own.update(now, gateway, 0)
-	if own.update(now.Add(time.Second), gateway, batch); own.bytes != gateway-shrinkPerSecond {
+	own.update(now, gateway, 0, false)
+	if own.update(now.Add(time.Second), gateway, batch, false); own.bytes != gateway-shrinkPerSecond {
 		t.Errorf("beside a batch, it holds %d", own.bytes)
 	}
-	if own.update(now.Add(2*time.Second), 1<<20, 0); own.bytes != 1<<20 {
+	if own.update(now.Add(2*time.Second), 1<<20, 0, false); own.bytes != 1<<20 {
 		t.Errorf("once its watch has ended, it holds %d", own.bytes)
+	}
+}
+
+func TestAChargeHidesNoneOfARecordThatIsReadMeanwhile(t *testing.T) {
+	const record, batch = 12 << 20, 6 << 20
+	var own ownMemory
+	now := time.Now()
+	own.update(now, 1<<20, 0, true)
+	if own.update(now.Add(time.Second), record, batch, false); own.bytes != record {
+		t.Errorf("beside a batch, it holds %d", own.bytes)
 	}
 }
 

@@ -32,6 +32,8 @@ const (
 	feederSlots = 4
 	// What a slot and a connection may hold: a stack each, and a reply or buffers.
 	slotBytes, connectionBytes = 10 << 10, 14 << 10
+	// MostHeld is all the memory that a server's clients can hold.
+	MostHeld = MaxQueries*slotBytes + MaxConnections*connectionBytes
 	// busyPause is about how long a query over TCP waits before it asks a busy gateway again.
 	busyPause = 100 * time.Millisecond
 )

@@ -14,11 +14,11 @@ const (
 )
 
 // Held returns the memory that the clients of this Server, and of those beside it, are charged with.
-func (s *Server) Held() int64 { return s.requestsHold() + s.connectionsHold() }
+func (s *Server) Held() int64 { return s.requestsHold() - s.elsewhere.Load() + s.connectionsHold() }
 
 // Allow lowers the memory for those clients, or raises it again as far as the usual. It returns how many watches fit, or [math.MaxInt].
 func (s *Server) Allow(bytes int64) (watches int) {
-	bytes = max(bytes, leastAllowance)
+	bytes = max(bytes, leastAllowance+s.elsewhere.Load())
 	if bytes >= s.usualBytes-slack {
 		s.withheld.Store(0)
 		return math.MaxInt

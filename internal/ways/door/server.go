@@ -43,8 +43,8 @@ type Config struct {
 	Scale int
 	// Tally, if set, counts the requests that the Server refuses.
 	Tally *Tally
-	// Elsewhere, if set, is the memory that clients hold at other kinds of door. It counts with that of this one.
-	Elsewhere *atomic.Int64
+	// Elsewhere is the most memory that clients may hold at other kinds of door. It is kept free, since they may come last.
+	Elsewhere int64
 	// Beside, if set, is a Server whose memory and connections this one shares.
 	Beside *Server
 	// Certificate, if set, turns on TLS and is called for each handshake.
@@ -75,7 +75,7 @@ type Server struct {
 // ledger is what Servers beside one another have in common.
 type ledger struct {
 	accounts      [classes]account
-	elsewhere     *atomic.Int64
+	elsewhere     atomic.Int64
 	plain, sealed *hall
 	// handshaking has an entry while a TLS handshake computes.
 	handshaking chan struct{}
@@ -107,7 +107,7 @@ func newHall(connections int) *hall {
 }
 
 func newLedger(scale int) *ledger {
-	l := &ledger{elsewhere: new(atomic.Int64), plain: newHall(MaxConnections), sealed: newHall(MaxTLSConnections), handshaking: make(chan struct{}, 1)}
+	l := &ledger{plain: newHall(MaxConnections), sealed: newHall(MaxTLSConnections), handshaking: make(chan struct{}, 1)}
 	l.plain.places.full, l.sealed.places.full = l.overcrowded, l.overcrowded
 	l.desks = make(chan struct{}, localDesks*max(1, scale))
 	for class, bytes := range classBytes {
@@ -133,7 +133,7 @@ func Serve(listener net.Listener, config Config) *Server {
 		s.ledger = config.Beside.ledger
 	} else {
 		s.ledger = newLedger(config.Scale)
-		s.elsewhere = cmp.Or(config.Elsewhere, s.elsewhere)
+		s.elsewhere.Store(config.Elsewhere)
 	}
 	s.ctx, s.endRequests = context.WithCancel(context.Background())
 	if s.hall = s.plain; config.Certificate != nil {
