@@ -46,7 +46,7 @@ func (p *process) plot(t *testing.T, query, legend string) (lines string) {
 // scrapeWithPrometheus starts one that has some rules, and this agent as its only target.
 func (p *process) scrapeWithPrometheus(t *testing.T, rules string) *process {
 	const form = "{global: {evaluation_interval: 1s}, rule_files: [%q], scrape_configs: [{job_name: fernmoor, scrape_interval: 1s, static_configs: [{targets: [%q]}]}]}"
-	prometheus := &process{API: freeAddress(t)}
+	prometheus := &process{API: nodetest.LastingAddress()}
 	settings := p.write(t, "prometheus.yml", fmt.Sprintf(form, p.write(t, "rules.yml", rules), p.API))
 	prometheus.Cmd = exec.CommandContext(t.Context(), "prometheus", "--config.file", settings, "--storage.tsdb.path", p.path("series"), "--web.listen-address", prometheus.API)
 	must(t, prometheus.Start())

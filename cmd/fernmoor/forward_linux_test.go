@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -62,14 +61,6 @@ func (s *service) end(t *testing.T, by unix.Signal, meanwhile func()) {
 	must(t, s.running.Start())
 }
 
-// lastingAddress returns one that no other test takes while its server is down.
-func lastingAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.9.%d.%d:0", rand.IntN(256), 1+rand.IntN(254)))
-	must(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 // startBroker starts a Mosquitto with the manual's settings, and a subscriber whose session lasts. Via gives that its way to an address.
 func startBroker(t *testing.T, p *process, consumer *forwardtest.Consumer, via func(string) string) (broker, listener *service, url string) {
 	mosquitto, err := exec.LookPath("mosquitto")
@@ -77,7 +68,7 @@ func startBroker(t *testing.T, p *process, consumer *forwardtest.Consumer, via f
 		t.Skip("mosquitto or mosquitto_sub is not on PATH")
 	}
 	const topic = "grid/Öster 1/events"
-	address, passwords := lastingAddress(t), p.path("passwords")
+	address, passwords := nodetest.LastingAddress(), p.path("passwords")
 	host, port, _ := strings.Cut(address, ":")
 	must(t, exec.CommandContext(t.Context(), "mosquitto_passwd", "-c", "-b", passwords, "grid", "pass word").Run())
 	settings := p.write(t, "mosquitto.conf", fmt.Sprintf("listener %s %s\nuser root\npassword_file %s\npersistence_location %s/\n", port, host, passwords, p.dir)+
@@ -159,7 +150,7 @@ func forwardThroughFaults(t *testing.T, network string, restores bool) {
 		}
 	}))
 	defer hook.Close()
-	p.API = freeAddress(t)
+	p.API = nodetest.LastingAddress()
 	startProgram := func(args ...string) *service {
 		return startService(t, func() *exec.Cmd { return program(t, nil, args...) })
 	}

@@ -165,7 +165,7 @@ func playTroubles(t *testing.T, network string, seed uint64, restores bool) {
 	t.Parallel()
 	random, fleet := rand.New(rand.NewPCG(seed, 0)), nodetest.Fleet(t, 12, node.Config{Network: network})
 	c := &chain{process: newProcess(t, nodetest.Key(t)), t: t, restores: restores}
-	c.API = lastingAddress(t)
+	c.API = nodetest.LastingAddress()
 	agent, err := client.New(client.Config{Address: c.API})
 	must(t, err)
 	c.subscriber.Agent, c.hooked.Agent = agent, agent

@@ -4,20 +4,11 @@ package main
 
 import (
 	"errors"
-	"net"
 	"testing"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
 )
-
-// freeAddress is for a server that must be told its port.
-func freeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
 
 func (p *process) replay(t *testing.T, request fernmoor.HistoryRequest) (events []fernmoor.StoredEvent, failure error) {
 	agent, err := client.New(client.Config{Address: p.API})

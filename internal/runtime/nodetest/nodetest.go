@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
@@ -39,6 +40,13 @@ func Start(t testing.TB, config node.Config) *node.Node {
 	}
 	t.Cleanup(func() { _ = n.Kill() })
 	return n
+}
+
+// LastingAddress is for a server that must be told its port. No other test takes it before that starts, or while it is down:
+// the kernel gives out no such port, and opening one to see that it is free would lend it to any process that is just being started.
+func LastingAddress() string {
+	const firstPort, ports = 12000, 4000
+	return fmt.Sprintf("127.9.%d.%d:%d", rand.IntN(256), 1+rand.IntN(254), firstPort+rand.IntN(ports))
 }
 
 // Seeds returns the nodes' addresses.

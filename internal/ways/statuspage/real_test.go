@@ -2,11 +2,9 @@ package statuspage_test
 
 import (
 	"bytes"
-	"cmp"
 	"flag"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -49,7 +47,7 @@ type grid struct {
 
 func startGrid(t *testing.T, flags ...string) *grid {
 	t.Parallel()
-	g := &grid{t: t, dir: t.TempDir(), flags: flags}
+	g := &grid{t: t, dir: t.TempDir(), api: nodetest.LastingAddress(), flags: flags}
 	var all []*node.Node
 	for i := range 12 {
 		config := node.Config{ID: fernmoor.ID((1+i/6)<<48 | (1+i/3%2)<<32 | (1 + i%3)), Seeds: nodetest.Seeds(all[:min(i, 1)]...)}
@@ -58,10 +56,7 @@ func startGrid(t *testing.T, flags ...string) *grid {
 		g.feeders[i/3] = append(g.feeders[i/3], all[i])
 	}
 	nodetest.AwaitStable(t, all)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	g.must(err)
-	g.api = listener.Addr().String()
-	g.must(cmp.Or(listener.Close(), os.WriteFile(filepath.Join(g.dir, "key"), []byte(fernmoor.FormatKey(nodetest.Key(t))), 0o600)))
+	g.must(os.WriteFile(filepath.Join(g.dir, "key"), []byte(fernmoor.FormatKey(nodetest.Key(t))), 0o600))
 	g.startAgent()
 	return g
 }
@@ -83,9 +78,15 @@ func (g *grid) startAgent() {
 	process := g.program("agent", "--id", "0001000100000009", "--listen", "127.0.0.1:0", "--seed", g.feeders[0][0].Address().String(),
 		"--data", filepath.Join(g.dir, "data"), "--key-file", filepath.Join(g.dir, "key"))
 	process.Args = append(process.Args, g.flags...)
+	log := new(bytes.Buffer)
+	process.Stderr = log
 	g.must(process.Start())
 	g.process = process
-	g.t.Cleanup(func() { _ = process.Wait() })
+	g.t.Cleanup(func() {
+		if _ = process.Wait(); g.t.Failed() {
+			g.t.Logf("the agent ended with %s, and logged:\n%s", process.ProcessState, log)
+		}
+	})
 	nodetest.Eventually(g.t, "the agent is ready", func() bool {
 		request, err := http.NewRequestWithContext(g.t.Context(), http.MethodGet, "http://"+g.api+"/readyz", nil)
 		g.must(err)

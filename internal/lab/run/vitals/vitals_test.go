@@ -1,11 +1,12 @@
 package vitals
 
 import (
-	"net"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
 func TestSummaryLeavesOutMachinesThatWereNotWatched(t *testing.T) {
@@ -24,18 +25,11 @@ func TestSummaryLeavesOutMachinesThatWereNotWatched(t *testing.T) {
 
 func TestOnlyARunningMachineAnswersProbes(t *testing.T) {
 	var endpoints []netip.AddrPort
-	var sockets []*net.UDPConn
-	for range 3 {
-		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer socket.Close()
-		sockets, endpoints = append(sockets, socket), append(endpoints, netip.MustParseAddrPort(socket.LocalAddr().String()))
+	for range 3 { // The third never runs.
+		endpoints = append(endpoints, netip.MustParseAddrPort(nodetest.LastingAddress()))
 	}
 	var monitors []*Monitor
 	for machine, start := 0, time.Now(); machine < 2; machine++ {
-		_ = sockets[machine].Close() // It only reserved the port. The third stays, and never answers.
 		monitor, err := Start(endpoints, machine, start, time.Minute)
 		if err != nil {
 			t.Fatal(err)
