@@ -119,6 +119,7 @@ func TestNoRevocationSplitsAFleetWhoseAuthorityIsBeingReplaced(t *testing.T) {
 
 func TestARevocationDuringStepTwoSparesADarkGateway(t *testing.T) {
 	o := enrolled(t, 3)
+	o.expect(0, "", "enroll --authority old --id 8 --out 8")
 	o.expect(0, "", "enroll --authority old --id 9 --out 9")
 	o.expect(0, "", "authority init --dir new --replaces old")
 	dark := o.agents[2]
@@ -126,9 +127,18 @@ func TestARevocationDuringStepTwoSparesADarkGateway(t *testing.T) {
 	must(t, dark.Wait())
 	o.trustBoth(0, 1)
 	o.expect(0, "revoked: 1", "revoke 9 --authority new --api %s", o.agents[0].API)
-	back := (&process{}).run(t, nil, dark.Args[1:]...)
-	o.awaitRevocations(back, 1)
-	o.awaitFound(o.agents[0], "2", back)
+
+	// The new authority enrolls ahead of step 4.
+	o.expect(0, "", "enroll --authority new --id 7 --out 7")
+	o.expect(0, "revoked: 1", "revoke 8 --authority new --api %s", o.agents[0].API)
+	o.expect(4, "only until step 5", "revoke 7 --authority new --api %s", o.agents[0].API)
+	o.agents[2] = (&process{}).run(t, nil, dark.Args[1:]...)
+	o.awaitRevocations(o.agents[2], 3)
+	o.awaitFound(o.agents[0], "2", o.agents[2])
+
+	o.trustBoth(2)
+	o.expect(0, "anew: 3", "revoke --renew --authority new --api %s", o.agents[0].API)
+	o.expect(0, "revoked: 1", "revoke 7 --authority new --api %s", o.agents[0].API)
 }
 
 func TestHalfAFleetRenewsNothing(t *testing.T) {

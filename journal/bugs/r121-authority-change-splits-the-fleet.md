@@ -1,6 +1,6 @@
 # A revocation while the authority is being replaced splits the fleet
 
-Status: open. It is fixed while the old authority's key is at hand.
+Status: open. It is fixed while the old authority's key is at hand, and cannot be without it.
 
 ## Found by
 
@@ -22,11 +22,12 @@ Agents then refuse the old authority. A stolen authority's entries lapse at step
 Before an authority's first revocation, the agent calls the roll, and refuses if a gateway that is not being revoked says that it lacks the signer. Silence refuses nothing, and `--force` overrules.
 A disk remembers the revokers that it has trusted, and keeps their revocations while their CA is trusted.
 Until the new authority has signed anything, the command signs with the old one's key, which it finds through the new folder. That needs no roll call, so it also spares gateways that are dark, cut off or on 0.6.0. The new one's revocations have a higher version, so a repeat replaces such a one.
+That holds though the new authority has enrolled gateways ahead of step 4. The old key's revocation of such a certificate would lapse at step 5 if step 3 were left out, so the command then exits 4 and asks for that step.
 The word that step 5 has begun is signed. If `--renew` leaves revocations to lapse, it signs their count, and a gateway that holds fewer hands no key to a certificate of the old authority. At first that count also barred the certificates that the next change replaces, which a model found by reading.
 
 ## What is left
 
-If the old key is lost, or the new authority has enrolled gateways before step 3, the new one signs. The roll call misses gateways that are dark, cut off or on 0.6.0. If step 2 has not reached one, it stays out until it has.
+If the old key is lost, the new one signs. The roll call misses gateways that are dark, cut off or on 0.6.0. If step 2 has not reached one, it stays out until it has.
 With the key lost, no fix exists. Such a gateway can check nothing that the operator can sign, so it cannot tell the thief from the honest. If it is given the group key, it hands that to the thief.
 
 Two gateways of 0.6.0 part from each other at step 5 if some revocations were not renewed, whatever newer ones do.
@@ -40,6 +41,7 @@ A roll call, of up to 80 s among 60,000, once for each authority. `--renew` chan
 At first the handover itself set those revocations aside. A model testing the fix showed that this split a fleet with 0.6.0 at once, and let a newcomer hand the key to a thief. It also showed that a roll call of 10 s ended too soon on slow links, and 50 s did too. So a renewal now exits 3 if the roll call does not finish, while a revocation goes ahead.
 
 On paper only: admitting entries that cannot be checked lets any member fill the register. Giving the key to a gateway that cannot check a revocation lets it pass the key to the thief.
+Refusing to enroll before step 3 needs a note in the folder, which a copy, or a renewal by 0.6.0, lacks. Signing with both keys leaves only the newer signature for a dark gateway to fetch.
 Keeping whatever the disk holds, as the prototype did, shuts out every empty disk and cures no stolen authority.
 
 ## Test

@@ -37,4 +37,4 @@ At first only its offers told of 0.6.0. A model testing the fix showed that a sl
 
 ## Test
 
-`TestAStreamOfRevocationsKeepsNoKeyInUse`, `TestSixRevocationsASecondKeepNoKeyInUse` and `TestAGatewayThatRestartsBetweenTwoRevocationsStaysIn` in lab/run/sim. Expected to fail: the end of `TestNoInterimKeySealsBesideAnOlderGateway`.
+`TestAStreamOfRevocationsKeepsNoKeyInUse`, `TestSixRevocationsASecondKeepNoKeyInUse` and `TestAGatewayThatRestartsBetweenTwoRevocationsStaysIn` in lab/run/sim. Expected to fail: `TestAStreamKeepsNoKeyInUseBesideAnOlderGateway`, which still demands every answer, and the key's end within a minute of the last revocation.

@@ -134,7 +134,7 @@ func (a *Authority) Issued() (map[skipplus.ID][]credential.Number, error) {
 	}
 	list, err := allIssued(a.dir)
 	for _, each := range list {
-		numbers[each.id] = append(numbers[each.id], credential.NumberOf(each.id, each.serial))
+		numbers[each.id] = append(numbers[each.id], each.number())
 	}
 	return numbers, err
 }
@@ -144,6 +144,8 @@ type issue struct {
 	id     skipplus.ID
 	serial *big.Int
 }
+
+func (i issue) number() credential.Number { return credential.NumberOf(i.id, i.serial) }
 
 const issueChars = 16 + 1 + 16
 

@@ -54,9 +54,9 @@ func allIssued(dir string) ([]issue, error) {
 	before, err := issuedBefore(dir)
 	listed := map[credential.Number]bool{}
 	for _, each := range list {
-		listed[credential.NumberOf(each.id, each.serial)] = true
+		listed[each.number()] = true
 	}
-	if before = slices.DeleteFunc(before, func(each issue) bool { return listed[credential.NumberOf(each.id, each.serial)] }); len(before) > 0 {
+	if before = slices.DeleteFunc(before, func(each issue) bool { return listed[each.number()] }); len(before) > 0 {
 		_ = formatIssued(before).write(dir, os.O_APPEND, true) // A folder that is read-only can still revoke.
 	}
 	return append(list, before...), err
@@ -93,12 +93,22 @@ func (a *Authority) Incumbent(held []wire.Entry) *Authority {
 	if !found || slices.ContainsFunc(held, func(e wire.Entry) bool { return a.Trust.SignerOf(e) == a.Signer() }) {
 		return nil
 	}
-	own, _ := allIssued(a.dir) // One that only revokes has no list.
-	if before, _ := issuedBefore(a.dir); len(own) > len(before) {
-		return nil
-	}
 	incumbent, _ := Open(path) // Its key may be lost.
 	return incumbent
+}
+
+// HasIssuedAny reports whether some revocations are of a certificate of its own, which outlasts the authority before it.
+func (a *Authority) HasIssuedAny(revocations []wire.Entry) bool {
+	own := map[credential.Number]bool{}
+	all, _ := allIssued(a.dir) // One that only revokes has no list.
+	for _, each := range all {
+		own[each.number()] = true
+	}
+	before, _ := issuedBefore(a.dir) // Without that list, any may be its own.
+	for _, each := range before {
+		delete(own, each.number())
+	}
+	return slices.ContainsFunc(revocations, func(e wire.Entry) bool { return own[credential.Number(e.Key)] })
 }
 
 // FirstVersion is that of its revocations. It outranks the same ones by the authorities before it, which lapse with those.

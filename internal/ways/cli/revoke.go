@@ -21,6 +21,9 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/authority"
 )
 
+var errNeedsRenewal = errors.New("the certificates are revoked, but only until step 5 of replacing the authority, since the old one had to sign. " +
+	"Run step 3, 'fernmoor revoke --renew', once every gateway has the new ca.crt")
+
 type revokeFlags struct {
 	connection
 	authority              string
@@ -120,6 +123,9 @@ func (f *revokeFlags) revoke(ctx context.Context, signer *authority.Authority, a
 	}
 	if err == nil && len(ids) > 0 {
 		err = f.confirmGone(ctx, agent, ids)
+	}
+	if err == nil && signer.Trust.SignerOf(signed[0]) != signer.Signer() && signer.HasIssuedAny(signed) {
+		err = errNeedsRenewal
 	}
 	return signed, err
 }

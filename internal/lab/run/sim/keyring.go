@@ -33,10 +33,22 @@ func (n *Node) saveKeyring() {
 
 // Install gives a gateway that is off other credentials, by which its disk is judged as the agent judges it.
 func (n *Node) Install(own *credential.Credentials) {
-	saved := keyring.Recall(own.Trust, nil, n.disk.keyring.All(), true)
+	saved := keyring.Recall(own.Trust, n.formerRevokers(own.Trust), n.disk.keyring.All(), true)
 	saved.Key = n.disk.keyring.Key
 	if before := n.Config.Credentials; before == nil || before.Number != own.Number {
 		saved.Key = keyring.Key{}
 	}
 	n.Config.Credentials, n.disk.keyring = own, saved
+}
+
+func (n *Node) formerRevokers(trust *credential.Trust) (former []credential.Signer) {
+	if n.Config.Credentials == nil {
+		return nil
+	}
+	for _, revoker := range n.Config.Credentials.Trust.Revokers() {
+		if signer, vouched := trust.Vouches(revoker); vouched {
+			former = append(former, signer)
+		}
+	}
+	return former
 }

@@ -15,16 +15,31 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// oldFleet gives gateways long chains, and disks with 1,000 revocations.
-func oldFleet(authority *issuer.Authority) func(*Node) {
+type certifier interface {
+	Enroll(id skipplus.ID) *credential.Credentials
+	Revocation(number credential.Number) register.Entry
+}
+
+// longChains are real if FERNMOOR_RSA is set. Otherwise they are padded, so that a seed repeats its run.
+func longChains(f fleet) certifier {
+	if os.Getenv("FERNMOOR_RSA") != "" {
+		return newRSACA(f)
+	}
+	padded := issuer.New("fleet")
+	padded.ChainBytes = rsaChainBytes
+	return padded
+}
+
+// oldFleet gives gateways certificates, and disks with 1,000 revocations.
+func oldFleet(authority certifier) func(*Node) {
 	entries := make([]register.Entry, 1000)
 	for i := range entries {
 		entries[i] = authority.Revocation(credential.Number(i+1) * 0x9e3779b97f4a7c15)
 	}
 	old, _ := register.Table{}.With(slices.Values(entries))
-	authority.ChainBytes = rsaChainBytes
 	return func(n *Node) {
 		n.Config.Keys, n.Config.Credentials, n.disk.keyring.Revocations = nil, authority.Enroll(n.ID()), old
 	}
@@ -39,7 +54,8 @@ func TestScaleFailuresKeepEveryPromiseWithLongChainsOldRevocationsAndAMissedKey(
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			var written bytes.Buffer
-			f, authority := fleet{t: t}, issuer.New("fleet")
+			f := fleet{t: t}
+			authority := longChains(f)
 			s, err := generate.New(kind, size, seed)
 			f.must(err)
 			p, err := NewPlayer(s, Options{Settings: Settings{Seed: seed}, Equip: oldFleet(authority)}, record.NewWriter(&written, HeaderFor(s)))
@@ -51,6 +67,7 @@ func TestScaleFailuresKeepEveryPromiseWithLongChainsOldRevocationsAndAMissedKey(
 			}
 			f.World = p.World()
 			agent := allBut(f.Up(), p.members("third")...)[0]
+			t.Logf("a chain has %d bytes", len(agent.Config.Credentials.Chain))
 			missed := keysOf(agent)[0]
 			agent.Revoke(authority.Revocation(1))
 			f.must(p.Play(t.Context()))
