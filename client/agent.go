@@ -23,8 +23,6 @@ const (
 	maxBodyBytes = 8 << 20
 	// A body of over smallBodyBytes is sent only once the agent has agreed to take it.
 	smallBodyBytes = 4 << 10
-	// An answer that has begun may stall for as long as answerLoad takes. That still fits into the default timeout.
-	answerLoad = 5 * leastBytesPerSecond
 )
 
 // ErrUnauthorized says that the agent wants a token, or another one.
@@ -148,29 +146,19 @@ func (a *agent) status(ctx context.Context) (status directory.Status, err error)
 	return status, err
 }
 
-// sentLoad counts what an answer has brought as load. Its sender may have as much again in a queue, and a lost segment waits behind that.
-type sentLoad struct {
-	pulse *pulse
-	bytes int64
+func (a *agent) readBody(ctx context.Context, reply *http.Response) ([]byte, error) {
+	answer := io.LimitReader(reply.Body, maxBodyBytes)
+	if reply.StatusCode != http.StatusOK {
+		return io.ReadAll(answer)
+	}
+	arriving := a.pulse.expect(reply.ContentLength)
+	text, err := io.ReadAll(renewing(ctx, io.TeeReader(answer, arriving)))
+	arriving.end(err != nil && ctx.Err() != nil)
+	return text, err
 }
-
-func (s *sentLoad) Write(part []byte) (int, error) {
-	s.bytes += int64(len(part))
-	s.pulse.load.Add(int64(len(part)))
-	return len(part), nil
-}
-
-func (s *sentLoad) end() { s.pulse.load.Add(-s.bytes) }
 
 func (a *agent) read(ctx context.Context, reply *http.Response, body any) (response, error) {
-	answer := io.LimitReader(reply.Body, maxBodyBytes)
-	if reply.StatusCode == http.StatusOK {
-		sent := &sentLoad{pulse: &a.pulse}
-		defer sent.end()
-		answer = renewing(ctx, io.TeeReader(answer, sent))
-		defer a.pulse.carry(answerLoad)()
-	}
-	text, err := io.ReadAll(answer)
+	text, err := a.readBody(ctx, reply)
 	if err != nil {
 		return response{}, a.failure(ctx, "reading from", err)
 	}

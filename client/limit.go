@@ -45,16 +45,23 @@ func (tell progress) Write(piece []byte) (int, error) {
 	return len(piece), nil
 }
 
-// beyond returns the context of an attempt, which makes progress only once it has read more than the most that any before it has.
-func beyond(ctx context.Context, most *int) context.Context {
+// maxReadings is how many times a list's bytes may arrive and still be progress. A link that keeps breaking gets no more.
+const maxReadings = 3
+
+// readings are what the attempts at one agent's list have brought: the most, and all together.
+type readings struct{ most, all int }
+
+// attempt returns the context of another.
+func (r *readings) attempt(ctx context.Context) context.Context {
 	tell, slides := ctx.Value(progressKey{}).(progress)
 	if !slides {
 		return ctx
 	}
 	read := 0
 	return context.WithValue(ctx, progressKey{}, progress(func(bytes int) {
-		if read += bytes; read > *most {
-			*most = read
+		read, r.all = read+bytes, r.all+bytes
+		if read > r.most || read > smallBodyBytes && r.all <= maxReadings*r.most {
+			r.most = max(r.most, read)
 			tell(bytes)
 		}
 	}))

@@ -84,6 +84,9 @@ type pulse struct {
 	resolving  *atomic.Bool
 	// load is how many bytes the requests that it has taken up may put on its link.
 	load atomic.Int64
+	// downloads are the answers that have begun. LeftStall is their stall when one was given up, until a probe gets through.
+	downloads []*download
+	leftStall time.Duration
 	// turnedAway: the latest response was a proxy's, which had none from the agent.
 	turnedAway atomic.Bool
 }
@@ -94,7 +97,7 @@ func (p *pulse) health() (health, time.Time) {
 	defer p.mu.Unlock()
 	if p.wantedAt = time.Now(); !p.running {
 		p.running, p.unansweredSince, p.isolatedSince, p.unjoinedSince = true, time.Time{}, time.Time{}, time.Time{}
-		p.known, p.greeted, p.ruledOut = false, false, false
+		p.known, p.greeted, p.ruledOut, p.leftStall = false, false, false, 0
 		go p.run()
 	}
 	p.listen()
@@ -120,7 +123,7 @@ func (p *pulse) allowance() time.Duration {
 		return proxyGrace
 	}
 	if p.distant || p.tunneled {
-		return max(grace+longestRoundTrip+p.connecting, 2*p.roundTrip) + p.queueing()
+		return max(grace+longestRoundTrip+p.connecting, 2*p.roundTrip) + p.queueing() + p.stall()
 	}
 	return max(grace, 2*p.roundTrip)
 }
@@ -296,6 +299,7 @@ func (p *pulse) note(began time.Time, status directory.Status, err error) time.D
 		return probeEvery
 	}
 	took := time.Since(began)
+	p.leftStall = 0
 	p.unansweredSince, p.answeredAt, p.took, p.roundTrip = time.Time{}, time.Now(), took, min(took, p.took)
 	warns := func(code string) bool {
 		return slices.ContainsFunc(status.Warnings, func(w directory.Warning) bool { return w.Code == code })

@@ -55,11 +55,11 @@ func ask[Value any](ctx context.Context, c *Client, q question[Value]) (Value, e
 	if !q.long {
 		attempts, hangUp = context.WithDeadline(context.WithoutCancel(ctx), deadline())
 	}
-	mostRead := make([]int, len(c.agents))
+	read := make([]readings, len(c.agents))
 	p := convene(ctx, c.agents, errand[reply[Value]]{
 		deadline: deadline,
 		try: func(a *agent, tell func(reply[Value]) bool) error {
-			r := q.try(beyond(attempts, &mostRead[slices.Index(c.agents, a)]), a)
+			r := q.try(read[slices.Index(c.agents, a)].attempt(attempts), a)
 			if tell(r); r.worth >= cutOff {
 				return nil
 			}

@@ -29,8 +29,22 @@ func beginStream(w http.ResponseWriter, contentType string) {
 
 func reply(w http.ResponseWriter, code int, body any) {
 	setHeaders(w, "application/json")
-	w.WriteHeader(code)
-	_ = json.NewEncoder(w).Encode(body) // It fails only when the caller has gone.
+	_ = json.NewEncoder(wholeBody{w, code}).Encode(body) // It fails only when the caller has gone.
+}
+
+// wholeBody takes a body in one write, and says its length. A client can then tell how much of a stalled answer may still be on its way.
+type wholeBody struct {
+	w    http.ResponseWriter
+	code int
+}
+
+func (b wholeBody) Write(body []byte) (int, error) {
+	const saidAnyway = 2 << 10 // by net/http
+	if len(body) > saidAnyway {
+		b.w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	}
+	b.w.WriteHeader(b.code)
+	return b.w.Write(body)
 }
 
 func refuse(w http.ResponseWriter, code int, format string, args ...any) {
