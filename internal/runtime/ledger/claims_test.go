@@ -156,7 +156,7 @@ func TestNoDateRestsOnATimeInWhichTheGatewayCouldNotBeSeen(t *testing.T) {
 
 func TestADateStaysWhereTwoBootsHaveOneID(t *testing.T) {
 	const boot, day = 7, 24 * time.Hour
-	for uptime, want := range map[time.Duration]string{time.Minute: "2 at 0", 40 * day: "2 0 to 864000"} {
+	for uptime, want := range map[time.Duration]string{time.Minute: "2 at 0", 40 * day: "2 -3 to 864000"} {
 		b := &bench{Ledger: New(), t: t, now: time.Unix(0, 0).Add(30 * day)}
 		b.SetClock(boot, b.now, start)
 		b.open(1, 2)

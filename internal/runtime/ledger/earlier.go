@@ -98,7 +98,7 @@ func (l *Ledger) TakeCleared() (ids []skipplus.ID) {
 // Only dates can show that, and they are believed only of another run.
 func (l *Ledger) ranAfter(m *member, e register.Entry) bool {
 	run, known := register.RunOf(e)
-	return known && m.run != 0 && m.run != run && l.clock.unixMilli(m.aliveAt) > register.DateOf(e)
+	return known && m.run != 0 && m.run != run && l.clock.unixMilli(m.heardAt()) > register.DateOf(e)
 }
 
 // restore brings back what a stay with release 0.3.0 has dropped. That keeps no gaps or dates of retirements, and takes the seals for damage.

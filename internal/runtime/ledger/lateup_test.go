@@ -1,10 +1,8 @@
 package ledger
 
 import (
-	"errors"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
@@ -16,13 +14,7 @@ func TestAnUnseenDeathsSpanBeginsBeforeTheLastUpArrived(t *testing.T) {
 	b.note(watch.Up, 2)
 	b.run(9)
 	b.note(watch.Down, 2)
-	var shown error
-	switch got := b.dark(); got {
-	case "2 9 to 18":
-		shown = errors.New("it begins as that arrived")
-	case "2 6 to 18":
-	default:
-		t.Fatalf("got %q", got)
+	if got := b.dark(); got != "2 6 to 18" {
+		t.Errorf("got %q", got)
 	}
-	knownbug.Always(t, "n-span-begins-after-a-late-up", shown)
 }

@@ -163,7 +163,7 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 		l.passOver(m.ID, m.aliveAt)
 	}
 	if returned {
-		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, w.witnesses(m.ID)
+		m.phase, m.at, m.aliveAt, m.witnessed = up, now, m.spokeAfter(now), w.witnesses(m.ID)
 		m.cause, m.recheckedAt, m.unsettledUntil = noCause, 0, 0
 	}
 	if undoes {

@@ -132,7 +132,7 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 		"told twice":       {func(b *bench) { b.note(watch.Down, 2); b.run(5); b.note(watch.Down, 2) }, "2 at 100"},
 		"returned":         {func(b *bench) { b.note(watch.Down, 2); b.note(watch.Up, 2) }, ""},
 		"while stale":      {func(b *bench) { b.note(watch.Stale, 0); b.run(50); b.note(watch.Down, 2) }, "2 70 to 150"},
-		"joined meanwhile": {func(b *bench) { b.note(watch.Stale, 0); b.run(9); b.note(watch.Up, 3); b.run(9); b.note(watch.Down, 3) }, "3 109 to 118"},
+		"joined meanwhile": {func(b *bench) { b.note(watch.Stale, 0); b.run(9); b.note(watch.Up, 3); b.run(9); b.note(watch.Down, 3) }, "3 106 to 118"},
 		"with no watch":    {func(b *bench) { b.watch.Close(b.now); b.run(50); b.open(1) }, "2 70 to 150"},
 		"while paused":     {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(2); b.note(watch.Down, 2) }, "2 70 to 3702"},
 		"after a pause":    {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(40); b.note(watch.Down, 2) }, "2 at 3740"},

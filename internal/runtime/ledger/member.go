@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/alike"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -83,6 +84,20 @@ func (c clock) between(after, by instant) Date {
 		date.After = time.Time{}
 	}
 	return date
+}
+
+// spokeAfter returns a time after which a gateway surely ran, whose return is heard now. It may have died while its word was on the way.
+// That time follows its last outage and retirement, or the next outage would pass for the same.
+func (m *member) spokeAfter(now instant) instant {
+	return min(max(now.add(-safety.LongestRoundTrip), max(m.at, m.retiredAt).add(time.Millisecond)), now)
+}
+
+// heardAt is about when its last word arrived. Retirements go by that, since one that is wrongly kept would hide an outage.
+func (m *member) heardAt() instant {
+	if m.aliveAt == 0 {
+		return 0
+	}
+	return max(min(m.aliveAt.add(safety.LongestRoundTrip), m.at), m.aliveAt)
 }
 
 // seen returns the date as it was first noted.

@@ -144,7 +144,7 @@ func (l *Ledger) follow(m *member, e register.Entry, now instant) {
 	switch {
 	case e.Version <= m.version:
 	case l.ranAfter(m, e):
-		l.made = append(l.made, register.Inherited(m.ID, e.Version+1, l.clock.unixMilli(m.aliveAt), 0))
+		l.made = append(l.made, register.Inherited(m.ID, e.Version+1, l.clock.unixMilli(m.heardAt()), 0))
 		l.setVersion(m, e.Version+1, 0, now)
 	case m.phase == retired && register.IsReturn(e):
 		l.awaitReturn(m, e, now)
@@ -253,12 +253,12 @@ func (l *Ledger) RunsOfRetired() (runs []Run) {
 	return runs
 }
 
-// ranAt is the latest time at which a gateway surely ran.
+// ranAt is the latest time at which a gateway was known to run.
 func (l *Ledger) ranAt(m *member) instant {
 	if !m.living() {
-		return m.aliveAt
+		return m.heardAt()
 	}
-	return account{member: m, until: l.watchedUntil(m.ID)}.ranAt()
+	return max(m.heardAt(), account{member: m, until: l.watchedUntil(m.ID)}.ranAt())
 }
 
 // retiredUnseen stands in for a gateway of which only the register knows. The date there is by another clock, so it dates no death.
