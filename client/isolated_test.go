@@ -21,20 +21,36 @@ func (s *site) isolate(own fernmoor.ID) {
 
 // deafen leaves an agent that has given up its last neighbor, and finds nothing.
 func (s *site) deafen() {
-	s.delay, s.Self.Warnings, s.Self.Neighbors = never, []fernmoor.Warning{{Code: "isolated"}}, nil
+	s.deafenJustNow()
+	s.Self.Neighbors = nil
+}
+
+func (s *site) deafenJustNow() {
+	s.delay, s.Self.Warnings = never, []fernmoor.Warning{{Code: "isolated"}}
 }
 
 func TestAnIsolatedAgentThatStillHasNeighborsHoldsADenialForOneRoundTrip(t *testing.T) {
 	for kind, request := range requests {
 		synctest.Test(t, func(t *testing.T) {
 			deaf := newSite(t)
-			deaf.delay, deaf.Self.Warnings = never, []fernmoor.Warning{{Code: "isolated"}}
+			deaf.deafenJustNow()
 			began := time.Now()
 			if got := request(t.Context(), clientOf(t, newSite(t, 1), deaf)); got.err != nil || time.Since(began) > time.Second+longestRoundTrip {
 				t.Errorf("%s: got %+v after %s", kind, got, time.Since(began))
 			}
 		})
 	}
+}
+
+func TestAnIsolatedAgentThatStillHasNeighborsHoldsADownForOneRoundTrip(t *testing.T) {
+	twoAgents(t, func(a, b *site, v *viewer) {
+		a.deafenJustNow()
+		a.say("stale hears no other")
+		b.Remove(2)
+		b.say("down 2")
+		v.expect(time.Second+longestRoundTrip, "down 2")
+		v.expect(time.Minute, "")
+	})
 }
 
 func TestARangeListsAnIsolatedAgentsOwnGateway(t *testing.T) {

@@ -196,13 +196,16 @@ func TestOneRunAtTwoAddressesIsNoConflict(t *testing.T) {
 }
 
 func TestHealthAsksAnIsolatedAgentLast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		isolated := newSite(t)
-		isolated.deafen()
-		began := time.Now()
-		report, err := clientOf(t, isolated, newSite(t, 1, 2)).Health(t.Context(), fernmoor.Prefix(0, 0), nil)
-		if err != nil || report.Answered != 2 || time.Since(began) >= healthPause {
-			t.Errorf("got %+v, %v after %s", report, err, time.Since(began))
-		}
-	})
+	// One that still has neighbors holds up the list before the report, and the one after it.
+	for most, deafen := range map[time.Duration]func(*site){healthPause: (*site).deafen, healthPause + 2*longestRoundTrip: (*site).deafenJustNow} {
+		synctest.Test(t, func(t *testing.T) {
+			isolated := newSite(t)
+			deafen(isolated)
+			began := time.Now()
+			report, err := clientOf(t, isolated, newSite(t, 1, 2)).Health(t.Context(), fernmoor.Prefix(0, 0), nil)
+			if err != nil || report.Answered != 2 || time.Since(began) >= most {
+				t.Errorf("got %+v, %v after %s", report, err, time.Since(began))
+			}
+		})
+	}
 }

@@ -50,20 +50,13 @@ const reviewEvery = 100 * time.Millisecond
 
 var processBegan = time.Now()
 
-// heldSince rounds up the time that was made up for an event with none, so that watches can share their copy.
-func heldSince(event Event, now time.Time) time.Time {
-	const step = HeartbeatEvery / 4
-	if !cmp.Or(event.Steady, event.Time).IsZero() {
-		return now
-	}
-	return processBegan.Add(now.Sub(processBegan).Truncate(step) + step)
-}
-
 // holder is the state of one [DownAfter].
 type holder struct {
 	delay time.Duration
 	// held has those that the reader takes for suspects.
 	held heldSet
+	// cameAfter has the process's age when each down with no time came, by its number. So watches can share their copy of those too.
+	cameAfter []time.Duration
 	// reviewAt is when a down may be due. It is zero if none is held.
 	reviewAt time.Time
 	stale    bool
@@ -90,9 +83,7 @@ func (h *holder) take(event Event, now time.Time) Event {
 			h.drop(held)
 		}
 		if held == nil || !held.down {
-			since := heldSince(event, now)
-			h.held.add(packDown(event, since))
-			h.reviewBy(since.Add(h.delay))
+			h.hold(event, now)
 		}
 		event.Kind = EventSuspect
 		if held != nil {
@@ -106,6 +97,22 @@ func (h *holder) take(event Event, now time.Time) Event {
 	default:
 	}
 	return event
+}
+
+func (h *holder) hold(down Event, now time.Time) {
+	number := h.held.add(packDown(down))
+	if cmp.Or(down.Steady, down.Time).IsZero() {
+		h.cameAfter = append(h.cameAfter, make([]time.Duration, max(number+1-len(h.cameAfter), 0))...)
+		h.cameAfter[number] = now.Sub(processBegan)
+	}
+	h.reviewBy(now.Add(h.delay))
+}
+
+func (h *holder) dueAt(down *shelved) time.Time {
+	if own := cmp.Or(down.steady, down.time); !own.IsZero() {
+		return own.Add(h.delay)
+	}
+	return processBegan.Add(h.cameAfter[down.number] + h.delay)
 }
 
 func (h *holder) drop(held *shelved) {
@@ -126,7 +133,7 @@ func (h *holder) release(now time.Time, yield func(Event, error) bool) bool {
 		return true
 	}
 	for _, down := range h.due(now) {
-		if h.source != nil && !h.source.Gone(uint64(down.gateway.ID), down.since.Add(h.delay)) {
+		if h.source != nil && !h.source.Gone(uint64(down.gateway.ID), h.dueAt(down)) {
 			h.reviewBy(now)
 			continue
 		}
@@ -148,7 +155,7 @@ func (h *holder) release(now time.Time, yield func(Event, error) bool) bool {
 func (h *holder) due(now time.Time) (due []*shelved) {
 	h.reviewAt = time.Time{}
 	for held := range h.held.all() {
-		switch dueAt := held.since.Add(h.delay); {
+		switch dueAt := h.dueAt(held); {
 		case !held.down:
 		case now.Before(dueAt):
 			h.reviewBy(dueAt)
@@ -157,7 +164,7 @@ func (h *holder) due(now time.Time) (due []*shelved) {
 		}
 	}
 	slices.SortFunc(due, func(a, b *shelved) int {
-		return cmp.Or(a.since.Compare(b.since), cmp.Compare(a.arrival, b.arrival))
+		return cmp.Or(h.dueAt(a).Compare(h.dueAt(b)), cmp.Compare(a.arrival, b.arrival))
 	})
 	return due
 }

@@ -18,30 +18,32 @@ func liveBytes() int64 {
 }
 
 func TestDownsThatAreHeldBackFitTheMemoryOfWatches(t *testing.T) {
-	if err := holdDowns(t, 400, 500, time.Time{}); err != nil {
+	if err := holdDowns(t, 400, 500, time.Time{}, 0); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestDownsOfAWholeDistrictFitTheMemoryOfWatches(t *testing.T) {
 	for _, dark := range []directory.ID{1000, 4000} {
-		if err := holdDowns(t, 400, dark, time.Now()); err != nil {
+		if err := holdDowns(t, 400, dark, time.Now(), 0); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
 func TestDownsWithNoTimeFitTheMemoryOfWatches(t *testing.T) {
-	// The watches learn of the deaths within 0.4 s, however slow the machine is.
+	if err := holdDowns(t, 400, 1000, time.Time{}, 0); err != nil {
+		t.Error(err)
+	}
 	synctest.Test(t, func(t *testing.T) {
-		if err := holdDowns(t, 400, 1000, time.Time{}); err != nil {
+		if err := holdDowns(t, 400, 1000, time.Time{}, time.Second/10); err != nil {
 			t.Error(err)
 		}
 	})
 }
 
 // holdDowns does what an agent does for each watch that has down_after.
-func holdDowns(t *testing.T, watches int, dark directory.ID, steady time.Time) error {
+func holdDowns(t *testing.T, watches int, dark directory.ID, steady time.Time, apart time.Duration) error {
 	const allowed = 12 << 20
 	before, held := liveBytes(), int64(0)
 	// Each watch stays open while it opens the next.
@@ -56,7 +58,7 @@ func holdDowns(t *testing.T, watches int, dark directory.ID, steady time.Time) e
 			for down.Gateway.ID = range dark {
 				yield(down, nil)
 			}
-			time.Sleep(time.Millisecond)
+			time.Sleep(apart)
 			open(more - 1)
 			yield(directory.Event{Kind: directory.EventHeartbeat}, nil)
 		}) {

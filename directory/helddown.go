@@ -17,9 +17,7 @@ type heldDown struct {
 	// down is false for a mere suspect.
 	down, partitioned   bool
 	time, steady, after time.Time
-	// since is the time from which it is held.
-	since  time.Time
-	reason string
+	reason              string
 	// lists is a downLists in JSON.
 	lists string
 }
@@ -29,9 +27,9 @@ type downLists struct {
 	Conflict []Peer  `json:"c,omitempty"`
 }
 
-func packDown(e Event, since time.Time) heldDown {
+func packDown(e Event) heldDown {
 	lists, _ := json.Marshal(downLists{e.Gateway.Profile, e.Conflict}) // It always encodes.
-	return heldDown{e.Gateway.Peer, e.Gateway.Boot, true, e.Partitioned, e.Time, e.Steady, e.After, since, e.Reason, string(lists)}
+	return heldDown{e.Gateway.Peer, e.Gateway.Boot, true, e.Partitioned, e.Time, e.Steady, e.After, e.Reason, string(lists)}
 }
 
 func (h *heldDown) event() Event {
@@ -101,7 +99,7 @@ func (s heldSet) all() iter.Seq[*shelved] {
 	}
 }
 
-func (s *heldSet) add(down heldDown) {
+func (s *heldSet) add(down heldDown) (number int) {
 	shelf.Lock()
 	defer shelf.Unlock()
 	held := shelf.byID[down.gateway.ID]
@@ -114,6 +112,7 @@ func (s *heldSet) add(down heldDown) {
 	held.holders++
 	*s = append(*s, make(heldSet, max(held.number/wordBits+1-len(*s), 0))...)
 	(*s)[held.number/wordBits] |= 1 << (held.number % wordBits)
+	return held.number
 }
 
 func shelve(down heldDown) *shelved {

@@ -70,6 +70,19 @@ func TestADownWaitsForItsLookup(t *testing.T) {
 	}
 }
 
+func TestLookupsThatAreAnsweredWithinFourSecondsHoldNoDownForLonger(t *testing.T) {
+	for _, ids := range []uint64{1, maxUnderWay + 1, 3 * maxUnderWay, 500} {
+		for takes := Patience / 20; takes <= Patience; takes += Patience / 20 {
+			synctest.Test(t, func(t *testing.T) {
+				s := &Source{Looks: new(Looks), Now: time.Now, Finds: func(context.Context, uint64) bool { time.Sleep(takes); return false }}
+				if took := goneAfter([]*Source{s}, ids); took > Patience+150*time.Millisecond {
+					t.Errorf("%d lookups of %s: after %s", ids, takes, took)
+				}
+			})
+		}
+	}
+}
+
 func TestNoneOfACrowdThatReturnedInAFadeIsGone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const crowd, fade = 2000, 3 * time.Second
