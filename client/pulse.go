@@ -254,7 +254,7 @@ type pulsingBody struct {
 func (b pulsingBody) Read(into []byte) (int, error) {
 	// Within a chunk, net/http returns only once it has filled the buffer.
 	count, err := b.ReadCloser.Read(into[:min(len(into), leastBytesPerSecond)])
-	if count > 0 {
+	if justCame(count, err) {
 		b.pulse.heard()
 	}
 	return count, err

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"time"
 )
@@ -18,26 +20,33 @@ const (
 // download is an answer that has begun. The pulse's lock guards it.
 type download struct {
 	pulse *pulse
+	body  io.Reader
 	// length is negative if the agent has not said it.
 	length, brought int64
 	began           time.Time
 	took            time.Duration
 }
 
-func (p *pulse) expect(length int64) *download {
+func (p *pulse) expect(body io.Reader, length int64) *download {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	d := &download{pulse: p, length: length, began: time.Now()}
+	d := &download{pulse: p, body: body, length: length, began: time.Now()}
 	p.downloads = append(p.downloads, d)
 	return d
 }
 
-func (d *download) Write(piece []byte) (int, error) {
+func (d *download) Read(into []byte) (int, error) {
+	count, err := d.body.Read(into)
 	d.pulse.mu.Lock()
 	defer d.pulse.mu.Unlock()
-	d.brought, d.took = d.brought+int64(len(piece)), time.Since(d.began)
-	return len(piece), nil
+	if justCame(count, err) {
+		d.brought, d.took = d.brought+int64(count), time.Since(d.began)
+	}
+	return count, err
 }
+
+// justCame is false for the bytes that a broken read gives up, which may have lain in its buffer for long.
+func justCame(count int, err error) bool { return count > 0 && (err == nil || errors.Is(err, io.EOF)) }
 
 func (d *download) onTheWay() int64 {
 	if d.length < 0 {

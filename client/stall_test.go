@@ -14,12 +14,14 @@ import (
 	"fernmoor.example/fernmoor"
 )
 
-// stallAfter has its link carry so many bytes of each answer of some length, and then nothing until a time.
+// stallAfter has its link carry so many bytes of each answer, and then nothing until a time. With no length, answers come in chunks.
 func (s *site) stallAfter(t *testing.T, bytes, length int, until time.Time) {
 	s.before = func(w http.ResponseWriter, r *http.Request) bool {
 		stalls := r.Method == http.MethodGet && r.URL.Path != "/v1/status" && time.Now().Before(until)
 		if stalls {
-			w.Header().Set("Content-Length", fmt.Sprint(length))
+			if length > 0 {
+				w.Header().Set("Content-Length", fmt.Sprint(length))
+			}
 			_, _ = io.WriteString(w, strings.Repeat(" ", bytes))
 			_ = http.NewResponseController(w).Flush()
 		}
@@ -54,7 +56,7 @@ func TestAListThatStallsBeyondTheTimeoutIsDoneWithoutOnlyIfItsAgentStaysSilent(t
 		synctest.Test(t, func(t *testing.T) {
 			near, far := newSite(t, 1, 2), newSite(t, 2)
 			near.Silence(2)
-			far.stallAfter(t, 48_000, 200_000, time.Now().Add(stall))
+			far.stallAfter(t, 49_000, 0, time.Now().Add(stall))
 			client := clientOf(t, near, far)
 			client.agents[1].pulse.distant = true
 			dead := stall == never
