@@ -12,13 +12,16 @@ One center's list crossed 64 kbit/s with a queue of 96 kB, under cubic or reno. 
 A lost segment came again only after the 12 s of that queue. A stalled answer was allowed 5 s more than any silence.
 
 ## Fix
-It is also allowed the time that the bytes which it has brought take on the slowest link.
+An answer that has begun is allowed the time that the slowest link takes for what can still be on its way, and as long as it has taken so far. Agents now say the length of a page, so that is seldom much.
+The allowance outlasts the client's timeout, until a probe gets through. Before, it ended there, and with the default timeout `--retire` still took all 4 running gateways. A list is complete if the missing agent is ruled out during its lookups.
 
 ## Cost
-An agent whose link dies inside a long answer holds that request until its timeout. The tester's script for that fails again, in 2 requests of 4. Concurrent stalled answers add up their allowances too. [That is open](n-frozen-remote-agent-holds-denials.md).
+A link that dies within a feeder's page holds it for 4 to 7 s. Within an outage list, whose length is not said, it holds that for 9 s, and a second more for each 7 kB that has come. Beyond twice the timeout that is a retry.
+No shorter wait is safe: until then, a sound link with a deep queue delivers just as little.
 
 ## Tried in vain
-A fixed allowance, which gave either this bug or a wait after every short answer.
+A fixed allowance, which gave either this bug or a wait after every short answer. An allowance for all that each answer had brought: those added up, and a dead link outlasted the timeout.
+On paper only: the kernel's count of segments shows that a stalled link still works, but not behind a tunnel or a proxy.
 
 ## Test
-`TestAnAgentWhoseLongAnswerStallsIsNotRuledOut`.
+`TestAnAgentWhoseLongAnswerStallsIsNotRuledOut`, `TestALinkThatDiesInsideAnswersGetsOnlyTheTimeForTheirRest`, `TestAListThatStallsBeyondTheTimeoutIsDoneWithoutOnlyIfItsAgentStaysSilent`, `TestAnAgentSaysHowLongALongAnswerIs`.

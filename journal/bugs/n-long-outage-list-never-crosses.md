@@ -12,13 +12,13 @@ A model testing the clients.
 One timeout covered all pages.
 
 ## Fix
-For the lists of the dark and the retired, the timeout starts afresh with each piece that no earlier attempt had. A context's deadline still holds.
+For the lists of the dark and the retired, the timeout starts afresh with each piece. After broken connections, that goes on until the attempts have brought three times as much as the best of them. A context's deadline still holds.
 
 ## Cost
 With several agents, the command's lookups of disputed gateways now get a timeout of their own.
 
 ## Tried in vain
-Counting every piece. A model testing the fix found that the command then never ended on a link that kept breaking. It also found that one large read could outlast the timeout, so reads are now small.
+Counting every piece. A model testing the fix found that the command then never ended on a link that kept breaking. Counting only new pieces: one reset then timed the list out. It also found that one large read could outlast the timeout, so reads are now small.
 
 ## Test
-`TestOneLongChunkOfAListCountsAsItArrives`, `TestAListThatKeepsBreakingOffGetsNoMoreTime`, `TestAListMayOutlastTheTimeoutOnlyWhileItArrives`.
+`TestAListThatIsAskedForAgainMayOutlastTheTimeoutTwice`, `TestOneLongChunkOfAListCountsAsItArrives`, `TestAListThatKeepsBreakingOffGetsNoMoreTime`, `TestAListMayOutlastTheTimeoutOnlyWhileItArrives`.

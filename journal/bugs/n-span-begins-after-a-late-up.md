@@ -1,6 +1,6 @@
 # An unseen death's span can begin just after it
 
-Status: open.
+Status: fixed.
 
 ## Found by
 A model testing the clients.
@@ -12,13 +12,13 @@ A watcher was 0.45 s from the fleet. A gateway died while its `up` was on the wa
 The gateway is taken to run at the moment when its word arrives. That one time also shows whether it has run since a retirement.
 
 ## Fix
-None. The record would need two times for each gateway.
+It is taken to have run 3 s earlier, but after its last outage. Retirements add that time back, so they still go by the arrival. The file is unchanged.
 
 ## Cost
-None.
+Such a span is up to 3 s longer. Where the last sign of life was no `up`, a retirement now yields to a run that ended up to 3 s before it.
 
 ## Tried in vain
-[Taking it to have run 3 s earlier](n-span-begins-after-a-late-up.patch) gave true spans on real agents, 3 of 3. But a run just after a retirement then no longer ended that, which hides an outage: `TestACenterThatSawARunEndsTheRetirementThatItHearsOfLater` failed.
+Using the earlier time for retirements too. A run just after one then no longer ended it, which hides an outage.
 
 ## Test
-`TestAnUnseenDeathsSpanBeginsBeforeTheLastUpArrived`, expected to fail.
+`TestAnUnseenDeathsSpanBeginsBeforeTheLastUpArrived`, and `TestACenterThatSawARunEndsTheRetirementThatItHearsOfLater`.

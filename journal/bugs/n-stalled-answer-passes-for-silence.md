@@ -12,7 +12,7 @@ Over 64 kbit/s with a queue of 5 s, a batch of 5,000 ids denied three of the six
 Only the upload was taken out of the agent's silence. The answer is larger, and after a loss TCP can deliver nothing for longer than the 3.7 s that were allowed.
 
 ## Fix
-The silence that is allowed grows by the time that the client's open requests may keep the narrowest link busy. A page that has begun adds 5 s.
+The silence that is allowed grows by the time that the client's open requests may keep the narrowest link busy. So it does for [a page that has begun](n-long-answer-rules-its-agent-out.md).
 
 ## Cost
 If a distant agent dies during a large batch, denials wait until that batch gives it up, which takes 40 s by default.

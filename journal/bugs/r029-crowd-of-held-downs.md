@@ -17,5 +17,8 @@ A `down` waits for a denial. The range of those that get no turn is listed, and 
 ## Cost
 While lookups are refused, a `down` comes up to 30 s late, where 0.6.0 said 4 s. Hundreds that lie scattered among the living come up to 4 s late. On a busy machine, the last of a real district of 300 came 1.9 s late, against 2.4 s without the page, in one run each.
 
+The 4 s cannot be kept for a lookup that is not answered. A gateway at a round trip of 3 s returns just in time, and a fade of 1.5 s takes its news and the first try of the lookup. For 4.5 s the agent sees just what it would if that were dead. A `down` at 4 s would be false.
+They are kept wherever lookups are answered within 4 s, for any number of gateways.
+
 ## Test
-`TestNoneOfACrowdThatReturnedInAFadeIsGone`, `TestAPageDeniesOnlyThoseThatItCoversAndLacks`, and `TestADownWaitsForItsLookup`, which again gives a district one second.
+`TestLookupsThatAreAnsweredWithinFourSecondsHoldNoDownForLonger`, `TestNoneOfACrowdThatReturnedInAFadeIsGone`, `TestAPageDeniesOnlyThoseThatItCoversAndLacks`, and `TestADownWaitsForItsLookup`, which again gives a district one second.

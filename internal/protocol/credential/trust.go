@@ -110,6 +110,21 @@ func (t *Trust) verify(chain []*x509.Certificate) error {
 	return nil
 }
 
+// Roots has a name for each authority that may issue.
+func (t *Trust) Roots() (names []string) {
+	for _, secret := range t.secrets {
+		names = append(names, fmt.Sprintf("%.8x", sha256.Sum256(secret[:])))
+	}
+	return names
+}
+
+// Drops reports whether it has some of an earlier list's [Trust.Roots], but not all. With none, that list was another fleet's.
+func (t *Trust) Drops(before []string) bool {
+	roots := t.Roots()
+	kept := func(name string) bool { return slices.Contains(roots, name) }
+	return slices.ContainsFunc(before, kept) && len(slices.DeleteFunc(slices.Clone(before), kept)) > 0
+}
+
 // Network returns the name of the network.
 func (t *Trust) Network() string { return t.network }
 

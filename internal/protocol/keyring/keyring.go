@@ -68,6 +68,7 @@ type Keyring struct {
 	ring     ring
 	loan     loan
 	stream   stream
+	exposure exposure
 	exchange exchange
 	desk     desk
 	hails    hails
@@ -85,6 +86,7 @@ type Keyring struct {
 // Init readies a keyring where it lies, and gives the port its keys.
 func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	*k = Keyring{Parts: parts, fileKeys: fileKeys, public: wire.NewSealer(parts.Self.Network, []wire.Key{{}}), decoder: new(wire.Decoder)}
+	k.exposure.held = saved.Exposed
 	k.stream = stream{olderAt: base.LongAgo, toldAt: base.LongAgo}
 	if k.Own.Trust.Changing() && saved.Aside.Summary().Len > 0 {
 		if k.lastStep = saved.Key.Set == setOf(saved.Revocations).digest; !k.lastStep {
@@ -119,7 +121,9 @@ func (k *Keyring) drawSecret() (secret wire.Key) {
 }
 
 // Saved returns what to keep on disk, at no cost. The next key is left out, since the others may yet drop it.
-func (k *Keyring) Saved() Saved { return Saved{k.revocations.Table(), k.aside.Table(), k.ring.current} }
+func (k *Keyring) Saved() Saved {
+	return Saved{k.revocations.Table(), k.aside.Table(), k.ring.current, k.exposure.held}
+}
 
 // Held sums up the revocations. It also returns the best key, and whether that was made after just these.
 func (k *Keyring) Held() (held wire.Copy, key wire.Key, fits bool) {
@@ -201,7 +205,7 @@ func (k *Keyring) changed() { k.Self.Notice(base.Event{Kind: base.EventRegisterC
 
 // Advance does what is due, and returns when it is next needed.
 func (k *Keyring) Advance() base.Time {
-	return min(k.advanceRevocations(), k.aside.Advance(), k.turnRing(), k.endLoan(), k.makeKey(), k.followLead(), k.serveFetches(), k.send())
+	return min(k.advanceRevocations(), k.aside.Advance(), k.turnRing(), k.endLoan(), k.makeKey(), k.replaceExposed(), k.followLead(), k.serveFetches(), k.send())
 }
 
 // Audit drops junk, and pulls the timers back into their range.

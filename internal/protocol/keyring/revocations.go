@@ -21,6 +21,8 @@ const topic, asideTopic wire.Topic = 1, 2
 type Saved struct {
 	Revocations, Aside register.Table
 	Key                Key
+	// Exposed: the fleet's key has not changed since this gateway trusted a further authority.
+	Exposed bool
 }
 
 // All returns the revocations with those that are set aside.
@@ -84,6 +86,7 @@ func (k *Keyring) Write(entries ...register.Entry) {
 
 // TakeIn takes in what [Recall] has made of a disk that was read after the start.
 func (k *Keyring) TakeIn(saved Saved) {
+	k.exposure.held = k.exposure.held || saved.Exposed
 	untraced := func(e register.Entry) bool { return !k.Own.Trust.Admits(e) }
 	k.aside.Write(slices.Collect(those(saved.Aside, untraced).All())...)
 	k.Write(slices.AppendSeq(slices.Collect(saved.Revocations.All()), those(saved.Aside, k.Own.Trust.Admits).All())...)

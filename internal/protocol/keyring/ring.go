@@ -110,12 +110,7 @@ func (k *Keyring) makeKey() base.Time {
 	if k.fits(k.ring.best().KeyName) || k.interim(k.ring.next.KeyName) || k.Revoked(k.Own.Number) {
 		return base.Never
 	}
-	dueAt := k.changedAt + makeAfter
-	for _, n := range k.Overlay.Neighbors {
-		if n.Bits < k.Self.Bits && !n.Doubted() {
-			dueAt += turnTakes
-		}
-	}
+	dueAt := k.changedAt + makeAfter + k.turn()
 	switch {
 	case int(k.ring.current.Count) > int(k.set.count)+k.asideSummary.Len:
 		dueAt += refillTakes
@@ -127,6 +122,16 @@ func (k *Keyring) makeKey() base.Time {
 	}
 	k.adopt(newKey(k.drawSecret(), k.set, shared))
 	return k.ring.next.at
+}
+
+// turn is how long this gateway leaves the making of a key to its neighbors.
+func (k *Keyring) turn() (wait base.Time) {
+	for _, n := range k.Overlay.Neighbors {
+		if n.Bits < k.Self.Bits && !n.Doubted() {
+			wait += turnTakes
+		}
+	}
+	return wait
 }
 
 // inFleet reports whether others rely on being able to read this gateway.

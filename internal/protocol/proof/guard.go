@@ -33,6 +33,9 @@ const (
 // ageEvery is how long an entry of a large cache lasts unused, at least.
 const ageEvery = time.Hour
 
+// shunFor is how long a run goes unheard after it has shown an untrusted certificate. Another may have shown that in its name.
+const shunFor = 10 * time.Minute
+
 // Parts are the layers below, and what the guard asks of those above.
 type Parts struct {
 	Self  *base.Self
@@ -69,6 +72,8 @@ type Guard struct {
 	// lastAt has the certificate that was last proved at an address, and callers when each last said that it knows this gateway.
 	lastAt  Cache[netip.AddrPort, holding]
 	callers Cache[netip.AddrPort, base.Time]
+	// untrusted has when each run answered with a certificate that is not trusted. It may have the key from a gateway that still trusts its authority.
+	untrusted Cache[answer, base.Time]
 	// secrets make the tokens. The first is the newer.
 	secrets   [2][4]uint64
 	renewedAt base.Time
@@ -192,8 +197,12 @@ func (g *Guard) statement(m *wire.Proof, token wire.Token) credential.Statement 
 	return credential.Statement{Purpose: purposes[m.Step], Network: g.Self.Network, Content: content}
 }
 
-// Barred reports whether a run is known to be under a revoked certificate.
+// Barred reports whether a run is known to be under a revoked certificate, or one that is not trusted.
 func (g *Guard) Barred(gateway wire.Pointer, boot uint64) (credential.Number, bool) {
 	at, found := g.places.Get(spotOf(gateway), wholeFleet)
-	return at.number, found && at.boot == boot && g.Revoked(at.number)
+	if found && at.boot == boot {
+		return at.number, g.Revoked(at.number)
+	}
+	since, untrusted := g.untrusted.Get(answer{Pointer: gateway, boot: boot}, aFew)
+	return at.number, untrusted && (g.Self.Now-since).Abs() < shunFor && !g.Lenient()
 }

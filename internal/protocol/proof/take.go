@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -52,6 +53,9 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 		return true
 	}
 	key, err := g.Certificates.KeyOf(m.ID, number, from)
+	if errors.Is(err, credential.ErrUntrusted) && m.Step == wire.Answered && m.Address == from {
+		g.untrusted.Put(answer{Pointer: m.Pointer, boot: m.Boot}, g.Self.Now, aFew)
+	}
 	if err != nil {
 		return false
 	}

@@ -22,6 +22,7 @@ type storedKeyring struct {
 	// foreign are the stored revocations that keys do not follow, as another authority's.
 	foreign         register.Table
 	endedKeys       []string
+	authorities     []string
 	unsavedRevokers []*x509.Certificate
 	// moved: the folder has become another since it was read.
 	moved atomic.Bool
@@ -43,7 +44,9 @@ func (n *Node) recallKeyring() gateway.Keyring {
 	}
 	trust, stored := n.credentials.Trust, s.revocations.Table()
 	saved := keyring.Recall(trust, n.recallRevokers(), stored, s.fileEnded.Load())
-	saved.Key = s.key
+	s.authorities = folder.LoadAuthorities()
+	saved.Key, saved.Exposed = s.key, trust.Drops(s.authorities)
+	_ = s.saveAuthorities(folder, trust, saved) // It is tried again with the revocations.
 	_ = s.saveEnded(folder, saved, n.firstKeys) // It is tried again with the revocations.
 	if _, handedOver := trust.InCharge(saved.Revocations.Get); handedOver {
 		stored = saved.All() // What has lapsed would take up the room of new ones.
@@ -94,6 +97,16 @@ func (s *storedKeyring) saveRevokers(folder *store.Folder) (err error) {
 	if len(s.unsavedRevokers) > 0 {
 		if err = folder.SaveRevokers(s.unsavedRevokers); err == nil {
 			s.unsavedRevokers = nil
+		}
+	}
+	return err
+}
+
+// saveAuthorities keeps one that has been dropped until the key has changed, so that a restart forgets nothing.
+func (s *storedKeyring) saveAuthorities(folder *store.Folder, trust *credential.Trust, held gateway.Keyring) (err error) {
+	if roots := trust.Roots(); !held.Exposed && !slices.Equal(roots, s.authorities) && len(roots)+len(s.authorities) > 1 {
+		if err = folder.SaveAuthorities(roots); err == nil {
+			s.authorities = roots
 		}
 	}
 	return err
@@ -155,7 +168,7 @@ func (n *Node) saveKeyring() error {
 	var lost []register.Entry
 	err := d.write(func(folder *store.Folder) error {
 		s, all := &d.keyring, held.All()
-		err := errors.Join(s.saveRevokers(folder), s.saveEnded(folder, held, fileKeys), s.revocations.Save(all))
+		err := errors.Join(s.saveRevokers(folder), s.saveAuthorities(folder, n.credentials.Trust, held), s.saveEnded(folder, held, fileKeys), s.revocations.Save(all))
 		if lost = s.beyond(all); err == nil && held.Key != s.key {
 			if err = folder.SaveGroupKey(n.credentials.Number, held.Key); err == nil {
 				s.key = held.Key

@@ -3,6 +3,7 @@ package node_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -66,4 +67,23 @@ func TestAFolderThatIsMountedLateStillBringsItsRevocations(t *testing.T) {
 	nodetest.Eventually(t, "it is mounted", func() bool { return os.RemoveAll(dir) == nil && os.Rename(dir+".card", dir) == nil })
 	must(t, n.Save())
 	awaitRevocation(t, n)
+}
+
+func TestADroppedAuthorityIsRememberedWhileTheKeyStays(t *testing.T) {
+	t.Parallel()
+	old, next := issuer.New("old"), issuer.New("new")
+	own := next.Issue(1)
+	config := node.Config{ID: 1, DataDir: filepath.Join(t.TempDir(), "data")}
+	remembered := func() int {
+		text, _ := os.ReadFile(filepath.Join(config.DataDir, "authorities"))
+		return len(strings.Fields(string(text)))
+	}
+	for _, trust := range []*credential.Trust{next.Trust(old), next.Trust()} {
+		config.Credentials = own.Under(trust)
+		n := nodetest.Start(t, config)
+		_ = n.Revoke(next.Revocation(credential.FleetKey)) // It has nobody to confirm that.
+		if must(t, n.Close()); remembered() != 2 {
+			t.Fatalf("it remembers %d authorities", remembered())
+		}
+	}
 }

@@ -28,14 +28,16 @@ func (n *Node) saveKeyring() {
 	}
 	g.Revoke(n.clock(), slices.Collect(n.disk.keyring.All().Since(g.Keyring().All()))...)
 	held := g.Keyring()
-	n.disk.keyring = gateway.Keyring{Revocations: held.Revocations.Mended(), Aside: held.Aside.Mended(), Key: held.Key}
+	n.disk.keyring = gateway.Keyring{Revocations: held.Revocations.Mended(), Aside: held.Aside.Mended(), Key: held.Key, Exposed: held.Exposed}
 }
 
 // Install gives a gateway that is off other credentials, by which its disk is judged as the agent judges it.
 func (n *Node) Install(own *credential.Credentials) {
 	saved := keyring.Recall(own.Trust, n.formerRevokers(own.Trust), n.disk.keyring.All(), true)
 	saved.Key = n.disk.keyring.Key
-	if before := n.Config.Credentials; before == nil || before.Number != own.Number {
+	before := n.Config.Credentials
+	saved.Exposed = n.disk.keyring.Exposed || before != nil && own.Trust.Drops(before.Trust.Roots())
+	if before == nil || before.Number != own.Number {
 		saved.Key = keyring.Key{}
 	}
 	n.Config.Credentials, n.disk.keyring = own, saved

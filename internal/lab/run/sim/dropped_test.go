@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+)
+
+// afterStepFour returns a fleet in which one gateway still has the old authority's certificate, and the new authority.
+func afterStepFour(t *testing.T, seed uint64, size int) (f fleet, old *Node, next *issuer.Authority) {
+	f, nodes := newFleet(t, Settings{Seed: seed, Certificates: true}, size)
+	old, next = nodes[size/2], issuer.New("new")
+	both := next.Trust(f.Authority)
+	for _, n := range nodes {
+		n.Install(next.Issue(n.ID()).Under(both))
+	}
+	old.Install(f.Authority.Issue(old.ID()).Under(both))
+	f.must(f.Converge(nodes))
+	nodes[0].Revoke(next.Renewal(register.Table{}.All())...)
+	f.RunFor(time.Minute)
+	return f, old, next
+}
+
+func TestAGatewayOfADroppedAuthorityLosesTheKey(t *testing.T) {
+	t.Parallel()
+	for _, apart := range []time.Duration{0, 7 * time.Second, time.Minute} {
+		t.Run(apart.String(), func(t *testing.T) {
+			f, thief, next := afterStepFour(t, 1, 12)
+			honest := except(f.Nodes(), thief)
+			for _, n := range honest {
+				f.RunFor(apart)
+				f.install(n, next, next.Trust())
+			}
+			f.RunFor(80 * time.Second)
+			f.mustShareOneKey(honest)
+			key := keysOf(honest[0])
+			if slices.Contains(keysOf(thief), key[0]) {
+				t.Fatal("the thief has the key")
+			}
+			f.install(honest[3], next, next.Trust())
+			f.mustAnswer(f.load(except(honest, honest[3]), time.Minute))
+			f.mustAll(honest, f.Now(), 0, "a further restart changes no key", func(n *Node) bool { return slices.Equal(keysOf(n), key) })
+		})
+	}
+}
+
+// It gets each key from those that have yet to drop the old authority.
+func TestAGatewayThatMissedItsEnrollmentTroublesNoOther(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{0, 1, 6} {
+		t.Run(fmt.Sprint(left, " left"), func(t *testing.T) {
+			f, missed, next := afterStepFour(t, 1, 16)
+			others := except(f.Nodes(), missed)
+			missed.PowerCut()
+			for _, n := range others[left:] {
+				f.install(n, next, next.Trust())
+			}
+			f.RunFor(2 * time.Minute)
+			missed.Start(others[0].Address(), others[1].Address())
+			f.mustAnswer(f.load(others, 30*time.Second), missed)
+			f.mustAnswer(f.load(others, 2*time.Minute))
+		})
+	}
+}

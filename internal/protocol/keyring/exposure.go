@@ -1,0 +1,53 @@
+package keyring
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
+
+const (
+	// An exposed key is replaced after replaceAfter, or replaceAfterEach for each gateway of the fleet. All who drop the authority meanwhile share that change.
+	replaceAfter, replaceAfterEach = 15 * time.Second, 20 * time.Millisecond
+	// Its successor's id is lower by up to idStep, which leaves room for thousands more. That takes some 65,000 draws, of which a turn makes drawsATurn.
+	idStep, drawsATurn = 1 << 48, 2048
+)
+
+// exposure is that of a gateway which has just dropped an authority. Until then it gave the key to that one's gateways, so the key must change.
+// No revocation says so. But of two keys that fit, every release takes the one with the lower id.
+type exposure struct {
+	held bool
+	// key was the fleet's best when this gateway had joined it, at since. It may have given that one away too.
+	key            uint64
+	since, drawnAt base.Time
+}
+
+// replaceExposed makes a better key once it is this gateway's turn, unless one has come by then.
+func (k *Keyring) replaceExposed() base.Time {
+	e, best, now := &k.exposure, k.ring.best(), k.Self.Now
+	switch {
+	case !e.held || !k.inFleet() || k.Lenient() || !k.fits(best.KeyName) || k.Revoked(k.Own.Number):
+		return base.Never
+	case e.key == 0:
+		e.key, e.since = best.ID, now
+	case k.ring.next.ID != 0:
+		return base.Never
+	case best.ID != e.key:
+		*e = exposure{}
+		k.changed()
+		return base.Never
+	}
+	e.since, e.drawnAt = min(e.since, now), min(e.drawnAt, now)
+	dueAt := e.since + max(replaceAfter, base.Time(k.Overlay.FleetSize())*replaceAfterEach) + k.turn()
+	if dueAt = max(dueAt, e.drawnAt+k.Self.Round); now < dueAt {
+		return dueAt
+	}
+	e.drawnAt = now
+	for range drawsATurn {
+		if key := newKey(k.drawSecret(), k.set, established); key.ID < best.ID && best.ID-key.ID <= idStep {
+			k.adopt(key)
+			return k.ring.next.at
+		}
+	}
+	return now + k.Self.Round
+}
