@@ -151,8 +151,8 @@ func (a *agent) readBody(ctx context.Context, reply *http.Response) ([]byte, err
 	if reply.StatusCode != http.StatusOK {
 		return io.ReadAll(answer)
 	}
-	arriving := a.pulse.expect(answer, reply.ContentLength)
-	text, err := io.ReadAll(renewing(ctx, arriving))
+	arriving := a.pulse.expect(ctx, answer, reply.ContentLength)
+	text, err := io.ReadAll(arriving)
 	arriving.end(err != nil && ctx.Err() != nil)
 	return text, err
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"io"
 	"sync/atomic"
 	"time"
 )
@@ -12,6 +11,7 @@ import (
 type progressKey struct{}
 
 // timeLimit bounds a request, and returns how to learn its deadline. If it slides, each piece of an answer starts it afresh.
+// It then also outlasts a stall of up to twice its length, since a list that was given up would still fill its link.
 func timeLimit(ctx context.Context, limit time.Duration, slides bool) (context.Context, context.CancelFunc, func() time.Time) {
 	if !slides {
 		ctx, cancel := context.WithTimeout(ctx, limit)
@@ -21,7 +21,8 @@ func timeLimit(ctx context.Context, limit time.Duration, slides bool) (context.C
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog := time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
 	var due atomic.Pointer[time.Time]
-	renew := func() {
+	renew := func(_ int, stall time.Duration) {
+		limit := min(max(limit, stall), 2*limit)
 		deadline := time.Now().Add(limit)
 		if callers, bounded := ctx.Deadline(); bounded && callers.Before(deadline) {
 			deadline = callers
@@ -29,21 +30,16 @@ func timeLimit(ctx context.Context, limit time.Duration, slides bool) (context.C
 		due.Store(&deadline)
 		watchdog.Reset(limit)
 	}
-	renew()
-	return context.WithValue(ctx, progressKey{}, progress(func(int) { renew() })), func() { watchdog.Stop(); cancel(nil) }, func() time.Time { return *due.Load() }
+	renew(0, 0)
+	return context.WithValue(ctx, progressKey{}, progress(renew)), func() { watchdog.Stop(); cancel(nil) }, func() time.Time { return *due.Load() }
 }
 
 func isTimeUp(ctx context.Context) bool {
 	return errors.Is(ctx.Err(), context.DeadlineExceeded) || errors.Is(context.Cause(ctx), context.DeadlineExceeded)
 }
 
-// progress is told the size of each piece of an answer.
-type progress func(bytes int)
-
-func (tell progress) Write(piece []byte) (int, error) {
-	tell(len(piece))
-	return len(piece), nil
-}
+// progress is told the size of each piece of an answer, and how long the next may take.
+type progress func(bytes int, stall time.Duration)
 
 // maxReadings is how many times a list's bytes may arrive and still be progress. A link that keeps breaking gets no more.
 const maxReadings = 3
@@ -58,19 +54,11 @@ func (r *readings) attempt(ctx context.Context) context.Context {
 		return ctx
 	}
 	read := 0
-	return context.WithValue(ctx, progressKey{}, progress(func(bytes int) {
+	return context.WithValue(ctx, progressKey{}, progress(func(bytes int, stall time.Duration) {
 		read, r.all = read+bytes, r.all+bytes
 		if read > r.most || read > smallBodyBytes && r.all <= maxReadings*r.most {
 			r.most = max(r.most, read)
-			tell(bytes)
+			tell(bytes, stall)
 		}
 	}))
-}
-
-// renewing has an answer renew the context's limit, if that slides.
-func renewing(ctx context.Context, answer io.Reader) io.Reader {
-	if tell, slides := ctx.Value(progressKey{}).(progress); slides {
-		return io.TeeReader(answer, tell)
-	}
-	return answer
 }

@@ -100,16 +100,8 @@ func (c *Client) outage(ctx context.Context, ranges []directory.Range, toSettle 
 	outage.Dark = slices.DeleteFunc(outage.Dark, func(d directory.Dark) bool { return has(reached, d.Gateway.ID) })
 	// Near half of the fleet, neither side of a cut is marked. Then one agent reaches what the other has lost.
 	dateDeaths(outage.Dark, records, len(reached) > 0 || slices.ContainsFunc(records, func(r record) bool { return r.Partitioned }))
-	outage.Complete = outage.Complete && (err == nil || c.onlySilentAreMissing(records)) && listed && len(unsure) == 0
+	outage.Complete = outage.Complete && err == nil && listed && len(unsure) == 0
 	return outage, unsure, nil
-}
-
-// onlySilentAreMissing reports whether each agent that gave no list has been ruled out by now.
-func (c *Client) onlySilentAreMissing(records []record) bool {
-	return !slices.ContainsFunc(c.agents, func(a *agent) bool {
-		health, _ := a.pulse.health()
-		return health != silent && !slices.ContainsFunc(records, func(r record) bool { return r.agent == a })
-	})
 }
 
 // joinRecords lists the dark of the records that rank highest. Of equals, the first gives the other fields.

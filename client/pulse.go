@@ -123,9 +123,13 @@ func (p *pulse) allowance() time.Duration {
 		return proxyGrace
 	}
 	if p.distant || p.tunneled {
-		return max(grace+longestRoundTrip+p.connecting, 2*p.roundTrip) + p.queueing() + p.stall()
+		return p.farAllowance()
 	}
 	return max(grace, 2*p.roundTrip)
+}
+
+func (p *pulse) farAllowance() time.Duration {
+	return max(grace+longestRoundTrip+p.connecting, 2*p.roundTrip) + p.queueing() + p.stall()
 }
 
 // worthATwinWait reports whether a gateway that was found at some time should still wait for this agent.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -21,28 +22,42 @@ const (
 type download struct {
 	pulse *pulse
 	body  io.Reader
+	// tell is nil unless the request's limit slides.
+	tell progress
 	// length is negative if the agent has not said it.
 	length, brought int64
 	began           time.Time
 	took            time.Duration
 }
 
-func (p *pulse) expect(body io.Reader, length int64) *download {
+func (p *pulse) expect(ctx context.Context, body io.Reader, length int64) *download {
+	tell, _ := ctx.Value(progressKey{}).(progress)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	d := &download{pulse: p, body: body, length: length, began: time.Now()}
+	d := &download{pulse: p, body: body, tell: tell, length: length, began: time.Now()}
 	p.downloads = append(p.downloads, d)
 	return d
 }
 
 func (d *download) Read(into []byte) (int, error) {
 	count, err := d.body.Read(into)
-	d.pulse.mu.Lock()
-	defer d.pulse.mu.Unlock()
 	if justCame(count, err) {
-		d.brought, d.took = d.brought+int64(count), time.Since(d.began)
+		if stall := d.note(count); d.tell != nil {
+			d.tell(count, stall)
+		}
 	}
 	return count, err
+}
+
+// note takes in a piece, and returns the time within which another comes or the agent is ruled out.
+func (d *download) note(bytes int) time.Duration {
+	p := d.pulse
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if d.brought, d.took = d.brought+int64(bytes), time.Since(d.began); !p.distant && !p.tunneled {
+		return 0
+	}
+	return p.farAllowance() + grace
 }
 
 // justCame is false for the bytes that a broken read gives up, which may have lain in its buffer for long.

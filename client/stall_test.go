@@ -17,15 +17,14 @@ import (
 // stallAfter has its link carry so many bytes of each answer, and then nothing until a time. With no length, answers come in chunks.
 func (s *site) stallAfter(t *testing.T, bytes, length int, until time.Time) {
 	s.before = func(w http.ResponseWriter, r *http.Request) bool {
-		stalls := r.Method == http.MethodGet && r.URL.Path != "/v1/status" && time.Now().Before(until)
-		if stalls {
+		if r.Method == http.MethodGet && r.URL.Path != "/v1/status" && time.Now().Before(until) {
 			if length > 0 {
 				w.Header().Set("Content-Length", fmt.Sprint(length))
 			}
 			_, _ = io.WriteString(w, strings.Repeat(" ", bytes))
 			_ = http.NewResponseController(w).Flush()
 		}
-		return !sleep(t.Context(), time.Until(until)) || stalls
+		return !sleep(t.Context(), time.Until(until))
 	}
 }
 
@@ -52,16 +51,19 @@ func TestALinkThatDiesInsideAnswersGetsOnlyTheTimeForTheirRest(t *testing.T) {
 }
 
 func TestAListThatStallsBeyondTheTimeoutIsDoneWithoutOnlyIfItsAgentStaysSilent(t *testing.T) {
-	for _, stall := range []time.Duration{13 * time.Second, never} {
+	for _, c := range []struct {
+		brought        int
+		stall          time.Duration
+		complete, dark bool
+	}{{49_000, 13 * time.Second, true, false}, {149_000, 23 * time.Second, false, false}, {49_000, never, true, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			near, far := newSite(t, 1, 2), newSite(t, 2)
 			near.Silence(2)
-			far.stallAfter(t, 49_000, 0, time.Now().Add(stall))
+			far.stallAfter(t, c.brought, 0, time.Now().Add(c.stall))
 			client := clientOf(t, near, far)
 			client.agents[1].pulse.distant = true
-			dead := stall == never
-			if outage, err := client.Outage(t.Context()); err != nil || outage.Complete != dead || (len(outage.Dark) == 1) != dead {
-				t.Errorf("a stall of %s: got %+v, %v", stall, outage, err)
+			if outage, err := client.Outage(t.Context()); err != nil || outage.Complete != c.complete || (len(outage.Dark) == 1) != c.dark {
+				t.Errorf("%+v: got %+v, %v", c, outage, err)
 			}
 		})
 	}
@@ -86,7 +88,7 @@ func TestAListThatIsAskedForAgainMayOutlastTheTimeoutTwice(t *testing.T) {
 				_, _ = io.WriteString(w, `{"retired":[]}`)
 				return true
 			}
-			if _, err := besideDistant(t, far, nil).Retired(t.Context()); (err == nil) != arrives || time.Since(began) > time.Minute {
+			if _, err := besideDistant(t, far, nil).Retired(t.Context()); (err == nil) != arrives || time.Since(began) > 50*time.Second+2*DefaultTimeout {
 				t.Errorf("%d breaks: got %v after %s", breaks, err, time.Since(began))
 			}
 		})

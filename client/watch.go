@@ -112,8 +112,11 @@ func newWatchRun(ctx context.Context, c *Client, ranges []directory.Range) *watc
 	r.source = &relook.Source{Looks: new(relook.Looks), Now: time.Now, Finds: r.finds, Lists: r.listsCrowd}
 	r.vouching = make([]atomic.Bool, len(c.agents))
 	beginBy := time.Now().Add(c.patience())
+	missed := make([]goodbyes, len(c.agents))
 	r.panel = convene(ctx, c.agents, errand[*arrival]{
-		try: func(a *agent, tell func(*arrival) bool) error { return r.try(ctx, a, tell) },
+		try: func(a *agent, tell func(*arrival) bool) error {
+			return r.try(ctx, a, &missed[slices.Index(c.agents, a)], tell)
+		},
 		deadline: func() time.Time {
 			if !r.begun.Load() && time.Now().After(beginBy) {
 				return beginBy
@@ -127,10 +130,11 @@ func newWatchRun(ctx context.Context, c *Client, ranges []directory.Range) *watc
 }
 
 // try passes on one stream, and returns why it ended.
-func (r *watchRun) try(ctx context.Context, a *agent, tell func(*arrival) bool) error {
+func (r *watchRun) try(ctx context.Context, a *agent, missed *goodbyes, tell func(*arrival) bool) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	from := &source{hangUp: hangUp}
+	missed.beginStream()
 	err := a.follow(ctx, stream{
 		call:    call{method: http.MethodGet, path: "v1/watch", query: r.query},
 		opening: r.client.patience(), pause: missedHeartbeats * directory.HeartbeatEvery,
@@ -142,7 +146,12 @@ func (r *watchRun) try(ctx context.Context, a *agent, tell func(*arrival) bool) 
 			if r.begun.Store(true); event.Kind == "error" {
 				return fmt.Errorf("the agent at %s ended the watch: %s", a.base.Host, event.Reason)
 			}
-			if from.place(event); !tell(event) {
+			from.place(event)
+			for _, down := range missed.before(ctx, a, event.Event) {
+				down.Steady = event.Steady
+				tell(&arrival{down, event.at, from})
+			}
+			if !tell(event) {
 				return errEnough
 			}
 			return nil

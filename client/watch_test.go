@@ -1,8 +1,10 @@
 package client
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -206,5 +208,37 @@ func TestAnAgentThatHasJustReturnedIsWaitedFor(t *testing.T) {
 		v.expect(500*time.Millisecond, "")
 		a.say("down 3")
 		v.expect(time.Minute, "")
+	})
+}
+
+func TestAGoodbyeDuringABreakOfTheStreamKeepsItsReason(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		only := newSite(t, 1, 2, 3)
+		var dark []fernmoor.Dark
+		only.before = func(w http.ResponseWriter, r *http.Request) bool {
+			return r.URL.Path == "/v1/watch/outage" && json.NewEncoder(w).Encode(fernmoor.Outage{Dark: dark}) == nil
+		}
+		reasons := map[fernmoor.ID]string{}
+		for event, err := range clientOf(t, only).Watch(t.Context(), fernmoor.Prefix(0, 0)) {
+			switch {
+			case event.Kind == fernmoor.EventUp:
+				dark = append(dark, fernmoor.Dark{Gateway: event.Gateway, Reason: "power"})
+			case event.Kind == fernmoor.EventDown:
+				reasons[event.Gateway.ID] = event.Reason
+			case event.Kind == fernmoor.EventSynced && len(dark) == 3:
+				dark = dark[1:]
+				dark[1].Gateway.Boot++ // That is another run's goodbye.
+				only.stop()
+				only.Remove(2, 3)
+				wait(time.Second)
+				only.off.Store(false)
+			}
+			if err != nil || len(reasons) == 2 {
+				break
+			}
+		}
+		if reasons[2] != "power" || reasons[3] != "silent" {
+			t.Errorf("got %v", reasons)
+		}
 	})
 }

@@ -16,6 +16,7 @@ const MaxDownAfter = 24 * time.Hour
 // DownAfter holds back each down event of a watch, a gateway's or a client's, so that a fade or a restart raises no alarm.
 // The gateway is a suspect meanwhile. If it has not answered after the delay, and the watch is not stale, the event
 // follows within a second, with its own Time, and marked partitioned as any synced event since then is.
+// But one that fell silent in a cut may have run beyond it, so the synced event of the heal becomes its Time, and begins the delay anew.
 // It is looked up once more first, so a slow or fading link may add up to 4 s, and up to 30 s while that lookup is refused.
 // The delay goes by the events' Steady, or else their Time, so a slow reader gets no other events than a quick one.
 // A delay outside 0 to [MaxDownAfter] ends the watch with [ErrInvalid].
@@ -93,6 +94,9 @@ func (h *holder) take(event Event, now time.Time) Event {
 	case EventStale:
 		h.stale = true
 	case EventSynced:
+		if !event.Partitioned {
+			h.holdAnew(event, now)
+		}
 		h.stale, h.relisted, h.partitioned = false, slices.Clone(h.held), event.Partitioned
 	default:
 	}
@@ -106,6 +110,19 @@ func (h *holder) hold(down Event, now time.Time) {
 		h.cameAfter[number] = now.Sub(processBegan)
 	}
 	h.reviewBy(now.Add(h.delay))
+}
+
+// holdAnew begins the delay again for those that were denied during a cut. They may have run beyond it until this list.
+func (h *holder) holdAnew(synced Event, now time.Time) {
+	for _, held := range slices.DeleteFunc(slices.Collect(h.held.all()), func(held *shelved) bool { return !held.partitioned || held.reason != "silent" }) {
+		down := held.event()
+		if down.After.IsZero() && !down.Time.IsZero() {
+			down.After = down.Time.Add(-NoticeWithin)
+		}
+		down.Time, down.Steady, down.Partitioned = synced.Time, synced.Steady, false
+		h.drop(held)
+		h.hold(down, now)
+	}
 }
 
 func (h *holder) dueAt(down *shelved) time.Time {

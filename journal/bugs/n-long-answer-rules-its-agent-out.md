@@ -13,7 +13,7 @@ A lost segment came again only after the 12 s of that queue. A stalled answer wa
 
 ## Fix
 An answer that has begun is allowed the time that the slowest link takes for what can still be on its way, and as long as it has taken so far. Agents now say the length of a page, so that is seldom much.
-The allowance outlasts the client's timeout, until a probe gets through. Before, it ended there, and with the default timeout `--retire` still took all 4 running gateways. A list is complete if the missing agent is ruled out during its lookups.
+The allowance outlasts the client's timeout, until a probe gets through. Before, it ended there, and with the default timeout `--retire` still took all 4 running gateways. A list's own timeout grows with the allowance, to twice its length at most.
 
 ## Cost
 A link that dies within a feeder's page holds it for 4 to 7 s. Within an outage list, whose length is not said, it holds that for 9 s, and a second more for each 7 kB that has come. Beyond twice the timeout that is a retry.
@@ -21,6 +21,7 @@ No shorter wait is safe: until then, a sound link with a deep queue delivers jus
 
 ## Tried in vain
 A fixed allowance, which gave either this bug or a wait after every short answer. An allowance for all that each answer had brought: those added up, and a dead link outlasted the timeout.
+Giving a stalled list up at its timeout, and looking its gateways up instead: those answers filled the queue again, and the next command, which knew nothing of that, ruled the agent out.
 On paper only: the kernel's count of segments shows that a stalled link still works, but not behind a tunnel or a proxy.
 
 ## Test

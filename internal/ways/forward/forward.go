@@ -62,7 +62,7 @@ type forwarder struct {
 	survey *survey
 	// unsure is the survey of this run's start, for as long as the last run may have sent more than this one has.
 	unsure *survey
-	// answered: the agent has served this run, so its settings are right.
+	// answered: the agent has served this run, so its settings are right. A refused token is waited out after any earlier run too, since an agent locks its API while it lacks its callers.
 	answered bool
 }
 
@@ -88,7 +88,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			f.rewind()
 			f.survey = newSurvey(place{Cursor: f.at.Cursor, Earlier: f.at.Earlier}, f.FromNow && f.at.unused())
 			continue
-		case !f.answered && (errors.Is(err, fernmoor.ErrInvalid) || errors.Is(err, client.ErrUnauthorized)):
+		case !f.answered && (errors.Is(err, fernmoor.ErrInvalid) || errors.Is(err, client.ErrUnauthorized) && f.at.unused()):
 			return err
 		}
 		if f.pause.wait(ctx, err); f.survey == nil {

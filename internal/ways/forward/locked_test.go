@@ -1,0 +1,47 @@
+package forward_test
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync/atomic"
+	"testing"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/internal/ways/forward"
+	"fernmoor.example/fernmoor/internal/ways/forward/forwardtest"
+)
+
+// locked refuses the token so many more times.
+type locked struct {
+	*agent
+
+	refusals atomic.Int32
+}
+
+func (l *locked) History(ctx context.Context, request fernmoor.HistoryRequest) iter.Seq2[fernmoor.StoredEvent, error] {
+	if l.refusals.Add(-1) < 0 {
+		return l.agent.History(ctx, request)
+	}
+	return func(yield func(fernmoor.StoredEvent, error) bool) {
+		yield(fernmoor.StoredEvent{}, client.ErrUnauthorized)
+	}
+}
+
+func TestARefusedTokenEndsOnlyAForwarderThatHasNeverWorked(t *testing.T) {
+	source, consumer := &locked{agent: new(agent)}, new(forwardtest.Consumer)
+	config := configFor(t, source.agent, flakyHook(t, consumer))
+	config.Source = source
+	source.refusals.Store(1)
+	if err := forward.Run(t.Context(), config); !errors.Is(err, client.ErrUnauthorized) {
+		t.Fatal(err)
+	}
+	stop := start(t, config)
+	awaitStory(t, consumer, "resetgap0 gap0")
+	stop()
+	source.refusals.Store(2)
+	source.add(fernmoor.EventDown, 1)
+	start(t, config)
+	awaitStory(t, consumer, "resetgap0 gap0 down1")
+}
