@@ -18,33 +18,33 @@ func liveBytes() int64 {
 }
 
 func TestDownsThatAreHeldBackFitTheMemoryOfWatches(t *testing.T) {
-	if err := holdDowns(t, 400, 500, time.Time{}, 0); err != nil {
+	if err := holdDowns(t, 500, time.Time{}, 0); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestDownsOfAWholeDistrictFitTheMemoryOfWatches(t *testing.T) {
 	for _, dark := range []directory.ID{1000, 4000} {
-		if err := holdDowns(t, 400, dark, time.Now(), 0); err != nil {
+		if err := holdDowns(t, dark, time.Now(), 0); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
 func TestDownsWithNoTimeFitTheMemoryOfWatches(t *testing.T) {
-	if err := holdDowns(t, 400, 1000, time.Time{}, 0); err != nil {
+	if err := holdDowns(t, 1000, time.Time{}, 0); err != nil {
 		t.Error(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		if err := holdDowns(t, 400, 1000, time.Time{}, time.Second/10); err != nil {
+		if err := holdDowns(t, 1000, time.Time{}, time.Second/10); err != nil {
 			t.Error(err)
 		}
 	})
 }
 
 // holdDowns does what an agent does for each watch that has down_after.
-func holdDowns(t *testing.T, watches int, dark directory.ID, steady time.Time, apart time.Duration) error {
-	const allowed = 12 << 20
+func holdDowns(t *testing.T, dark directory.ID, steady time.Time, apart time.Duration) error {
+	const watches, allowed = 400, 12 << 20
 	before, held := liveBytes(), int64(0)
 	// Each watch stays open while it opens the next.
 	var open func(more int)

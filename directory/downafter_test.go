@@ -143,13 +143,13 @@ func TestAHeldDownComesOutWholeAmongManyThatAreVoid(t *testing.T) {
 func TestASilenceBeyondACutIsHeldFromTheHeal(t *testing.T) {
 	at := func(second int64) time.Time { return time.Unix(second, 0) }
 	var got []string
-	for event := range directory.DownAfter(time.Minute, replay(
+	for event, err := range directory.DownAfter(time.Minute, replay(
 		directory.Event{Kind: directory.EventDown, Time: at(100), Reason: "silent", Partitioned: true},
 		directory.Event{Kind: directory.EventSynced, Time: at(150)},
 		directory.Event{Kind: directory.EventSynced, Time: at(209)},
 		directory.Event{Kind: directory.EventHeartbeat, Time: at(210)},
 	)) {
-		if got = append(got, fmt.Sprint(event.Kind, " ", event.Time.Unix())); event.Kind == directory.EventDown && (event.Partitioned || !event.After.Equal(at(70))) {
+		if got = append(got, fmt.Sprint(event.Kind, " ", event.Time.Unix())); err != nil || event.Kind == directory.EventDown && (event.Partitioned || !event.After.Equal(at(70))) {
 			t.Errorf("got %+v", event)
 		}
 	}
