@@ -8,7 +8,7 @@ import (
 
 const (
 	// An exposed key is replaced after replaceAfter, or replaceAfterEach for each gateway of the fleet. All who drop the authority meanwhile share that change.
-	replaceAfter, replaceAfterEach = 15 * time.Second, 20 * time.Millisecond
+	replaceAfter, replaceAfterEach = 5 * time.Second, 20 * time.Millisecond
 	// Its successor's id is lower by up to idStep, which leaves room for thousands more. That takes some 65,000 draws, of which a turn makes drawsATurn.
 	idStep, drawsATurn = 1 << 48, 2048
 )
@@ -38,7 +38,7 @@ func (k *Keyring) replaceExposed() base.Time {
 		return base.Never
 	}
 	e.since, e.drawnAt = min(e.since, now), min(e.drawnAt, now)
-	dueAt := e.since + max(replaceAfter, base.Time(k.Overlay.FleetSize())*replaceAfterEach) + k.turn()
+	dueAt := e.since + max(replaceAfter, base.Time(k.Overlay.FleetSize())*replaceAfterEach) + k.turn()/2
 	if dueAt = max(dueAt, e.drawnAt+k.Self.Round); now < dueAt {
 		return dueAt
 	}

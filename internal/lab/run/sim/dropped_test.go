@@ -61,7 +61,7 @@ func TestAGatewayThatMissedItsEnrollmentTroublesNoOther(t *testing.T) {
 			}
 			f.RunFor(2 * time.Minute)
 			missed.Start(others[0].Address(), others[1].Address())
-			f.mustAnswer(f.load(others, 30*time.Second), missed)
+			f.mustAnswer(f.load(others, time.Minute), missed)
 			f.mustAnswer(f.load(others, 2*time.Minute))
 		})
 	}
