@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
@@ -20,18 +20,23 @@ func timeLimit(ctx context.Context, limit time.Duration, slides bool) (context.C
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog := time.AfterFunc(limit, func() { cancel(context.DeadlineExceeded) })
-	var due atomic.Pointer[time.Time]
+	var mu sync.Mutex
+	due := time.Now().Add(limit)
 	renew := func(_ int, stall time.Duration) {
-		limit := min(max(limit, stall), 2*limit)
-		deadline := time.Now().Add(limit)
-		if callers, bounded := ctx.Deadline(); bounded && callers.Before(deadline) {
-			deadline = callers
-		}
-		due.Store(&deadline)
-		watchdog.Reset(limit)
+		mu.Lock()
+		defer mu.Unlock()
+		due = later(due, time.Now().Add(min(max(limit, stall), 2*limit))) // One agent's piece takes no time from another's.
+		watchdog.Reset(time.Until(due))
 	}
-	renew(0, 0)
-	return context.WithValue(ctx, progressKey{}, progress(renew)), func() { watchdog.Stop(); cancel(nil) }, func() time.Time { return *due.Load() }
+	deadline := func() time.Time {
+		mu.Lock()
+		defer mu.Unlock()
+		if callers, bounded := ctx.Deadline(); bounded && callers.Before(due) {
+			return callers
+		}
+		return due
+	}
+	return context.WithValue(ctx, progressKey{}, progress(renew)), func() { watchdog.Stop(); cancel(nil) }, deadline
 }
 
 func isTimeUp(ctx context.Context) bool {
