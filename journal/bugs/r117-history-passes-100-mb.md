@@ -20,7 +20,7 @@ A file of 95 MB is trimmed early. Where events pass their share of that, a profi
 
 ## Cost
 
-Reading such an event takes a second read. Damage to the one line takes the name from that gateway's later events, until it has another. After a rollback, 0.6.0 serves them with no name, ports or tags, and a trim there can lose those for good. No form that it reads fits in 100 MB.
+Reading such an event takes a second read. After a rollback, 0.6.0 serves it with no name, ports or tags. No form that it reads fits in 100 MB.
 By arithmetic, over about 100,000 different profiles of the greatest length still pass 100 MB.
 
 ## Test

@@ -63,6 +63,16 @@ func (l *Ledger) entryOf(kind Kind, m *member, now instant) Entry {
 	}
 }
 
+// ProfileOf returns the last that is known of a gateway.
+func (l *Ledger) ProfileOf(id skipplus.ID) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i, found := l.search(id); found {
+		return l.members[i].profile.Bytes()
+	}
+	return nil
+}
+
 // Told is what the entries so far add up to: the state of each gateway that they leave dark or retired.
 type Told map[skipplus.ID]toldState
 

@@ -93,6 +93,8 @@ func (l *Ledger) step(offsetMs int64, now instant) bool {
 	l.setOffset(offsetMs)
 	if before.mayHaveStoodStill(offsetMs) {
 		l.allowForStandstill(before, now)
+	} else if before.offsetMs-offsetMs >= minPause.Milliseconds() {
+		l.enterStepBack(now)
 	}
 	l.epoch++
 	return true

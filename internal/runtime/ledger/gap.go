@@ -25,6 +25,24 @@ func (l *Ledger) enterGap(r skipplus.Range, from, now instant) {
 	}
 }
 
+// enterStepBack follows a correction of a clock that was ahead. Stored events keep its dates, so no length across the step is exact,
+// and the gaps of this boot name the wrong times. They are entered again with the right ones.
+func (l *Ledger) enterStepBack(now instant) {
+	for _, r := range l.chronicle.ranges {
+		s := l.spans[r]
+		if s == nil {
+			continue
+		}
+		for _, g := range append(slices.Clone(s.gaps), gap{s.until, now}) {
+			if g.to.ofThisBoot() {
+				e := l.gapOf(Unrecorded, r, g.from.lessNotice(), g.to)
+				e.Noted = l.clock.time(now)
+				l.chronicle.add(e, now)
+			}
+		}
+	}
+}
+
 // enterUnseen says that outages in a range may have gone unseen, though a watch has vouched for it.
 func (l *Ledger) enterUnseen(reason string, r skipplus.Range, from, now instant) {
 	for _, part := range Inside(r, l.chronicle.ids) {

@@ -61,6 +61,8 @@ type History struct {
 	copyErr error
 	// kept is KeptEntries, but for tests.
 	kept uint64
+	// content is the file itself, but for tests.
+	content func(*os.File) io.ReaderAt
 
 	// opened: the file has been read. Known is how it was then, or at the last write, or nil if there was none.
 	opened bool
@@ -74,14 +76,14 @@ type History struct {
 	// unrecorded are the ranges outside the standing picture. The gaps that were entered at openedAt cover all others up to then.
 	unrecorded []ledger.Lapse
 	openedAt   time.Time
-	// untilAt and trimAt are by the steady clock.
-	untilAt, trimAt time.Time
+	// These are by the steady clock.
+	untilAt, trimAt, failedAt time.Time
 }
 
 // History has read nothing yet.
 func (f *Folder) History(network string, l *ledger.Ledger) *History {
 	path := filepath.Join(f.dir, fmt.Sprintf("%s%08x", historyName, ledger.NetworkTag(network)))
-	return &History{folder: f, ledger: l, path: path, ownPath: path, kept: KeptEntries}
+	return &History{folder: f, ledger: l, path: path, ownPath: path, kept: KeptEntries, content: func(file *os.File) io.ReaderAt { return file }}
 }
 
 // Last returns the cursor of the newest entry that is stored.
@@ -113,7 +115,7 @@ func (h *History) scan(found fs.FileInfo) error {
 		} else if file, err = os.Open(h.path); err != nil {
 			return err
 		}
-		if err = errors.Join(fresh.read(io.LimitReader(file, found.Size())), syncErr, file.Close()); err != nil {
+		if err = errors.Join(fresh.read(io.NewSectionReader(h.content(file), 0, found.Size())), syncErr, file.Close()); err != nil {
 			return err
 		}
 	}
@@ -122,7 +124,9 @@ func (h *History) scan(found fs.FileInfo) error {
 }
 
 // Save stores the ledger's new entries, and syncs them. Last says that the agent stops watching.
-func (h *History) Save(now time.Time, last bool) error {
+func (h *History) Save(now time.Time, last bool) error { return h.mend(h.storeAndTrim(now, last), now) }
+
+func (h *History) storeAndTrim(now time.Time, last bool) error {
 	if err := h.open(now); err != nil {
 		return err
 	}

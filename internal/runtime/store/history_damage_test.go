@@ -3,8 +3,11 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
+	"regexp"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -88,5 +91,86 @@ func TestTheGapForADamagedGapCoversAsMuch(t *testing.T) {
 		return e.Kind == ledger.KindGap && e.After.Before(unwatched) && e.Time.After(unwatched)
 	}) {
 		t.Errorf("no gap covers that hour: %s", told(events))
+	}
+}
+
+func TestOneDamagedLineTakesNoProfileFromOthers(t *testing.T) {
+	dir, profile := t.TempDir(), bytes.Repeat([]byte{0xab}, wire.MaxProfileBytes)
+	c := startChronicler(t, dir, noon)
+	for run := range uint32(400) {
+		c.watch.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: skipplus.ID(run / 4)}, Run: 1 + run, Profile: alike.Of(profile)}, c.now)
+		if run%4 == 3 {
+			profile = bytes.Repeat([]byte{byte(run / 4)}, wire.MaxProfileBytes)
+		}
+	}
+	c.store().crash()
+	stored, err := os.ReadFile(c.path)
+	must(t, err)
+	must(t, os.WriteFile(c.path, bytes.ReplaceAll(stored, []byte(" 6060606060"), []byte(" 6160606060")), 0o600))
+	left := 0
+	for _, e := range startChronicler(t, dir, c.now).events(Cursor{}) {
+		if e.IDs == skipplus.Only(0x61) {
+			if left++; len(e.Profile) != wire.MaxProfileBytes {
+				t.Errorf("event %v has %d bytes of its profile", e.Cursor, len(e.Profile))
+			}
+		}
+	}
+	if left == 0 || left == 4 {
+		t.Errorf("%d of that gateway's events are left", left)
+	}
+}
+
+func covers(events []Event, at time.Time) bool {
+	return slices.ContainsFunc(events, func(e Event) bool {
+		return e.Kind == ledger.KindGap && !e.After.IsZero() && e.After.Before(at) && !e.Time.Before(at)
+	})
+}
+
+func TestAClockThatIsSetBackLeavesGapsWithTheRightTimes(t *testing.T) {
+	const ahead = time.Hour
+	c := startChronicler(t, t.TempDir(), noon).tell(watch.Up, 1).tell(watch.Stale, 0).store()
+	unwatched := c.now.Add(time.Minute - ahead)
+	c.now = c.now.Add(2 * time.Minute)
+	for range 100 {
+		c.tell(watch.Synced, 0)
+	}
+	before := c.store().Last()
+	c.SetClock(0, c.now, c.now.Add(-ahead))
+	events, stepped := c.store().events(before), c.now.Add(-ahead)
+	if !covers(events, unwatched) || !covers(events, stepped) || covers(events, stepped.Add(-time.Minute)) {
+		t.Errorf("got %+v", events)
+	}
+}
+
+// badBlock is a file whose second block cannot be read.
+type badBlock struct{ *os.File }
+
+func (b badBlock) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < 2*blockBytes && offset+int64(len(buffer)) > blockBytes {
+		return 0, syscall.EIO
+	}
+	return b.File.ReadAt(buffer, offset)
+}
+
+func TestABadBlockCostsOnlyItsOwnEvents(t *testing.T) {
+	dir := t.TempDir()
+	startChronicler(t, dir, noon).tell(watch.Up, firstIDs(200)...).store().crash()
+	c := startChronicler(t, dir, noon.Add(time.Minute))
+	spoiled, err := os.Stat(c.path)
+	must(t, err)
+	c.content = func(file *os.File) io.ReaderAt {
+		if opened, _ := file.Stat(); os.SameFile(opened, spoiled) {
+			return badBlock{file}
+		}
+		return file
+	}
+	for range lastingAfter/time.Second + 1 {
+		if found, _ := c.stat(); !unchanged(found, spoiled) || c.tell(watch.Synced, 0).Save(c.now, false) == nil {
+			t.Fatal("a brief failure has passed for a bad block, or for none")
+		}
+	}
+	events := c.tell(watch.Up, 999).store().events(Cursor{})
+	if got := told(events); !regexp.MustCompile(`up 0, .*up 2\d, unrecorded, up 6\d, .*up 199, .*up 999`).MatchString(got) {
+		t.Errorf("got %s", got)
 	}
 }

@@ -87,17 +87,22 @@ func eventsTo(out io.Writer) func(Event) {
 	}
 }
 
-// wholeEvent is parseEvent with the profile that a key stands for. If damage has taken that, the event has none.
-func (x *index) wholeEvent(file io.ReaderAt, fields []string) (e Event, sound bool) {
+// wholeEvent is parseEvent with the profile that a key stands for. If damage has taken that, the ledger mostly has it too.
+func (h *History) wholeEvent(file io.ReaderAt, fields []string) (e Event, sound bool) {
 	if e, sound = parseEvent(fields); !sound || len(fields) <= keyField {
 		return e, sound
 	}
 	key, _ := strconv.ParseUint(fields[keyField], 16, 64) // A malformed one is not found.
-	if start, found := x.profiles[key]; found {
+	if start, found := h.profiles[key]; found {
 		var text [lineBytes]byte
 		_, _ = file.ReadAt(text[:], start) // The line's own check finds a failure.
 		first, _ := parseEvent(soundFields(text[:bytes.IndexByte(text[:], '\n')+1]))
 		e.Profile = first.Profile
+	}
+	if len(e.Profile) == 0 {
+		if last := h.ledger.ProfileOf(e.IDs.From); keyOf(last) == key {
+			e.Profile = last
+		}
 	}
 	return e, true
 }

@@ -143,7 +143,12 @@ func (x *index) admit(c Cursor) error {
 
 // Read returns up to limit events after a cursor, oldest first. All are synced. Where damage has taken some, a gap stands in for them.
 // It fails with [ErrCursorTooOld] or [ErrCursorRestored] rather than skip any.
-func (h *History) Read(after Cursor, limit int, now time.Time) (events []Event, err error) {
+func (h *History) Read(after Cursor, limit int, now time.Time) ([]Event, error) {
+	events, err := h.readAfter(after, limit, now)
+	return events, h.mend(err, now)
+}
+
+func (h *History) readAfter(after Cursor, limit int, now time.Time) (events []Event, err error) {
 	if err = h.open(now); err != nil {
 		return nil, err
 	}
@@ -159,7 +164,7 @@ func (h *History) Read(after Cursor, limit int, now time.Time) (events []Event, 
 	}
 	defer file.Close()
 	offset := h.marks[h.markOf(after.Number)].offset
-	err = readLines(io.NewSectionReader(file, offset, h.known.Size()-offset), offset, func(l line) bool {
+	err = readLines(io.NewSectionReader(h.content(file), offset, h.known.Size()-offset), offset, func(l line) bool {
 		e, sound := h.wholeEvent(file, l.fields)
 		if !sound {
 			return true

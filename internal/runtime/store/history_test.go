@@ -135,7 +135,7 @@ func TestEachEventIsStoredInOrderAndNeverChanges(t *testing.T) {
 	c.crash()
 	c = startChronicler(t, dir, noon.Add(time.Hour))
 	c.SetClock(0, c.now, c.now.Add(-48*time.Hour))
-	c.store().mustTell(before[len(before)-1].Cursor, "unrecorded, down 2, unwatched")
+	c.store().mustTell(before[len(before)-1].Cursor, "unrecorded, down 2, unwatched, unrecorded, unrecorded")
 	if after := c.events(Cursor{}); !reflect.DeepEqual(after[:len(before)], before) {
 		t.Errorf("they were\n%+v\nand are\n%+v", before, after)
 	}

@@ -151,7 +151,7 @@ func (h *History) trimInPlace(first mark, full error) error {
 // eachEvent visits those that are sound and in order, up to an offset.
 func (h *History) eachEvent(file *os.File, end int64, visit func(e *Event, start int64)) error {
 	last := h.trimmed.Number
-	return readLines(io.NewSectionReader(file, 0, end), 0, func(l line) bool {
+	return readLines(io.NewSectionReader(h.content(file), 0, end), 0, func(l line) bool {
 		if e, sound := h.wholeEvent(file, l.fields); sound && e.Cursor.Number > last {
 			last = e.Cursor.Number
 			visit(&e, l.start)
