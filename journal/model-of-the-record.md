@@ -11,4 +11,17 @@ Its three files were copied into 81d6e32f. That lacks `SetDate`, `TakeSetAside` 
 | 0.6.0, no cuts | 40 of 40 | 2 | 37 | 166 | 194 |
 | 8f56dab6, all | 0 of 303 | 0 | 0 | 0 | 0 |
 
-The failures were counted by kind, and not traced to single bugs. The model plays its watches, and judges only a settled fleet. So it cannot find a list that is complete too soon, a watch that has ended, a false mark, a move, a read-only disk or the size of a file. Those have tests of their own.
+Those failures were counted by kind, and not traced to single bugs.
+
+The model also plays moves, false marks, long profiles, disks that cannot be written, and a watch that ends. Two seeded twins have what needs real watches, or gateways of 0.5.0.
+On 0.6.0 the second twin reads `CaughtUp` for `Compared`, since that release's agent went by it alone.
+
+| Row | Test | Seeds that fail on 0.6.0 |
+|---|---|---|
+| 107 | `TestARestoredCopyVouchesOnlyOnceAGatewayWithARegisterHasAnswered` in protocol/register | 200 of 200 |
+| 109, `--retired` | The model, as `unwatched` | 7 of 15 |
+| 109, `--retire` and the list | `TestWhatAnEndedWatchHasSeenDecidesNothing` in runtime/node | 3 of 3 |
+| 110 | The model, as `alarm` | 14 of 15 |
+| 114 | The model, as `move` | 15 of 15 |
+| 116 | The model, as `withheld` | 15 of 15 |
+| 117 | The model, as `size` | 3 of 15 |

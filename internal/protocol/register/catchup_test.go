@@ -1,6 +1,7 @@
 package register_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -30,5 +31,45 @@ func TestAmidOlderGatewaysACopyHasCaughtUpOnlyOnceAnotherHasAnswered(t *testing.
 	r.Hear(center, &wire.Excerpt{Keys: skipplus.WholeLine})
 	if r.Advance(); !r.CaughtUp() || !r.Compared() {
 		t.Errorf("after the answer it has caught up: %t, and compared: %t", r.CaughtUp(), r.Compared())
+	}
+}
+
+// This is the part of the record's model that needs gateways of release 0.5.0. A restored copy hears those and others, in any order, and answers come late.
+func TestARestoredCopyVouchesOnlyOnceAGatewayWithARegisterHasAnswered(t *testing.T) {
+	const own, fleetSize = 2, 12
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var revisions [fleetSize + 1]uint8
+		for range random.IntN(4) {
+			revisions[1+random.IntN(fleetSize)] = wire.Revision
+		}
+		rig := repairtest.NewRig(own, 1, 3)
+		for _, n := range rig.Table.Neighbors {
+			n.Revision = revisions[n.ID]
+		}
+		backup, _ := register.Table{}.With(slices.Values([]register.Entry{{Key: firstAbsent, Version: register.Reversed(0)}}))
+		parts := register.Parts{Self: &rig.Self, Port: &rig.Port, Pacer: &rig.Pacer, Overlay: &rig.Table}
+		r := register.NewRetirements(parts, backup, register.Witnessed{}, true, func() uint64 { return register.MaxVersion })
+		var asked []skipplus.ID
+		heardOne, answered := revisions[1]+revisions[3] > 0, false
+		for range 40 {
+			from, answers := repairtest.From(skipplus.ID(own+1+random.IntN(fleetSize-own))), len(asked) > 0 && random.IntN(4) == 0
+			if answers {
+				from, asked, answered = repairtest.From(asked[0]), asked[1:], true
+			}
+			from.Revision = revisions[from.ID]
+			if r.Advance(); answers {
+				r.Hear(from, &wire.Excerpt{Keys: skipplus.WholeLine})
+			}
+			r.Heard(from)
+			r.Advance()
+			asked, heardOne = append(asked, repairtest.Receivers(repairtest.Only[*wire.Fetch](rig.Take()))...), heardOne || from.Revision > 0
+			if !answered && (r.Compared() || r.CaughtUp() && heardOne) {
+				t.Fatalf("seed %d: it vouches for its backup", seed)
+			}
+			if len(asked) == 0 && (!r.CaughtUp() || r.Compared() != answered) {
+				t.Fatalf("seed %d: it waits for nobody, and does not vouch", seed)
+			}
+		}
 	}
 }

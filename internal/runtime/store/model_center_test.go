@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,6 +47,8 @@ type center struct {
 	// told has the run of each that the watch has called up.
 	told           map[skipplus.ID]uint32
 	synced, marked bool
+	// alarmed: it takes itself for cut off, and is not.
+	alarmed bool
 	// ranks are the versions that release 0.5.0 has.
 	ranks map[skipplus.ID]uint64
 
@@ -118,7 +121,11 @@ func (c *center) save(last bool) {
 }
 
 func (c *center) tell(kind watch.Kind, n *sim.Node, reason string) {
-	c.watch.Note(watch.Event{Kind: kind, Gateway: n.Pointer(), Run: c.told[n.ID()], Reason: reason, Partitioned: c.marked}, c.now())
+	gateway := n.Pointer()
+	if n.Index() == moverPlace {
+		gateway.Address = netip.AddrPortFrom(gateway.Address.Addr(), firstPort+uint16(len(c.moves)))
+	}
+	c.watch.Note(watch.Event{Kind: kind, Gateway: gateway, Profile: c.profile, Run: c.told[n.ID()], Reason: reason, Partitioned: c.marked}, c.now())
 }
 
 func (c *center) tick() {
@@ -126,7 +133,7 @@ func (c *center) tick() {
 		return
 	}
 	c.ledger.Tick(c.now())
-	if marked := c.heal != nil && isFar(c.node); marked != c.marked {
+	if marked := c.heal != nil && isFar(c.node) || c.alarmed; marked != c.marked {
 		c.marked, c.synced = marked, false
 		c.tell(watch.Stale, c.node, watch.ReasonReach)
 	}

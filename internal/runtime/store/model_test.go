@@ -10,14 +10,16 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/alike"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/ways/outages"
 )
 
 // This file plays a simulated fleet whose two centers have real records, and judges them by the times at which things truly happened.
-// model_center_test.go has the centers.
+// model_center_test.go has the centers, and model_sights_test.go what may befall their watches and disks between the steps.
 
 var modelSeeds = flag.Uint64("model-seeds", 12, "how many fleets to play against the model")
 
@@ -56,6 +58,11 @@ type model struct {
 	heal  func()
 	cuts  []stretch
 	steps []string
+	// interludes draws apart from the steps.
+	interludes *rand.Rand
+	// moves are the times at which the mover got each later address.
+	moves   []time.Time
+	profile alike.Text
 }
 
 func TestTheLaterOfDecisionsAndRunsStandsAndEachOutageIsListedOnceOrLiesInAGap(t *testing.T) {
@@ -73,8 +80,12 @@ func TestTheLaterOfDecisionsAndRunsStandsAndEachOutageIsListedOnceOrLiesInAGap(t
 				for range 25 {
 					m.step()
 					m.pass()
+					m.interlude()
 				}
 				m.settle()
+				for _, c := range m.centers {
+					m.judgeFile(c)
+				}
 				for _, g := range m.targets {
 					for _, c := range m.centers {
 						m.judgeDecision(c, g)
@@ -82,6 +93,7 @@ func TestTheLaterOfDecisionsAndRunsStandsAndEachOutageIsListedOnceOrLiesInAGap(t
 					}
 				}
 			}
+			m.retireUnwatched()
 			if t.Failed() {
 				t.Log(strings.Join(m.steps, "\n"))
 			}
@@ -91,6 +103,8 @@ func TestTheLaterOfDecisionsAndRunsStandsAndEachOutageIsListedOnceOrLiesInAGap(t
 
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{World: sim.NewWorld(sim.Settings{Seed: seed}), t: t, random: rand.New(rand.NewPCG(seed, 0))}
+	m.interludes = rand.New(rand.NewPCG(seed, 1))
+	m.profile = alike.Of(make([]byte, m.interludes.IntN(wire.MaxProfileBytes+1)))
 	for i := range fleetSize {
 		m.Add(skipplus.ID(1+i), sim.FieldLink).Config.Center = true
 	}

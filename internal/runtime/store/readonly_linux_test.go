@@ -11,25 +11,35 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
-func TestAHistoryThatCannotBeWrittenIsServed(t *testing.T) {
-	dir := t.TempDir()
-	c := startChronicler(t, dir, noon).tell(watch.Up, 1).store()
-	must(t, os.Chmod(c.path, 0o444))
+// ReadOnly runs read while the history's file cannot be written, and reports whether that could be arranged.
+func (h *History) ReadOnly(t *testing.T, read func()) bool {
+	t.Helper()
+	must(t, os.Chmod(h.path, 0o444))
+	defer func() { must(t, os.Chmod(h.path, 0o600)) }()
 	if os.Geteuid() == 0 {
 		// Root may write anything, so this thread reads as nobody.
 		const nobody = 65534
-		for _, folder := range []string{dir, filepath.Dir(dir)} {
+		for _, folder := range []string{h.folder.dir, filepath.Dir(h.folder.dir)} {
 			must(t, os.Chmod(folder, 0o755))
 		}
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		must(t, unix.Setfsuid(nobody))
 		defer func() { must(t, unix.Setfsuid(0)) }()
-		if _, err := os.Stat(c.path); err != nil {
-			t.Skip("the temporary folder is root's alone")
+		if _, err := os.Stat(h.path); err != nil {
+			return false
 		}
 	}
-	if got := told(readAll(t, c.run.folder.History("net", c.Ledger), Cursor{}, 10, c.now)); got != "unrecorded, unwatched, up 1" {
+	read()
+	return true
+}
+
+func TestAHistoryThatCannotBeWrittenIsServed(t *testing.T) {
+	c, got := startChronicler(t, t.TempDir(), noon).tell(watch.Up, 1).store(), ""
+	if !c.ReadOnly(t, func() { got = told(readAll(t, c.run.folder.History("net", c.Ledger), Cursor{}, 10, c.now)) }) {
+		t.Skip("the temporary folder is root's alone")
+	}
+	if got != "unrecorded, unwatched, up 1" {
 		t.Errorf("got %s", got)
 	}
 }
