@@ -22,6 +22,8 @@ func (g *Gateway) OutagePage(start ID, limit int, ranges ...Range) (outage Outag
 		outage = emptyOutage(known, ranges, now)
 		outage.Dark, outage.Next = pageOfDeaths(known.Deaths(ledger.Dark, start, ranges), limit, known.TimeOfDay(now))
 	})
+	// With no watch, the record cannot know.
+	outage.Partitioned = outage.Partitioned || outage.Since.IsZero() && g.node().CutOff()
 	return outage
 }
 
@@ -48,6 +50,7 @@ func emptyOutage(known *ledger.Ledger, ranges []Range, now time.Time) Outage {
 	}
 	trust := known.Trust(asked, now)
 	outage.Since, outage.Gaps, outage.Partitioned, outage.Lost = trust.Since, trust.Gaps, trust.Partitioned, trust.Lost
+	outage.Filling = !trust.Since.IsZero() && !trust.Searched
 	outage.Complete = trust.Complete() && (len(ranges) > 0 || !known.HasUnwatchedDark())
 	return outage
 }

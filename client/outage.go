@@ -63,12 +63,13 @@ func (r record) rank() int {
 // and a list from each agent that is neither gone nor isolated. A list may take any time while it keeps arriving.
 // [Config.Timeout], if set, bounds those lookups.
 func (c *Client) Outage(ctx context.Context, ranges ...directory.Range) (directory.Outage, error) {
-	outage, _, err := c.outage(ctx, ranges, c.timeout)
+	outage, _, err := c.outage(ctx, ranges, false)
 	return outage, err
 }
 
-// outage also returns those of the dark that some agent may yet reach. If toSettle is not zero, it bounds the lookups.
-func (c *Client) outage(ctx context.Context, ranges []directory.Range, toSettle time.Duration) (directory.Outage, []directory.ID, error) {
+// outage also returns those of the dark that some agent may yet reach. One that is to be retired
+// has no bound on its lookups, and keeps those that only an agent beyond a cut has retired.
+func (c *Client) outage(ctx context.Context, ranges []directory.Range, toRetire bool) (directory.Outage, []directory.ID, error) {
 	var records []record
 	best, err := ask(ctx, c, question[record]{
 		thorough: true, long: true,
@@ -88,9 +89,9 @@ func (c *Client) outage(ctx context.Context, ranges []directory.Range, toSettle 
 	if err != nil && !isRetry(err) || len(records) == 0 || len(c.agents) == 1 {
 		return best.Outage, nil, err
 	}
-	if toSettle > 0 {
+	if c.timeout > 0 && !toRetire {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, toSettle)
+		ctx, cancel = context.WithTimeout(ctx, c.timeout)
 		defer cancel()
 	}
 	outage := joinRecords(records)
@@ -99,9 +100,20 @@ func (c *Client) outage(ctx context.Context, ranges []directory.Range, toSettle 
 	reached, unsure := c.settle(ctx, c.disputed(ctx, outage.Dark, records), outage.Partitioned)
 	outage.Dark = slices.DeleteFunc(outage.Dark, func(d directory.Dark) bool { return has(reached, d.Gateway.ID) })
 	// Near half of the fleet, neither side of a cut is marked. Then one agent reaches what the other has lost.
-	dateDeaths(outage.Dark, records, len(reached) > 0 || slices.ContainsFunc(records, func(r record) bool { return r.Partitioned }))
-	outage.Complete = outage.Complete && err == nil && listed && len(unsure) == 0
+	cut := len(reached) > 0 || slices.ContainsFunc(records, func(r record) bool { return r.Partitioned })
+	dateDeaths(outage.Dark, records, cut)
+	sifted := true
+	if !toRetire {
+		outage.Dark, sifted = unretired(ctx, outage.Dark, records, true, c.timeFor(ctx))
+	}
+	outage.Complete = outage.Complete && err == nil && listed && sifted && len(unsure) == 0 &&
+		!slices.ContainsFunc(records, func(r record) bool { return r.mayYetShowMore(ctx, cut) })
 	return outage, unsure, nil
+}
+
+// mayYetShowMore reports whether an agent that may be beyond a cut has no whole list of its side.
+func (r record) mayYetShowMore(ctx context.Context, cut bool) bool {
+	return cut && (r.rank() == 0 || r.Filling) && r.agent.atWork(ctx)
 }
 
 // joinRecords lists the dark of the records that rank highest. Of equals, the first gives the other fields.
@@ -137,15 +149,16 @@ func (c *Client) darkBeyondCut(ctx context.Context, outage directory.Outage, rec
 	if living.err != nil {
 		return nil, false
 	}
-	return unretired(ctx, slices.DeleteFunc(dark, func(d directory.Dark) bool { return has(living.ids, d.Gateway.ID) }), records, c.timeFor(ctx))
+	return unretired(ctx, slices.DeleteFunc(dark, func(d directory.Dark) bool { return has(living.ids, d.Gateway.ID) }), records, false, c.timeFor(ctx))
 }
 
-// unretired leaves out those that the large side has retired since they last ran, which an agent beyond the cut cannot know. It reports false if that fails.
-func unretired(ctx context.Context, dark []directory.Dark, records []record, timeout time.Duration) ([]directory.Dark, bool) {
+// unretired leaves out those that one side of a cut has retired since they last ran, which the other cannot know. It reports false if that fails.
+// Of the side that is cut off, only what it has surely decided in the cut counts. The other may have undone the rest.
+func unretired(ctx context.Context, dark []directory.Dark, records []record, cutOff bool, timeout time.Duration) ([]directory.Dark, bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, r := range records {
-		if r.Partitioned || len(dark) == 0 {
+		if r.Partitioned != cutOff || cutOff && r.rank() == 0 || len(dark) == 0 {
 			continue
 		}
 		retired, err := r.agent.retired(ctx, []directory.Range{{From: dark[0].Gateway.ID, To: dark[len(dark)-1].Gateway.ID}})
@@ -154,7 +167,7 @@ func unretired(ctx context.Context, dark []directory.Dark, records []record, tim
 		}
 		dark = slices.DeleteFunc(dark, func(d directory.Dark) bool {
 			at, found := search(d.Gateway.ID, retired, idOfDark)
-			return found && !ranUntil(d).After(retired[at].RetiredAt)
+			return found && !ranUntil(d).After(retired[at].RetiredAt) && (!cutOff || retired[at].RetiredAt.After(r.Since))
 		})
 	}
 	return dark, true
@@ -273,14 +286,14 @@ func (c *Client) disputed(ctx context.Context, dark []directory.Dark, records []
 func idOfDark(d directory.Dark) directory.ID { return d.Gateway.ID }
 
 func (a *agent) outage(ctx context.Context, ranges []directory.Range) (directory.Outage, error) {
-	query, dark, complete := rangesQuery(ranges...), []directory.Dark{}, true
+	query, dark, complete, filling := rangesQuery(ranges...), []directory.Dark{}, true, false
 	for next := directory.ID(0); ; {
 		var page directory.Outage
 		query.Set("page", next.String())
 		err := a.getOwn(ctx, "v1/watch/outage", query, &page, func() bool { return page.Dark != nil && (page.Next == nil || *page.Next > next) })
-		dark, complete = append(dark, page.Dark...), complete && page.Complete
+		dark, complete, filling = append(dark, page.Dark...), complete && page.Complete, filling || page.Filling
 		if err != nil || page.Next == nil {
-			page.Dark, page.Complete = dark, complete
+			page.Dark, page.Complete, page.Filling = dark, complete, filling
 			return page, err
 		}
 		next = *page.Next

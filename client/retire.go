@@ -39,7 +39,7 @@ func (c *Client) Retire(ctx context.Context, r directory.Range) (int, error) {
 
 // presentOutage has the agents watch the range first, if they have only what they last saw there.
 func (c *Client) presentOutage(ctx context.Context, r directory.Range) (directory.Outage, []directory.ID, error) {
-	outage, unsure, err := c.outage(ctx, []directory.Range{r}, 0)
+	outage, unsure, err := c.outage(ctx, []directory.Range{r}, true)
 	if err != nil || !outage.Since.IsZero() {
 		return outage, unsure, err
 	}
@@ -50,7 +50,7 @@ func (c *Client) presentOutage(ctx context.Context, r directory.Range) (director
 	defer overdue.Stop()
 	for event, failure := range c.Watch(watching, r) {
 		if event.Kind == directory.EventSynced && overdue.Stop() {
-			return c.outage(ctx, []directory.Range{r}, 0)
+			return c.outage(ctx, []directory.Range{r}, true)
 		} else if failure != nil && watching.Err() == nil {
 			return outage, unsure, failure
 		}

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"io"
-	"net/http"
 	"testing"
 	"testing/synctest"
 )
@@ -11,13 +9,7 @@ func TestAListFromABackupIsARetryAndYieldsToAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listing := func(body string) *site {
 			s := newSite(t)
-			s.before = func(w http.ResponseWriter, r *http.Request) bool {
-				asked := r.URL.Path == "/v1/picture/retired"
-				if asked {
-					_, _ = io.WriteString(w, body)
-				}
-				return asked
-			}
+			s.answering("/v1/picture/retired", body)
 			return s
 		}
 		const backup, present = `{"retired":[{"gateway":{"id":"0000000000000001"}}],"unfetched":true}`, `{"retired":[{"gateway":{"id":"0000000000000002"}}]}`

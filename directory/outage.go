@@ -18,6 +18,8 @@ type Outage struct {
 	// Complete says that Dark is all there is to tell of those ranges: they are vouched for, the fleet's roster has
 	// been searched for gateways that were dark before, and neither Partitioned nor Lost is set.
 	Complete bool `json:"complete"`
+	// Filling says that the ranges are vouched for, but that those who were dark before are yet to be added.
+	Filling bool `json:"filling,omitempty"`
 	// Partitioned is as in [Caveats].
 	Partitioned bool `json:"partitioned,omitempty"`
 	// Lost is when some of what was remembered got lost, if that was in the last day.

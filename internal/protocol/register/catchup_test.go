@@ -39,10 +39,7 @@ func TestARestoredCopyVouchesOnlyOnceAGatewayWithARegisterHasAnswered(t *testing
 	const own, fleetSize = 2, 12
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var revisions [fleetSize + 1]uint8
-		for range random.IntN(4) {
-			revisions[1+random.IntN(fleetSize)] = wire.Revision
-		}
+		revisions := upgradeFew(random, fleetSize)
 		rig := repairtest.NewRig(own, 1, 3)
 		for _, n := range rig.Table.Neighbors {
 			n.Revision = revisions[n.ID]
@@ -72,4 +69,13 @@ func TestARestoredCopyVouchesOnlyOnceAGatewayWithARegisterHasAnswered(t *testing
 			}
 		}
 	}
+}
+
+// upgradeFew returns the revisions by id.
+func upgradeFew(random *rand.Rand, fleetSize int) []uint8 {
+	revisions := make([]uint8, 1+fleetSize)
+	for range random.IntN(4) {
+		revisions[1+random.IntN(fleetSize)] = wire.Revision
+	}
+	return revisions
 }

@@ -82,14 +82,18 @@ func (l *Ledger) noteHeal(from, to, now instant) {
 
 // widenAcrossHeals moves the dates of those that may still run, and not have been found yet, up to now. Where no watch vouches, the next one does that.
 func (l *Ledger) widenAcrossHeals(now instant) {
+	if l.revived = slices.DeleteFunc(l.revived, func(r revival) bool { return now >= r.to.add(NoticeWithin) }); len(l.revived) == 0 {
+		l.revived = nil
+	}
 	if len(l.heals) == 0 {
 		return
 	}
-	vouched, cuts := l.vouched(), l.cutsShown(now)
-	for _, cut := range cuts {
-		l.widenReturns(cut)
-	}
+	vouched, cuts, revived := l.vouched(), l.cutsShown(now), l.takeRevivedBeyondCuts()
+	l.widenReturns(cuts, revived)
 	var unseen hull
+	for id, silence := range revived {
+		unseen.add(id, silence.from.lessNotice())
+	}
 	for _, m := range l.members {
 		for len(cuts) > 0 && cuts[0].ids.To < m.ID {
 			cuts = cuts[1:]
@@ -112,10 +116,15 @@ func (l *Ledger) widenAcrossHeals(now instant) {
 }
 
 // widenReturns is for those that have restarted beyond a cut, at any time of it. An entry that is stored already has only the cut's gap to say so.
-func (l *Ledger) widenReturns(cut cutOff) {
+func (l *Ledger) widenReturns(cuts []cutOff, revived map[skipplus.ID]gap) {
 	for i := range l.chronicle.unsaved {
 		e := &l.chronicle.unsaved[i]
-		if id := e.IDs.From; e.Kind == KindUp && e.Witnessed && cut.ids.Contains(id) && l.survivors[id] == (gap{}) && e.Time.After(l.clock.time(cut.from)) {
+		id := e.IDs.From
+		cut, beyond := revived[id]
+		if at := slices.IndexFunc(cuts, func(c cutOff) bool { return c.ids.Contains(id) }); at >= 0 {
+			cut, beyond = cuts[at].gap, true
+		}
+		if e.Kind == KindUp && e.Witnessed && beyond && l.survivors[id] == (gap{}) && e.Time.After(l.clock.time(cut.from)) {
 			e.Witnessed, e.After = false, l.clock.time(cut.from.lessNotice())
 		}
 	}

@@ -95,3 +95,22 @@ func TestAGatewayThatIsCutOffAloneIsNotDatedBeforeItsDeath(t *testing.T) {
 	}
 	knownbug.Always(t, "n-lone-cut-is-dated-as-a-death", shown)
 }
+
+func TestAReturnFromACutOfScatteredGatewaysIsNotWitnessed(t *testing.T) {
+	for before, cut := range map[int]bool{0: true, 60: false} {
+		b := newBench(t, 1, 2, 3, 4, 5, 6, 7)
+		b.Chronicle([]skipplus.Range{all})
+		b.run(60)
+		b.note(watch.Down, 4)
+		b.run(before)
+		b.note(watch.Down, 2, 6)
+		b.run(60)
+		b.runs[4]++
+		b.note(watch.Up, 4, 2, 6)
+		b.run(5)
+		entries, _ := b.TakeEntries(Told{}, false, b.now)
+		if e := entries[3]; e.Witnessed == cut || (len(entries) == 7 && entries[6].IDs == skipplus.Only(4)) != cut {
+			t.Errorf("it fell silent %d s before the others, and the entries end with %+v", before, entries[3:])
+		}
+	}
+}

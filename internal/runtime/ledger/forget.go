@@ -19,7 +19,7 @@ func (l *Ledger) Forget() {
 	clear(l.spans)
 	clear(l.survivors)
 	clear(l.returning)
-	l.members, l.newcomers, l.rosters, l.heals = nil, nil, nil, nil
+	l.members, l.newcomers, l.rosters, l.heals, l.revived = nil, nil, nil, nil, nil
 	l.rosterTickAt, l.lostAt, l.cutAt, l.alarmEndedAt, l.cutsToldAt, l.followedAt = 0, 0, 0, 0, 0, 0
 	l.register, l.unshared, l.made, l.setAside, l.cleared = register.Table{}, false, nil, nil, nil
 	l.chronicle, l.file = chronicle{ranges: l.chronicle.ranges, ids: l.chronicle.ids, astray: true}, file{rewrite: true}

@@ -48,7 +48,9 @@ type Ledger struct {
 	// survivors have lately come back from a silence in the same run. The history has the gaps of the cuts that they showed before cutsToldAt.
 	cutsToldAt instant
 	survivors  map[skipplus.ID]gap
-	clock      clock
+	// revived have lately come back from a silence in another run, the earliest first.
+	revived []revival
+	clock   clock
 	// shownOffsetMs is the clock's offset, for those who must not wait for the mutex.
 	shownOffsetMs atomic.Int64
 	sleep         sleep
@@ -157,6 +159,8 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	// One that no watch has seen may have run all along too.
 	if m.cause == silent && (m.run == event.Run || m.run == 0) {
 		l.noteSurvivor(m, now)
+	} else if m.cause == silent && l.chronicles(m.ID) {
+		l.revived = append(l.revived, revival{m.ID, gap{m.at, now}})
 	}
 	isNews := !m.living() || m.run != event.Run || m.Pointer != event.Gateway
 	if m.phase == dark || m.phase == retired {

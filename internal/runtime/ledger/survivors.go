@@ -57,3 +57,30 @@ func border(own, other skipplus.ID) skipplus.Range {
 	}
 	return skipplus.Range{From: own, To: theirs.From - 1}
 }
+
+// revival is a silence that a gateway has ended in another run.
+type revival struct {
+	id skipplus.ID
+	gap
+}
+
+// takeRevivedBeyondCuts returns those that fell silent together with two or more survivors of a long silence. They may share a carrier, whatever their ids.
+func (l *Ledger) takeRevivedBeyondCuts() map[skipplus.ID]gap {
+	var starts []instant
+	for _, silence := range l.survivors {
+		if silence.to > silence.from.add(deathShowsWithin) {
+			starts = append(starts, silence.from)
+		}
+	}
+	slices.Sort(starts)
+	taken := map[skipplus.ID]gap{}
+	l.revived = slices.DeleteFunc(l.revived, func(r revival) bool {
+		i, _ := slices.BinarySearch(starts, r.from.add(-deathShowsWithin))
+		together := i+1 < len(starts) && starts[i+1] <= r.from.add(deathShowsWithin)
+		if together {
+			taken[r.id] = r.gap
+		}
+		return together
+	})
+	return taken
+}

@@ -96,6 +96,13 @@ func (n *Node) ReadLedger(read func(known *ledger.Ledger, now time.Time)) {
 	read(m.ledger, n.setClock())
 }
 
+// CutOff reports whether the gateway marks its answers.
+func (n *Node) CutOff() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.core.CutOff()
+}
+
 func restAfterRead(took time.Duration) time.Duration { return min(restPerRead*took, maxRest) }
 
 // recall reads the outage record, and returns its register. It has the disk's turn, and may run beside the core.

@@ -2,8 +2,10 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"strconv"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
@@ -58,6 +60,9 @@ func changeRange(w http.ResponseWriter, r *http.Request, change func(fernmoor.Ra
 	var count int
 	err := cmp.Or(queryErr, rangeErr)
 	if err == nil {
+		err = awaitHangUp(r.Context(), ids)
+	}
+	if err == nil {
 		count, err = change(ids)
 	}
 	if err != nil {
@@ -65,6 +70,22 @@ func changeRange(w http.ResponseWriter, r *http.Request, change func(fernmoor.Ra
 		return
 	}
 	reply(w, http.StatusOK, body(count))
+}
+
+// A hang-up that has come with its request shows within hangUpShows. One that follows it over a slow link takes longer.
+const hangUpShows, hangUpFollows = 5 * time.Millisecond, 250 * time.Millisecond
+
+// awaitHangUp fails if the caller has given up, as while the agent was paused. Made now, its change would take in gateways that have died since.
+// Only a range is worth the longer wait, since single ids come by the thousand.
+func awaitHangUp(ctx context.Context, ids fernmoor.Range) error {
+	wait := hangUpFollows
+	if ids.From == ids.To {
+		wait = hangUpShows
+	}
+	if time.Sleep(wait); ctx.Err() != nil {
+		return &fernmoor.RetryError{Reason: "nothing is changed: the caller has closed its connection", After: time.Second}
+	}
+	return nil
 }
 
 // parse reads what a person has typed, so that pages need no parser of their own.

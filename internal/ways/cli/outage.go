@@ -93,6 +93,11 @@ func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []strin
 		return err
 	}
 	outage, err := agent.Outage(cmd.Context(), ids)
+	// That picture was one agent's, and another's may still be filling.
+	for err == nil && !outage.Complete && outage.Lost.IsZero() && len(f.addresses) > 1 && time.Until(deadline) > fernmoor.HeartbeatEvery {
+		time.Sleep(fernmoor.HeartbeatEvery)
+		outage, err = agent.Outage(cmd.Context(), ids)
+	}
 	if err != nil {
 		return err
 	}

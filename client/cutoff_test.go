@@ -1,0 +1,48 @@
+package client
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func (s *site) answeringAll(bodies map[string]string) {
+	s.before = func(w http.ResponseWriter, r *http.Request) bool {
+		body, known := bodies[r.URL.Path]
+		if known {
+			respond(200, "", body)(w, r)
+		}
+		return known
+	}
+}
+
+func TestAnOutageIsNotCompleteUntilTheAgentBeyondACutHasItsList(t *testing.T) {
+	const live = `"since":"2000-01-01T00:00:00Z","partitioned":true,`
+	for fields, complete := range map[string]bool{"": false, live + `"filling":true,`: false, live: true} {
+		synctest.Test(t, func(t *testing.T) {
+			a, b := cutInTwo(t)
+			b.answering("/v1/watch/outage", "{"+fields+`"dark":[]}`)
+			if outage, err := clientOf(t, a, b).Outage(t.Context()); err != nil || outage.Complete != complete {
+				t.Errorf("with %s: got %+v, %v", fields, outage, err)
+			}
+		})
+	}
+}
+
+// A retirement from before the cut has been undone on the large side.
+func TestWhatWasRetiredBeyondACutIsNotDark(t *testing.T) {
+	for ago, want := range map[time.Duration]int{time.Minute: 1, 20 * time.Minute: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			a, b := cutInTwo(t)
+			b.answeringAll(map[string]string{
+				"/v1/watch/outage":    fmt.Sprintf(`{"since":%q,"partitioned":true,"dark":[]}`, time.Now().Add(-10*time.Minute).Format(time.RFC3339)),
+				"/v1/picture/retired": fmt.Sprintf(`{"retired":[{"gateway":{"id":"2"},"retired_at":%q}]}`, time.Now().Add(-ago).Format(time.RFC3339)),
+			})
+			if outage, err := clientOf(t, a, b).Outage(t.Context()); err != nil || !outage.Complete || len(outage.Dark) != want {
+				t.Errorf("retired %s ago: got %+v, %v", ago, outage, err)
+			}
+		})
+	}
+}
