@@ -74,7 +74,7 @@ func TestASiteThatMergesWithoutItsOldTieLosesTheMark(t *testing.T) {
 }
 
 func TestJunkPassesForWordOfASilentSeedOnlyForAMoment(t *testing.T) {
-	for fleet := range uint64(3) {
+	for _, fleet := range []uint64{0, 1, 2, 14, 56} {
 		t.Run(fmt.Sprint(fleet), func(t *testing.T) {
 			world, nodes := convergedFrom(t, 64, *seed+fleet)
 			for _, n := range nodes {

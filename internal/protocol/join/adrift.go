@@ -67,7 +67,7 @@ func (d *drift) take(j *Join, word wire.Drift) {
 
 // concerns reports whether a neighbor is told the word. Its end goes only to those who have yet to hear of that.
 func (d *drift) concerns(n *overlay.Neighbor) bool {
-	return d.intact() && (d.Holds() || n.Adrift || n.NearApart && d.Turn >= wire.LastTurn)
+	return d.intact() && (d.Holds() || n.Adrift || n.Apart.Get().Near && d.Turn >= wire.LastTurn)
 }
 
 // hear takes in a neighbor's word.
@@ -79,7 +79,7 @@ func (d *drift) hear(j *Join, n *overlay.Neighbor, word wire.Drift) {
 // ofAnotherFleet reports whether a neighbor has been acknowledged without this gateway, and has not said that it is adrift.
 func ofAnotherFleet(n *overlay.Neighbor) bool { return !n.Joining && !n.Fellow && !n.Adrift }
 
-func missesATie(n *overlay.Neighbor) bool { return n.NearApart && !n.Joining }
+func missesATie(n *overlay.Neighbor) bool { return n.Apart.Get().Near && !n.Joining }
 
 // review raises the word, or takes it back. gaveUp says that this gateway has ceased to wait for its seeds.
 func (d *drift) review(j *Join, gaveUp bool) {

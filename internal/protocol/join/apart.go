@@ -23,7 +23,7 @@ type apartness struct {
 
 // hear takes in a neighbor's word. One that is joining cannot yet tell that it no longer holds.
 func (a *apartness) hear(n *overlay.Neighbor, m *wire.Standing) {
-	n.Apart, n.NearApart = m.Apart, m.NearApart
+	n.Apart.Set(overlay.Apart{Own: m.Apart, Near: m.NearApart})
 	switch {
 	case m.Apart:
 		a.heard = true
@@ -48,21 +48,11 @@ func (a *apartness) review(j *Join) {
 	founder := !f.metFleet && j.Self.Now >= f.beganAt+safety.StrandedAfter
 	member := j.Self.Joined && (!f.metFleet || a.heard || !knocks.Novice())
 	own := !f.counted && (founder || member) && knocks.AnySeedSilent()
-	near := !f.counted && (a.source.Held() || slices.ContainsFunc(j.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Apart }))
+	near := !f.counted && (a.source.Held() || slices.ContainsFunc(j.Table.Neighbors, lacksASeed))
 	if (own != a.own || near != a.near) && len(j.Table.Neighbors) < safety.SiteSize {
 		j.Detector.TellAll(func(*overlay.Neighbor) bool { return true })
 	}
 	a.own, a.near = own, near
 }
 
-// auditApart asks again those whose word marks this gateway. A far neighbor is seldom heard, and what is held of it may be junk.
-func auditApart(j *Join) {
-	if j.founding.counted || len(j.Table.Neighbors) >= safety.SiteSize {
-		return
-	}
-	for _, n := range j.Table.Neighbors {
-		if n.Apart || n.NearApart {
-			j.Detector.Probe(n)
-		}
-	}
-}
+func lacksASeed(n *overlay.Neighbor) bool { return n.Apart.Get().Own }

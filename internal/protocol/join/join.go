@@ -91,7 +91,6 @@ func (j *Join) Review(spread base.Time) {
 
 // Audit pulls the waits back into their range.
 func (j *Join) Audit() {
-	auditApart(j)
 	w, latest := &j.waits, j.Self.Now+safety.Patience
 	w.listedAt, w.foundAt = min(w.listedAt, latest), min(w.foundAt, latest)
 }

@@ -103,5 +103,5 @@ func (j *Join) ReviewApart(counted bool) {
 // FoundedApart reports whether this gateway, or one within two hops, says so.
 func (j *Join) FoundedApart() bool {
 	a := &j.founding.apart
-	return a.own || a.near || slices.ContainsFunc(j.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Apart || n.NearApart })
+	return a.own || a.near || slices.ContainsFunc(j.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Apart.Get() != overlay.Apart{} })
 }

@@ -7,11 +7,15 @@ type FleetNotes struct {
 	// Rested: it has said that it and all who report to it are ready to found a fleet.
 	// Fellow: it has been Joining at some time since it became a neighbor.
 	Rested, Fellow bool
-	// Apart: it has said that its fleet was founded without one of its seeds. Adrift: or without all of some gateway's.
-	// NearApart: it has said that of a neighbor.
-	Apart, NearApart, Adrift bool
+	// Adrift: it has said that its fleet was founded without all of some gateway's seeds.
+	Adrift bool
+	// Apart is its word that the fleet was founded without one seed.
+	Apart base.Checked[Apart]
 	// Twinned: it has said that another gateway runs with its id.
 	Twinned bool
 	// Vote is its word on the size of a fleet of which it reaches about half, or less.
 	Vote base.Checked[uint8]
 }
+
+// Apart says whose seed that is: the speaker's own, or a neighbor's.
+type Apart struct{ Own, Near bool }
