@@ -9,7 +9,7 @@ import (
 // said is the allowance: what a neighbor's newest Sync asked others to allow for, in the units of the wire. It times that neighbor's trial.
 type said struct {
 	slack, lag, stall, slowest, loss, cost uint8
-	deaf, fragile, flooded                 bool
+	deaf, fragile, flooded, overrun        bool
 	// steady: ARP adds nothing to its fades. steadyWays: nor to those of its neighbors, of which any may be the only way to it.
 	steady, steadyWays bool
 }
@@ -18,13 +18,13 @@ type said struct {
 func allowanceOf(m *wire.Sync, deaf bool) said {
 	return said{
 		slack: m.Slack, lag: m.Lag, stall: m.Stall, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded,
-		steady: m.Steady, steadyWays: m.SteadyWays,
+		steady: m.Steady, steadyWays: m.SteadyWays, overrun: m.Overrun,
 	}
 }
 
 // check is zero for the zero allowance.
 func (a *said) check() (sum uint16) {
-	for i, set := range [...]bool{a.steady, a.steadyWays} {
+	for i, set := range [...]bool{a.steady, a.steadyWays, a.overrun} {
 		if set {
 			sum |= 1 << i
 		}

@@ -96,6 +96,9 @@ func (t Trial) statedLag() base.Time { return min(period(t.w.said.lag), base.Max
 
 // stall is how long it may fail to answer for want of a processor: what it has stated, or what others show of a machine that it may share with them.
 func (t Trial) stall() base.Time {
+	if t.w.said.overrun && t.w.challenge.FirstAt-t.w.heardAt < safety.OverrunLasts {
+		return safety.LongestStall
+	}
 	// What it stated may be long over, unless another expects as much.
 	several := t.c.Shortages.next
 	stated := min(t.w.Shortage().Stall, max(several.Stall, safety.LoneStall))

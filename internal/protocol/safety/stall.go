@@ -13,6 +13,8 @@ const (
 	LongestStall = 20 * time.Second
 	// SharedStall is the most for one that has said nothing, and may share a machine with a few that have.
 	SharedStall = 8 * time.Second
+	// OverrunLasts is how long word holds that a process of several gateways has more work than time.
+	OverrunLasts = 8 * time.Second
 	// Starving is for how long after a neighbor has begun to starve any that falls silent is taken to share its machine.
 	Starving = 4 * time.Second
 	// longestJob is the most CPU time that a process may need between two turns, as for a collection of garbage.

@@ -51,8 +51,10 @@ type Sync struct {
 	Slack uint8
 	// Lag is how long its work has lately waited for the processor, in the same units.
 	Lag uint8
-	// Stall is how long it may go without a turn after such a lag, in units of StallUnit. It travels last.
+	// Stall is how long it may go without a turn after such a lag, in units of StallUnit.
 	Stall uint8
+	// Overrun: its process keeps several gateways waiting. It travels last, after Stall.
+	Overrun bool
 	// Loss is the percentage of its tries that go unanswered, if that is more than field links lose.
 	Loss uint8
 	// Cost is how long it would take to call a feeder, in units of SlackUnit, if that is long.
@@ -117,6 +119,7 @@ func (m *Sync) fields(c *codec) {
 		m.Held, m.Slowed, m.Busy, m.Suspected, m.SteadyWays, m.Slowest = 0, false, false, false, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		integer(c, &m.Stall, 1)
+		c.flags(&m.Overrun)
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
@@ -126,6 +129,7 @@ func (m *Sync) fields(c *codec) {
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)
 	integer(c, &m.Stall, 1)
+	c.flags(&m.Overrun)
 }
 
 // loadFields moves Held, Slowed and Busy as one byte.

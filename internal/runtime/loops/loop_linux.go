@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
@@ -42,6 +43,8 @@ type loop struct {
 	// These belong to the goroutine.
 	urgent    []node.Occupant
 	yieldedAt base.Time
+	// behind: the present pass has grown long.
+	behind atomic.Bool
 
 	mu        sync.Mutex
 	occupants []node.Occupant
@@ -116,6 +119,8 @@ func (s seat) Watch(socket *transport.Socket) error { return s.loop.poller.Watch
 
 func (s seat) Forget(socket *transport.Socket) { s.loop.poller.Forget(socket) }
 
+func (s seat) Behind() bool { return s.loop.behind.Load() }
+
 // Set replaces the time at which an alarm rings.
 func (s seat) Set(a node.Alarm, at base.Time) {
 	l := s.loop
@@ -150,12 +155,14 @@ func (l *loop) run() {
 // as much time as the breaks do. Each deadline and each new request is a whole turn, so on a full core the nodes
 // that have clients would otherwise take nearly all of it, and the others be given up for dead.
 func (l *loop) serve(line []visit, began base.Time) {
+	defer l.behind.Store(false)
 	l.ringUrgent()
 	now := node.Clock()
 	breakAt := now + ringEvery
 	for _, v := range line {
 		v.occupant.Visit(v.readable || now-began > staleAfter)
 		if brokeAt := node.Clock(); brokeAt >= breakAt {
+			l.behind.Store(brokeAt-began >= base.LongPause)
 			l.ringUrgent()
 			now = node.Clock()
 			breakAt = now + max(ringEvery, min(now-brokeAt, (now-began)/fewestBreaks))

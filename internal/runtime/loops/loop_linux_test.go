@@ -106,3 +106,21 @@ func TestADeadlineGoesAheadOfALongLine(t *testing.T) {
 		t.Errorf("the deadline waited for %d visits of %d", got, crowd)
 	}
 }
+
+// visitor is an occupant that does something in each visit.
+type visitor func()
+
+func (v visitor) Visit(bool)    { v() }
+func (visitor) Ring(node.Alarm) {}
+
+func TestALongPassHasTheRestOfItsTurnsCutShort(t *testing.T) {
+	s, behind := seat{loop: new(loop)}, []bool{}
+	look := visit{occupant: visitor(func() {
+		behind = append(behind, s.Behind())
+		time.Sleep(2 * ringEvery)
+	})}
+	s.loop.serve([]visit{look, look}, node.Clock()-time.Second)
+	if behind = append(behind, s.Behind()); !slices.Equal(behind, []bool{false, true, false}) {
+		t.Errorf("behind at the first visit, at the second, and after the pass: %v", behind)
+	}
+}

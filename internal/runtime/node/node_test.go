@@ -213,6 +213,7 @@ func TestAGatewayBoundToALostAddressSaysSo(t *testing.T) {
 type absentSeat struct{}
 
 func (absentSeat) Watch(*transport.Socket) error { return nil }
+func (absentSeat) Behind() bool                  { return false }
 func (absentSeat) Forget(*transport.Socket)      {}
 func (absentSeat) Set(node.Alarm, base.Time)     {}
 func (absentSeat) Leave()                        {}

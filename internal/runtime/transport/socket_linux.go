@@ -99,10 +99,10 @@ func (c *systemCalls) sendBy(way Way, to netip.AddrPort, datagram []byte, flags 
 	return unix.Sendmsg(c.fd, datagram, control, address, flags)
 }
 
-func (c *systemCalls) receive(deliver Receiver) {
+func (c *systemCalls) receive(deliver Receiver, most int) {
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
-	for range receiveDatagrams / batchDatagrams {
+	for range most / batchDatagrams {
 		if b.receive(c.fd, deliver) < batchDatagrams {
 			return
 		}

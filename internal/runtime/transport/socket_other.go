@@ -68,8 +68,8 @@ func (c *systemCalls) send(to netip.AddrPort, datagram []byte, _ Options) error 
 	return err
 }
 
-func (c *systemCalls) receive(deliver Receiver) {
-	for range min(len(c.inbox), receiveDatagrams) {
+func (c *systemCalls) receive(deliver Receiver, most int) {
+	for range min(len(c.inbox), most) {
 		next := <-c.inbox
 		deliver(next.from, next.datagram, time.Since(next.at))
 	}

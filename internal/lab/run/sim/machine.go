@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -24,13 +25,15 @@ const (
 	timeSlice = time.Millisecond
 	// unreadDatagrams is about what the agent's socket holds under Linux's default limit.
 	unreadDatagrams = 512
+	// briefTurn is how many of them a gateway reads while others in its process are kept waiting.
+	briefTurn = 32
 )
 
 // Machine is one core that the processes of some gateways share. They take turns, in the order that they got work.
 // The zero value has no members, and computes in no time.
 type Machine struct {
 	team
-	// OneProcess: its gateways share a process, which need not wake for each, and in whose turns they read all that has come.
+	// OneProcess: its gateways share a process, which need not wake for each, and in whose turns they read all that has come, unless it is far behind.
 	OneProcess bool
 	speed      float64
 	thefts     []*float64
@@ -163,6 +166,10 @@ func (n *Node) work(slice time.Duration) time.Duration {
 	n.reportLag(n.now - oldest)
 	if core, ok := n.core.(*gateway.Gateway); ok {
 		core.Ran(n.clock(), p.ran)
+		if p.machine.OneProcess && n.now-p.waitingSince >= base.LongPause {
+			core.Overrun(n.clock())
+			slice = briefTurn * datagramCost
+		}
 	}
 	batch := min(len(p.unread), max(1, int(slice/datagramCost)))
 	for _, e := range p.unread[:batch] {
