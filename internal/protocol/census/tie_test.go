@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -46,7 +45,7 @@ func TestASiteThatRestartsWithoutItsTieStaysMarked(t *testing.T) {
 	}
 }
 
-// A tie that has reached one of its seeds marks only a small site.
+// smallUntiedSite had a tie that reached one of its two seeds.
 func smallUntiedSite(t *testing.T, size, gridSize int) *driftingSite {
 	world, grid := converged(t, gridSize)
 	site := newSite(world, skipplus.ID(size+1))
@@ -62,6 +61,8 @@ func smallUntiedSite(t *testing.T, size, gridSize int) *driftingSite {
 func (d *driftingSite) grow(by int) {
 	for range by {
 		d.site = append(d.site, d.Add(d.site[len(d.site)-1].ID()+100, sim.FieldLink))
+		d.Block(d.site[len(d.site)-1:], d.grid)
+		d.Block(d.grid, d.site[len(d.site)-1:])
 		d.site[len(d.site)-1].Start(d.site[0].Address())
 	}
 }
@@ -69,14 +70,37 @@ func (d *driftingSite) grow(by int) {
 func TestASiteThatOutgrowsTheWordOfItsTieStaysMarked(t *testing.T) {
 	d := smallUntiedSite(t, 4, 8)
 	d.grow(16)
-	if d.RunFor(time.Minute); joined(d.site) != len(d.site) {
+	if mustStayMarked(t, d.World, d.site, time.Minute); joined(d.site) != len(d.site) {
 		t.Fatalf("%d have joined", joined(d.site))
 	}
-	var shown error
-	if unmarked := len(d.site) - warned(d.site); unmarked > 0 {
-		shown = fmt.Errorf("%d are not marked", unmarked)
+}
+
+func TestAGrownSiteKeepsItsMarkUntilTheSeedOfItsTieIsCorrected(t *testing.T) {
+	d := smallUntiedSite(t, 4, 8)
+	tie := d.Nodes()[len(d.Nodes())-1]
+	d.grow(16)
+	tie.Start(d.site[0].Address(), d.grid[0].Address())
+	mustStayMarked(t, d.World, d.site, 2*time.Minute)
+	tie.Start(d.site[0].Address())
+	d.mustLoseTheMark(t, append(d.site, tie))
+}
+
+func TestANewFleetWhoseCommonSeedIsOffOutgrowsItsMark(t *testing.T) {
+	for _, founders := range []int{2, 3, 6} {
+		t.Run(fmt.Sprint(founders), func(t *testing.T) {
+			t.Parallel()
+			world := sim.NewWorld(sim.Settings{Seed: *seed})
+			nodes := newSite(world, 41)
+			d, off := &driftingSite{World: world, site: nodes[:40]}, nodes[40]
+			nodes[0].Start()
+			for i, n := range d.site[1:] {
+				if n.Start(nodes[0].Address(), off.Address()); i+2 == founders {
+					world.RunFor(2 * time.Minute)
+				}
+			}
+			d.mustLoseTheMark(t, d.site)
+		})
 	}
-	knownbug.Always(t, "r023-site-without-its-fleet-is-unmarked", shown)
 }
 
 func TestASmallSiteThatDoublesAndRestartsWithoutItsTieStaysMarked(t *testing.T) {

@@ -22,6 +22,8 @@ type doubt struct {
 	firstAt, began, until, toldUntil base.Time
 	// heardUntil is when that fleet is forgotten, unless it calls again.
 	heardUntil base.Checked[base.Time]
+	// size is the word's. Junk in it would keep a mark for hours.
+	size base.Checked[uint32]
 }
 
 // isOverflow reports whether a word stands for all the fleets that did not fit some gateway's table. No true fleet has a size of zero.
@@ -36,9 +38,17 @@ func (d *doubt) mayStandFor(word wire.Fleet) bool {
 	return !d.wide || !isOverflow(d.word) && !isOverflow(word) && (word.More || len(word.IDs) == 1)
 }
 
+// nextCall is how long a call is remembered. A large fleet that is mostly listed is this one, as an old disk has it.
+func (d *doubt) nextCall() base.Time {
+	if !d.wide {
+		return safety.NextCall
+	}
+	return safety.NextCallOf(d.size.Get())
+}
+
 // failed reports whether that fleet has still called after it has had all its time to merge.
 func (d *doubt) failed() bool {
-	return d.heardUntil.Get()-safety.NextCall >= d.firstAt+safety.LongestMerge
+	return d.heardUntil.Get()-d.nextCall() >= d.firstAt+safety.LongestMerge
 }
 
 // widen adds the ids of a word. Too many to name become the stretch that holds them all.

@@ -141,3 +141,17 @@ func TestAGatewayThatJoinsBetweenTwoCallsMarksAHeardSite(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	f.mustMark(false, f.ask(f.old, f.young, 0, time.Second))
 }
+
+// Its tie knocks less often than once in 90 s.
+func TestALargeFleetThatIsHeardOneWayStaysMarkedBetweenItsCalls(t *testing.T) {
+	f := newFleets(t, 1, 20, 700, false)
+	f.hearOneWay(f.young)
+	f.RunFor(settled)
+	for turn := range 20 {
+		if turn == 6 {
+			f.restart(f.old[5], f.old[6])
+		}
+		f.RunFor(20 * time.Second)
+		f.mustMark(true, f.ask(f.old, f.young, 0, time.Second))
+	}
+}

@@ -26,7 +26,7 @@ func (m *Merge) Accompany(n *overlay.Neighbor) {
 		add(&m.doubts[i])
 	}
 	if len(all.word.IDs) > 0 {
-		m.Port.Put(&wire.Unmerged{IDs: all.word.IDs, More: all.wide, Seconds: uint8((until - m.Self.Now) / time.Second)})
+		m.Port.Put(&wire.Unmerged{IDs: all.word.IDs, More: all.wide, Seconds: uint16((until - m.Self.Now) / time.Second)})
 	}
 }
 
@@ -37,5 +37,5 @@ func (m *Merge) OnUnmerged(word *wire.Unmerged) {
 		*d = doubt{listed: func(id skipplus.ID) bool { return m.Roster.Saved().Known.Has(id) }, firstAt: now}
 	}
 	d.widen(wire.Fleet{IDs: word.IDs, More: word.More})
-	d.heardUntil.Set(max(d.heardUntil.Get(), now+min(time.Duration(word.Seconds)*time.Second, safety.NextCall)))
+	d.heardUntil.Set(max(d.heardUntil.Get(), now+min(time.Duration(word.Seconds)*time.Second, safety.LongestCall)))
 }

@@ -156,14 +156,16 @@ func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
 		word: word, wide: isOverflow(word) || word.More && 2*len(lacked) > len(word.IDs), listed: m.Roster.Saved().Known.Has, foreign: 2*len(lacked) >= len(word.IDs),
 		firstAt: firstAt, began: now, until: base.LongAgo, toldUntil: base.LongAgo,
 	})
+	d := &m.doubts[len(m.doubts)-1]
+	d.size.Set(word.Size)
 	// The first datagram is not yet a meeting. Its answer may be lost in a fade, and a seed is knocked on slowly.
-	m.renew(&m.doubts[len(m.doubts)-1], cmp.Or(lasts, m.lasts(false)), from)
+	m.renew(d, cmp.Or(lasts, m.lasts(false)), from)
 }
 
 // renew has a doubt last for a time at least, and passes that on if it has gained much since it last was.
 func (m *Merge) renew(d *doubt, lasts base.Time, from netip.AddrPort) {
 	d.until = max(d.until, m.Self.Now+lasts)
-	d.heardUntil.Set(m.Self.Now + safety.NextCall)
+	d.heardUntil.Set(m.Self.Now + d.nextCall())
 	gain := safety.NextCall / 3
 	if m.holds(d) {
 		gain = m.lasts(d.word.More) / 3
@@ -188,6 +190,7 @@ func (m *Merge) renew(d *doubt, lasts base.Time, from netip.AddrPort) {
 // tell takes the time of the way off the word, which could otherwise keep itself alive in a circle.
 func (m *Merge) tell(n *overlay.Neighbor, d *doubt) {
 	word := d.word
+	word.Size = d.size.Get()
 	if word.Lasts = wire.SpanOf(d.until - m.Self.Now - n.RoundTrip()); word.Lasts > 0 {
 		m.Pacer.Post(pacer.Notices, n.Address, &word)
 	}

@@ -13,3 +13,15 @@ func (l Link) NextMeeting() time.Duration {
 
 // NextCall is how long a fleet that is heard, and cannot be reached, is remembered. It spans a few of its knocks on a silent seed.
 const NextCall = 90 * time.Second
+
+// SeedKnock is the time between knocks that one seed gets from a whole fleet.
+const SeedKnock = 200 * time.Millisecond
+
+// NextCallOf is NextCall for a fleet of so many, each of which knocks the more seldom.
+func NextCallOf(size uint32) time.Duration {
+	const knocks = 4
+	return min(max(NextCall, knocks*SeedKnock*time.Duration(size)), LongestCall)
+}
+
+// LongestCall is the most that comes to.
+const LongestCall = 18 * time.Hour

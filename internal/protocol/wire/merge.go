@@ -28,11 +28,11 @@ type Unmerged struct {
 	IDs  []skipplus.ID
 	More bool
 	// Seconds is how much longer they are remembered.
-	Seconds uint8
+	Seconds uint16
 }
 
 func (m *Unmerged) fields(c *codec) {
 	c.ascending(&m.IDs, 0)
 	c.flags(&m.More)
-	integer(c, &m.Seconds, 1)
+	integer(c, &m.Seconds, 2)
 }
