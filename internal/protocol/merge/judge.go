@@ -42,6 +42,8 @@ func (m *Merge) weigh(d *doubt) Verdict {
 	switch {
 	case m.holds(d) && (!apart || !d.failed()):
 		return Withheld
+	case apart && d.foreign && m.Self.Now < d.firstAt+safety.LongestMerge:
+		return Withheld // a slow tie may take long over the next meeting
 	case apart:
 		return Marked
 	}

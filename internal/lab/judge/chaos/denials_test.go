@@ -101,7 +101,9 @@ func TestAPairThatARestartMergesWithAFleetIsNotDenied(t *testing.T) {
 }
 
 func TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied(t *testing.T) {
-	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(t, readScript(t, "testdata/rare/tie-joins-slowly.txt"), 1))
+	if err := denialIn(t, readScript(t, "testdata/rare/tie-joins-slowly.txt"), 1); err != nil {
+		t.Error(err)
+	}
 }
 
 // Each of these fails on some seeds, and which they are moves with every change to the gateways.
@@ -116,6 +118,7 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		"rare/narrow-bridge-among-poor-links":           {"k36-bridge-denies-healthy-gateways", 4, 3},
 		"rare/only-tie-is-deaf-and-loses-its-disk":      {"k04-fleets-whose-only-tie-is-blocked", 20, 6},
 		"rare/pair-merged-by-a-restart":                 {"n-pair-merged-by-a-restart", 8, 3},
+		"rare/tie-joins-slowly":                         {"n-pair-merged-by-a-restart", 20, 8},
 		"walled/bridge-has-no-neighbor-behind-the-wall": {"k36-bridge-denies-healthy-gateways", 12, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
