@@ -21,6 +21,7 @@ A link that works one way counts as none. A suspect's answers put off its verdic
 
 A gateway asks its neighbors for *slack*, a longer wait, if its link or budget is slow, its shared radio channel is *jammed*, or it *lags* for want of CPU.
 One that lags also states the *stall* that it expects, which is how long it may go without a turn. That is short if its process is merely busy, and up to 20 s if the process gets almost no share of a core.
+A process of many gateways cuts their turns short once a pass has taken half a second. They tell their neighbors so, and get 20 s.
 Just after neighbors begin to starve like that, every suspect gets more time, since it may share their machine: 1 s if one starves, up to 8 s if a few do, and up to 20 s if four or more do. A gateway that lags waits longer before it repeats anything, and from 0.4 s it slows its repair.
 Two that reach each other only through a third have that one *relay* their datagrams. Verdicts take longer [where a slow gateway may be the only way](few-ways.md) to the suspect,
 as in a small fleet: about 11 s if one of its neighbors has a round trip of 3 s. Word of a poor link is taken back once it has ended. The journal has [the exact rules](failure-detection.md#the-rules).
@@ -90,8 +91,8 @@ If a run dies before it is acknowledged, the next one at another address must an
 
 Two fleets that were founded apart know nothing of each other's ids. So a member names its fleet in its first datagram to a seed, or to a gateway that its roster lacks: up to 32 ids, or a sample of 8.
 A gateway that hears of members which its roster lacks tells its neighbors, and gives no answer that leaves them out. For a sample, that covers every unknown id from the first to the last, and so every range there.
-The doubt ends 1 to 4.5 s after the last strangers have met, and after 25 s at most. The word dies out among those whose rosters have the ids, so restarts and joins hold up nothing.
-If the fleets fail to merge, as where datagrams pass one way only, answers that leave those ids out are marked `partitioned` until 90 s after the last datagram.
+The doubt ends 1 to 4.5 s after the last strangers have met, once the roster is gaining their ids, and after 25 s at most. The word dies out among those whose rosters have the ids, so restarts and joins hold up nothing.
+If the fleets fail to merge, as where datagrams pass one way only, answers that leave those ids out are marked `partitioned` until 90 s after the last datagram, or 0.8 s for each gateway of a large fleet.
 
 ## The roster
 

@@ -43,6 +43,9 @@ But beside runaway processes, three runs of five evicted the living, and one had
 
 **Priority.** The service and the agent now [take priority](../long-silences.md#priority-and-the-start) over ordinary programs. That cannot help against a virtual machine's host.
 
+**Word that the whole machine lags.** A process of many gateways [now says so](r019-overrun-process-is-denied.md), and gets 20 s. [A patch](k06-overrun-by-a-neighbors-lag.patch) has an agent of one gateway say the same if its lag is 2 s and a neighbor lags too.
+On seeds 1 to 6 at 99.5%, denials went from 50 to 63, evictions of the living from 389 to 381, and refusals from 81 to 79. It lost: no word helps against a first stall.
+
 **Two runs that cannot be told apart.** Take a gateway G that has had every turn on time, and a time T. In run A, G crashes at T. In run B, it gets no turn from T to T + W, and then goes on.
 In both, G sends nothing in that time, so all others receive the same datagrams and give the same answers. Whoever denies G within W in run A does so in run B. G cannot warn of a stall that has not begun.
 Its kernel could tell a crash by "port unreachable", but not a power cut, and a stalled virtual machine's is silent too. A longer wait only moves W, for every death. None is added.

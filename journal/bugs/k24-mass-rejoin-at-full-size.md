@@ -6,7 +6,7 @@ Status: open. On real sockets there, the last runs of `rejoin` and of `storm`, i
 
 **How it shows.** On 150 virtual machines of four cores, [the last three runs of `storm`](../full-size.md#the-final-code) gave up 55, 4,343 and 11 requests, and had 4, 50 and 1 late answers. The last also had a false denial.
 The last `rejoin` gave up 9,569, and had 76 false denials, 6,617 late answers and 8,404 refusals that break P9.
-All 77 denials were of gateways on one machine, whose host withheld up to 70% of its CPU, and whose probes came up to 11.4 s late. They have not been traced, and the rules for slow machines may have a part in them.
+All 77 denials were of gateways on one machine, whose host withheld up to 70% of its CPU, and whose probes came up to 11.4 s late. Such denials [have since been reproduced and fixed](r019-overrun-process-is-denied.md) on one machine.
 
 **Cause.** Traffic [grew faster than n log n](../simulator.md#mass-joins-and-cold-starts) for the roster, which [has been redesigned](../roster-spread.md). Then [vetoes fed on lag](../busy-or-starved.md), which is mended too.
 What is left goes with machines whose hosts withheld half their CPU or more. In the worst `storm`, 98% of the requests that gave up were about gateways on two such machines.
@@ -22,7 +22,7 @@ A machine that gets a turn every 2.2 s now drops its dead, but takes 26 to 39 s 
 | False denials | 417 | 120 | 81 | 81 | 54 |
 | Living evicted | 483 | 369 | 364 | 364 | 368 |
 
-That leaves the hosts, or the loop that serves many gateways in a real process. Real agents were not tried.
+The cause was the loop that serves many gateways in one process, which `starved` does not use.
 
 **Not tried.** Passing a query about the dead on to a keeper that already has its verdict.
 

@@ -40,5 +40,4 @@ The seven that were known were each played with 20 to 60 other seeds, by adding 
 
 - Five passed all 60, on 41f4daa7 or just before. Their earlier failures did not come back, so no cause was found.
 - `TestRadiosThatNarrowUnderACrowdLearnTheirRate` failed once in 60. That seed passes since [a full link's rate is read from its arrivals](n-feeder-that-narrows-jams.md).
-- `TestJunkPassesForWordOfASilentSeedOnlyForAMoment` fails 2 times in 40. In the one that was traced, the gateway had not joined again 10 s after the junk, and still had word of a fleet that was founded apart. The promise allows 30 s.
 - `small-budget-renews-too-seldom` passes its limit on idle traffic on about 1 seed in 12, since word of a tie goes round for 80 s after the heal. No marked test shows that.

@@ -15,7 +15,7 @@ Junk passed for a far neighbor's word of a silent seed, until that neighbor was 
 In a small fleet that has not been counted, the audit probes the neighbors whose word marks it. No seed of 60 then failed.
 
 ## Cost
-A probe every 8 s to each such neighbor.
+None, since [a check](n-junk-pointers-mark-their-holder.md) has replaced those probes.
 
 ## Tried in vain
 Nothing.

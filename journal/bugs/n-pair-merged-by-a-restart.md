@@ -1,6 +1,6 @@
 # A pair that a restart merges with a fleet is denied for a moment
 
-Status: open. Until word of its first datagram has spread, the fleet denies the pair. Only a wait before every range cures that, which was built and lost. Later ones are fixed, unless the tie also joins slowly and is blocked from the other of its pair.
+Status: open. Until word of its first datagram has spread, the fleet denies the pair. Only a wait before every range cures that, which was built and lost. Later ones are fixed, unless the tie stopped before it knew itself for a member.
 
 **Found by** the fault search, once a model had put back an input that its generator had dropped: `--mode clean --shapes merges --vary none`, seeds 104 and 227, 2 runs of 150.
 
@@ -42,12 +42,16 @@ It failed 10 replays of 10, and now none of 20. Its case is `merging-fleet-lists
 **A thousand more merges** had 11 denials. In eight the origin had had no word of the pair yet, and in two that came within the same 50 ms. All ten came within 0.6 s of the start. The other [is mended](../large-searches.md#each-cause-and-its-fix).
 
 **A tie that joins slowly.** In seed 92000992 it has 8 datagrams a round and 8,000 junk ids, and cannot send to the other of its pair. The doubt lapses after 4 s, and that one is found only after 15. The late denials that we read were marked.
-That is a bug and no limit. [Renewing the doubt](../large-searches.md#what-failed-and-wrong-guesses) mended only some replays, and added refusals. `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` is expected to fail.
+That is a bug and no limit. [Renewing the doubt](../large-searches.md#what-failed-and-wrong-guesses) mended only some replays, and added refusals.
 
 **800 more merges,** from seed 101000000 with `--shapes merges --answers-only`, had 5 denials, each within 0.1 s of its request. We read three. In each the tie had just started, and the denial came 0.1 to 0.2 s later.
 One denied a gateway that had been acknowledged since the run began, so waiting for the seed could not have helped. The ten earlier wide runs were not replayed, since the generator has changed.
 
-**Holding until the roster has the other fleet,** for 25 s at most ([patch](n-pair-merged-until-listed.patch)), took the slow tie from 60 replays of 60 to 8. It mended none of those 5, and the runs with a refusal went from 11 to 19.
-Ending that hold once an acknowledged gateway of the other fleet is a neighbor left 57 of 60. Both lost.
+**Holding until the roster has the other fleet,** for 25 s at most, took the slow tie from 60 replays of 60 to 8. It mended none of those 5, and the runs with a refusal went from 11 to 19.
+Ending that hold once an acknowledged gateway of the other fleet is a neighbor left 57 of 60. Both lost at first.
 
-**Test.** `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.
+**That hold, narrowed, is now the rule.** It covers a fleet that is mostly new to the roster, once the roster has grown, and only answers that would otherwise be marked denials. The slow tie fails 10 replays of 60, and without its junk ids 5, where both failed 60.
+In seven of the ten, the tie had not been acknowledged when it stopped, so it had no fleet to name.
+Holding before the roster has grown left 8 and 1, but gave a fleet that is never reached retry for 25 s, which two tests forbid. Even then, 200 merges from seed 101000000 had the same one denial and four refusals as with no hold.
+
+**Test.** `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` passes. `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.

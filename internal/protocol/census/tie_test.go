@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -73,6 +74,21 @@ func TestASiteThatOutgrowsTheWordOfItsTieStaysMarked(t *testing.T) {
 	if mustStayMarked(t, d.World, d.site, time.Minute); joined(d.site) != len(d.site) {
 		t.Fatalf("%d have joined", joined(d.site))
 	}
+}
+
+func TestASiteThatStartsLargeIsMarkedForItsTie(t *testing.T) {
+	world, grid := converged(t, 8)
+	d := &driftingSite{World: world, site: newSite(world, 24), grid: grid, heal: world.Partition(grid)}
+	d.start()
+	d.site[23].Start(d.site[0].Address(), grid[0].Address())
+	if d.RunFor(90 * time.Second); joined(d.site) != len(d.site) {
+		t.Fatalf("%d have joined", joined(d.site))
+	}
+	var shown error
+	if unmarked := len(d.site) - warned(d.site); unmarked > 0 {
+		shown = fmt.Errorf("%d are not marked", unmarked)
+	}
+	knownbug.Always(t, "r023-site-without-its-fleet-is-unmarked", shown)
 }
 
 func TestAGrownSiteKeepsItsMarkUntilTheSeedOfItsTieIsCorrected(t *testing.T) {

@@ -15,9 +15,10 @@ type doubt struct {
 	word wire.Fleet
 	// wide: any id between the first and the last may be of that fleet, and not only those named.
 	wide bool
-	// listed says which ids the roster had. foreign: at least half of those named were new to it.
+	// listed says which ids the roster had, and knew how many. foreign: at least half of those named were new to it.
 	listed  func(skipplus.ID) bool
 	foreign bool
+	knew    int
 	// That fleet first called at firstAt, and its latest call began the doubt. That ends at until, and ended at toldUntil when the neighbors were last told.
 	firstAt, began, until, toldUntil base.Time
 	// heardUntil is when that fleet is forgotten, unless it calls again.

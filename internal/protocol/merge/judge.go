@@ -42,8 +42,8 @@ func (m *Merge) weigh(d *doubt) Verdict {
 	switch {
 	case m.holds(d) && (!apart || !d.failed()):
 		return Withheld
-	case apart && d.foreign && m.Self.Now < d.firstAt+safety.LongestMerge:
-		return Withheld // a slow tie may take long over the next meeting
+	case apart && d.foreign && m.Self.Now < d.firstAt+safety.LongestMerge && m.Roster.Saved().Known.Len() > d.knew:
+		return Withheld // its tie has been taken in, and a slow one may take long over the next meeting
 	case apart:
 		return Marked
 	}

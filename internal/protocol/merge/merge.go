@@ -154,7 +154,7 @@ func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
 	word.IDs = slices.Clone(word.IDs)
 	m.doubts = append(m.doubts, doubt{
 		word: word, wide: isOverflow(word) || word.More && 2*len(lacked) > len(word.IDs), listed: m.Roster.Saved().Known.Has, foreign: 2*len(lacked) >= len(word.IDs),
-		firstAt: firstAt, began: now, until: base.LongAgo, toldUntil: base.LongAgo,
+		knew: m.Roster.Saved().Known.Len(), firstAt: firstAt, began: now, until: base.LongAgo, toldUntil: base.LongAgo,
 	})
 	d := &m.doubts[len(m.doubts)-1]
 	d.size.Set(word.Size)
