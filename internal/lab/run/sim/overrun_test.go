@@ -29,6 +29,7 @@ func overrunFleet(t *testing.T, period time.Duration) (f fleet, m *Machine, slow
 		m.SetSpeed(times * speed)
 		f.RunFor(2 * time.Second)
 	}
+	f.RunFor(period + 4*time.Second) // a slow origin both takes a request and answers it a turn late
 	return f, m, slow, f.finish(calls)
 }
 
