@@ -1,6 +1,6 @@
 # A new site that lacks its fleet can deny it with no mark
 
-Status: impossible, for a site that starts with over 16 gateways, or in which most share the silent seed. No restart or growth loses the mark of any other.
+Status: impossible. That holds for a site that starts with over 16 gateways, or in which most share the silent seed. No restart or growth loses the mark of any other.
 
 ## Found by
 A model that tried earlier leads on real agents.
