@@ -190,6 +190,9 @@ func (k *Keyring) onSigned(from netip.AddrPort, m *wire.Keying) {
 }
 
 func (k *Keyring) onChecked(from netip.AddrPort, m *wire.Keying) {
+	if m.Greets() || m.Step == wire.Handout {
+		k.Port.DropPath(from) // No relay passes on what it cannot open.
+	}
 	switch k.noteDissent(m); m.Step {
 	case wire.Hail:
 		k.onHail(from, m)

@@ -28,10 +28,10 @@ const (
 
 func (k *Keyring) greetAgainAfter() base.Time { return max(k.Pacer.Timeout(0), 2*k.Self.Round) }
 
-// greet shows another gateway this one's certificate and key, unless that was done just now. During a fetch it can only borrow a key.
+// greet shows another gateway this one's certificate and key, unless that was done just now. While a fetch gets answers, it can only borrow a key.
 func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 	e, now := &k.exchange, k.Self.Now
-	if k.Revoked(k.Own.Number) || k.revocations.Fetching() && (!k.mayBorrow() || !k.loan.asks.allows(now, loanGap, 1)) {
+	if k.Revoked(k.Own.Number) || k.revocations.Advancing() && (!k.mayBorrow() || !k.loan.asks.allows(now, loanGap, 1)) {
 		return
 	}
 	at, found := e.greeted.Get(to, maxStrangers)

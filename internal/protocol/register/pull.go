@@ -36,6 +36,8 @@ type pull struct {
 	gained, untold bool
 	// asking: nothing was offered, and the source may have no more.
 	asking bool
+	// stalled: a Fetch has gone unanswered, and nothing has come since.
+	stalled bool
 }
 
 // noteOffer gives news its time before it fetches anything, unless none can be expected.
@@ -46,6 +48,9 @@ func (r *Register) noteOffer(from netip.AddrPort, m *wire.Digest) {
 	}
 	switch {
 	case r.pull.source.IsValid() && r.pull.weight == m.Weight && r.pull.sum == m.Sum:
+		if p := &r.pull; p.stalled && r.config.Urgent {
+			p.source, p.tries, p.dueAt, p.stalled = from, 0, r.Self.Now, false // a drawn neighbor may lack the entries too
+		}
 	case !o.source.IsValid() || !r.mayLack(*o):
 		*o = offer{from, m.Sum, m.Weight, m.Bulk, dueAt}
 	case m.Weight >= o.weight:
@@ -58,6 +63,9 @@ func (r *Register) mayLack(o offer) bool {
 	own := r.digest()
 	return o.weight > own.Weight || o.weight == own.Weight && o.sum != own.Sum
 }
+
+// Advancing reports whether it is fetching, and has lost no answer.
+func (r *Register) Advancing() bool { return r.Fetching() && !r.pull.stalled }
 
 // patience is how long a Fetch waits for its answer.
 func (r *Register) patience() base.Time {
@@ -87,7 +95,7 @@ func (r *Register) advancePull() base.Time {
 	if p.dueAt > now {
 		return p.dueAt
 	}
-	if p.tries >= base.BriefTries {
+	if p.stalled = p.stalled || p.tries > 0; p.tries >= base.BriefTries {
 		r.changeSource()
 		return r.advancePull()
 	}
@@ -195,7 +203,7 @@ func (r *Register) onExcerpt(from netip.AddrPort, m *wire.Excerpt) {
 		*p = pull{}
 		return
 	}
-	if follows {
+	if p.stalled = false; follows {
 		p.from, p.tries = m.Keys.To+1, 0
 	}
 	if p.gained = p.gained || len(news) > 0; !m.More {

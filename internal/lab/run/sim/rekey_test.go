@@ -98,7 +98,7 @@ func TestWeakGatewaysThatMissedAKeyReturnTogether(t *testing.T) {
 	deep, thin, lossy, far := FieldLink, FieldLink, FieldLink, FieldLink
 	deep.KbitS, deep.QueueMs, thin.KbitS, lossy.Loss, far.DelayMs = 64, 2000, 64, 0.15, 320
 	links := []link.Profile{deep, deep, thin, lossy, far, deep, thin, lossy}
-	for _, seed := range []uint64{7, 29} {
+	for _, seed := range []uint64{7, 14, 29, 58} {
 		f, weak := fleet{NewWorld(Settings{Seed: seed, Certificates: true}), t}, make([]*Node, len(links))
 		seeds := []netip.AddrPort{f.Add(idSpacing, FieldLink).Address(), f.Add(2*idSpacing, FieldLink).Address()}
 		for i, kind := range rand.New(rand.NewPCG(seed, 1)).Perm(34) {
