@@ -40,4 +40,4 @@ The seven that were known were each played with 20 to 60 other seeds, by adding 
 
 - Five passed all 60, on 41f4daa7 or just before. Their earlier failures did not come back, so no cause was found.
 - `TestRadiosThatNarrowUnderACrowdLearnTheirRate` failed once in 60. That seed passes since [a full link's rate is read from its arrivals](n-feeder-that-narrows-jams.md).
-- `small-budget-renews-too-seldom` passes its limit on idle traffic on about 1 seed in 12, since word of a tie goes round for 80 s after the heal. No marked test shows that.
+- `small-budget-renews-too-seldom` passed its limit on idle traffic on about 1 seed in 12, since [word of a tie went round after the heal](n-word-of-a-tie-outlives-the-heal.md). That is fixed.

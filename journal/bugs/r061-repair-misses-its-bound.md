@@ -17,7 +17,7 @@ In part. An offer that is repeated unchanged keeps its nonce. That alone hardly 
 
 ## Tried, and not merged
 With [a patch](r061-confirmation-first.patch), a confirmation also skips a long queue. The case then missed the bound in 1 replay of 8, against 5 before both changes.
-But `walled/small-budget-renews-too-seldom` then fails its limit on idle traffic, since word of a tie goes round for 80 s after the heal. The patch is probably not the cause: that happened in 1 replay of 12 with it, 1 of 17 without, and 2 of 15 before both changes. What renews the tie was not traced.
+But `walled/small-budget-renews-too-seldom` then fails its limit on idle traffic, since word of a tie goes round for 80 s after the heal. The patch is probably not the cause: that happened in 1 replay of 12 with it, 1 of 17 without, and 2 of 15 before both changes. [That is fixed](n-word-of-a-tie-outlives-the-heal.md).
 
 ## Test
 `contact/handoff_test.go` has the fixed part. `TestRepairAndWatchesKeepTheirBounds` is marked to fail.
