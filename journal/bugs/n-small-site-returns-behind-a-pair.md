@@ -1,6 +1,6 @@
-# A small site that restarts behind a pair is denied
+# A small site that restarted behind a pair was denied
 
-Status: open.
+Status: fixed.
 
 ## Found by
 A model that checked a record of requests to the core.
@@ -12,8 +12,8 @@ Of a site of 3 behind one pair, two were killed, and started 28 s later. The fle
 [The fix for small blocks](n-small-block-holds-other-feeders.md) proved no tie if few neighbors were hidden. That is true of a small site too.
 
 ## Fix
-None is merged. With [a patch](../small-site-behind-a-pair.patch), a block is small only if some neighbor on this side, which needs no relay, holds each of those few. That passed all 12 seeds, three real runs, and the scripts for small blocks.
-But one gateway of `TestWeakGatewaysThatMissedAKeyReturnTogether` then missed its 30 s, also with three narrower forms. There was no time to trace that. Do so, and merge the patch.
+A block is small only if some neighbor on this side, which needs no relay, holds each of those few.
+That moved the luck of a seeded test, which so showed [another bug](n-fetch-of-revocations-asks-the-wrong-gateway.md).
 
 ## Cost
 None was measured.
@@ -22,4 +22,4 @@ None was measured.
 Counting only who reaches the far end. Both forms of that took small blocks for ties again.
 
 ## Test
-`TestASmallSiteThatReturnsBehindAPairIsNotDenied` is marked for 3 of its 12 seeds.
+`TestASmallSiteThatReturnsBehindAPairIsNotDenied`, of whose 12 seeds 3 failed.

@@ -1,6 +1,6 @@
 # As a block begins, gateways behind a slow or narrow pair are denied for seconds
 
-Status: open. It is mended for round trips of up to about a second.
+Status: open. What is left is a round trip of nearly 3 s, and a bridge among many poor links.
 
 ## Found by
 The model that mended [the lasting denials](r129-tied-district-is-denied.md), in the simulator and with the strict checker.
@@ -25,10 +25,13 @@ Losses are now also held while such a gateway is silent too, for four of its rou
 
 A draft took any long round trip for distance. Jammed radios then had a storm give up three times as many requests, so a full link no longer counts. In a fleet of six it got a request refused, so fleets of up to 16 keep their own long trials only.
 
+Two more causes were traced and mended.
+
+- An end at 2 s is doubted after 5 s, and a call to it took another 2.3 s, which passed the hold's 7.5 s. Its neighbor had heard it long before. So those who doubt it now plead with those who still hold it, and the word comes at once.
+- A district on links of 64 kbit/s, blocked one way, was denied from 5.4 to 8.6 s, in 1 fleet of 12. The wait for first word had ended, and the proof's six rounds had not. Each round that brings word now holds the losses for 3 s more. An earlier report of 7 fleets in 14 had other links, and its script was not kept.
+
 ## What is left
-An end at 2 s is sought only after three missed tries, so the first word of it can take 8 s. The hold ends at 7.5 s, since every storm that takes such a gateway pays it, and P9 allows 10 s for all of a denial.
-A model tracing refusals also saw a district on links of 64 and 128 kbit/s, blocked one way but for a pair, denied in 7 simulated fleets of 14. That is not traced.
-Not tried: seeking it after one missed try. By calculation, loss alone would then start the long wait in most storms.
+At a round trip of 2.85 s, 1 fleet of 12 denied. The tie's word reached the large side after 15.5 s, with 2.2 s left to hold, and no wait lasts over 15 s. A longer one would also hold every storm beside a single blocked gateway on a slow link.
 
 ## Test
-`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins` may fail at 2 s.
+`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins` is marked at 2.85 s, and plain below. `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied`.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -160,9 +159,7 @@ func TestASmallSiteThatReturnsBehindAPairIsNotDenied(t *testing.T) {
 				}
 			}
 			world.RunFor(11 * time.Second)
-			if err := denials(requests); seed == 2 || seed == 4 || seed == 10 {
-				knownbug.Always(t, "n-small-site-returns-behind-a-pair", err)
-			} else if err != nil || len(requests) == 0 {
+			if err := denials(requests); err != nil || len(requests) == 0 {
 				t.Errorf("of %d: %v", len(requests), err)
 			}
 		})

@@ -37,7 +37,7 @@ type detour struct {
 	roundAt                  base.Time
 	// hidden are its neighbors that have not answered, in the order in which they are tried. The first has missed so many tries.
 	hidden []hiddenOne
-	// open: most of this side reaches it, or this gateway most of its neighbors. If it is one of a few that are hidden, those have the proof.
+	// open: most of this side reaches it, or this gateway most of its neighbors, and others here the rest.
 	open bool
 }
 
@@ -123,7 +123,7 @@ func (v *Vetoes) playRound(d *detour) {
 	v.sendDirectly(d.Address, &wire.Plea{})
 	if n != nil {
 		v.Detector.Probe(n)
-		d.open = d.hidden != nil && 3*len(d.hidden) < len(v.Table.ViewOf(n)) || v.mostReach(n)
+		d.open = d.hidden != nil && 3*len(d.hidden) < len(v.Table.ViewOf(n)) && !slices.ContainsFunc(d.hidden, v.nobodyReaches) || v.mostReach(n)
 	}
 	if d.rounds = min(d.rounds, 2*proofRounds) + 1; d.rounds > soloRounds {
 		v.tryHidden(d, n)
@@ -134,6 +134,29 @@ func (v *Vetoes) playRound(d *detour) {
 	if d.heard, d.lastHeard = min(d.heard, heardRounds)+1, d.rounds; d.proves() {
 		v.offerTie(d)
 	}
+	v.awaitProof(d)
+}
+
+// awaitProof has the losses that came with a detour held while its rounds go on. Those take longer than a verdict, and than any wait for first word.
+// A gateway that misses most may be blocked alone.
+func (v *Vetoes) awaitProof(d *detour) {
+	if d.open || d.rounds > 2*proofRounds || len(d.hidden) == 0 || v.seconded() || v.MissesMost() && v.CutOff() {
+		return
+	}
+	if count, first := v.lossesSince(d.since - safety.VetoLasts); count >= wallCrossings {
+		v.awaitUntil(first, v.Self.Now+heardRounds*roundGap)
+	}
+}
+
+// nobodyReaches reports whether no neighbor on this side holds a gateway and needs no relay for anybody.
+func (v *Vetoes) nobodyReaches(h hiddenOne) bool {
+	return v.count(func(n *overlay.Neighbor) bool {
+		return v.answersDirectly(n) && !n.Blocked && v.Table.Hints.Holds(n.Slot, h.ID)
+	}) == 0
+}
+
+func (v *Vetoes) answersDirectly(n *overlay.Neighbor) bool {
+	return !n.Doubted() && !v.Port.Relays(n.Address)
 }
 
 // mostReach reports whether most of the neighbors on this side that should hold another one do so, and need no relay for anybody.

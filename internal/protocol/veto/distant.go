@@ -54,6 +54,7 @@ func (v *Vetoes) reviewDistant() {
 		age, takes := v.Self.Now-n.Challenge().FirstAt, max(safety.Bridge(n.Slowest()), least)
 		if slow := v.distance(n); slow >= slowEnd && n.Probing() && age > slow {
 			v.awaitUntil(n.Challenge().FirstAt, n.Challenge().FirstAt+safety.SlowEnd(slow))
+			v.askHolders(n)
 		}
 		if v.seconded() && !v.Explains(Loss{At: v.Self.Now, DirectAt: n.DirectAt}) {
 			takes = safety.GrownBlock
@@ -90,8 +91,8 @@ func (v *Vetoes) proofBeyond() (takes base.Time) {
 func (v *Vetoes) awaitSlowProof() {
 	for i := range v.crossings {
 		c := &v.crossings[i]
-		switch {
-		case c.answered || v.lossesSince(c.missedAt-safety.SameBlock) < wallCrossings:
+		switch losses, _ := v.lossesSince(c.missedAt - safety.SameBlock); {
+		case c.answered || losses < wallCrossings:
 		case c.slowest >= slowEnd && c.livedAt > c.since+c.slowest: // the first direct try has had its time
 			v.awaitUntil(c.missedAt, c.livedAt+c.slowest+safety.VetoLasts)
 		case c.slowest >= slowEnd:
@@ -102,13 +103,15 @@ func (v *Vetoes) awaitSlowProof() {
 	}
 }
 
-func (v *Vetoes) lossesSince(at base.Time) (count int) {
+// lossesSince counts the neighbors that have fallen silent since a time, and dates the first.
+func (v *Vetoes) lossesSince(at base.Time) (count int, first base.Time) {
+	first = base.Never
 	for i := range v.leases {
-		if v.leases[i].missedAt > at {
-			count++
+		if missedAt := v.leases[i].missedAt; missedAt > at {
+			count, first = count+1, min(first, missedAt)
 		}
 	}
-	return count
+	return count, first
 }
 
 // awaitUntil has the losses that began at one time held until another.
