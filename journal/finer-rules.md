@@ -55,20 +55,22 @@ If the lost one has been heard since it was first missed, and still answers no d
 
 Vetoes rest on complaints, which end once repair has settled. A *tie* rests on what stands. It has three proofs:
 
-- A *detour*: a neighbor answers through a relay, while six rounds of direct tries fail, and one of its own neighbors never answers either. It counts for nothing if two thirds of those answer, or two thirds of this side reach it.
+- A *detour*: a neighbor answers through a relay, while six rounds of direct tries fail, and one of its own neighbors never answers either. It counts for nothing if two thirds of those answer and others here reach the rest, or if two thirds of this side reach it.
 - A gateway that is cut off keeps getting word of one that it has lost, for over a second.
 - A bridge that sees a wall goes on hearing two lost gateways for 5 s.
 
-A single blocked gateway has the first two as well, so they count only where they meet a second gateway's. The word then spreads among bridges and those who lost a neighbor in that event, and rides on their Syncs. It holds for 5 s at first, and later for 15 s.
+A single blocked gateway has the first two as well, so they count only where they meet a second gateway's. The word then spreads among bridges and those who lost a neighbor in that event, and rides on their Syncs. It holds for 5 s at first, and later for 15 s, less what a relay has kept it beyond 3 s.
 
 While it stands, those losses are not denied, and no range grows. A gateway that has started since then, or has forgotten its losses, denies only those that it has held itself, and ids that the roster lacks.
 
 The word names the *ways* that carried the proof. A keeper asks them to search for a gateway that gives no answer, and after 10 s to hold an *inquest*. Each way tries the last address, and has two gateways on either side do so. The id may be denied while every way has just said that all those tries fail.
 
-Until there can be proof, several losses at once are held: for 1.5 s and two round trips of a slow gateway beside them, for 5 s after any word from across or once a relay serves two separate pairs, one through a second relay, and for 15 s beside a tie.
-A gateway with a round trip of half a second or more may be one end of a pair. While it is silent too, they are held for four of those, up to 7.5 s in all. While word comes of it or through it, they are held for up to 15 s. A side that is cut off waits six round trips of a distant neighbor.
+Until there can be proof, several losses at once are held: for 1.5 s and two round trips of a slow gateway beside them, for 5 s after any word from across or once a relay serves two separate pairs, one through a second relay, for 3 s after each round of a detour that is still being proved, and for 15 s beside a tie.
+A gateway with a round trip of half a second or more may be one end of a pair. While it is silent too, they are held for four of those, up to 7.5 s in all. From 1.5 s on, those who doubt it plead with those who still hold it. While word comes of it or through it, they are held for up to 15 s. A side that is cut off waits six round trips of a distant neighbor.
 
 A gateway that finds its place after the block began is an *arrival*, which the far side has not lost. It sends a veto on its own id to the ways every 1.5 s, and they lodge it on every side. In a fleet of over 1,024, one on the large side does so for a minute only.
+
+A *spoke* reaches three neighbors at most, beside a tie that another has told of. While its relay has a queue, it repeats no try or call through that within twice the wait.
 
 Word of another gateway says how long it was queued. Word from before the first direct try proves nothing.
 
