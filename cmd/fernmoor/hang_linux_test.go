@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"net/http"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -12,28 +14,48 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
-// A lease makes another process's open wait, as a hung mount does.
-func TestAKeyFileThatHangsDoesNotHoldUpAStop(t *testing.T) {
-	t.Parallel()
-	p := newProcess(t, fernmoor.NewKey()).start(t, 1, nil)
-	file, err := os.Open(p.path("key"))
+// hangOn has the agent reload a file, and wait for it. A lease makes another process's open wait, as a hung mount does.
+// Release fails if the kernel has ended the lease, which it does after 45 s.
+func (p *process) hangOn(t *testing.T, name string) (release func() error) {
+	file, err := os.Open(p.path(name))
 	must(t, err)
-	defer file.Close()
+	t.Cleanup(func() { _ = file.Close() })
 	lease := func(command, kind int) (int, error) { return unix.FcntlInt(file.Fd(), command, kind) }
-	nodetest.Eventually(t, "the key file is leased", func() bool {
+	nodetest.Eventually(t, "the file is leased", func() bool {
 		_, err := lease(unix.F_SETLEASE, unix.F_WRLCK)
 		return err == nil
 	})
 	must(t, p.Process.Signal(syscall.SIGHUP))
-	nodetest.Eventually(t, "the agent waits for the key file", func() bool {
+	nodetest.Eventually(t, "the agent waits for the file", func() bool {
 		kind, _ := lease(unix.F_GETLEASE, 0)
 		return kind != unix.F_WRLCK
 	})
+	return func() error {
+		_, err := lease(unix.F_SETLEASE, unix.F_UNLCK)
+		return err
+	}
+}
+
+func TestAKeyFileThatHangsDoesNotHoldUpAStop(t *testing.T) {
+	t.Parallel()
+	p := newProcess(t, fernmoor.NewKey()).start(t, 1, nil)
+	release := p.hangOn(t, "key")
 	must(t, p.Process.Signal(syscall.SIGTERM))
 	p.awaitLog(t, `"msg":"stopping"`)
-	// The kernel ends a lease that has kept somebody waiting for 45 s.
-	if _, err := lease(unix.F_SETLEASE, unix.F_UNLCK); err != nil || p.hasLogged("reloaded") {
+	if err := release(); err != nil || p.hasLogged("reloaded") {
 		t.Errorf("it stopped only once it could read the file (%v)", err)
+	}
+}
+
+func TestASlowInventoryDoesNotHoldUpAWithdrawal(t *testing.T) {
+	o, p := newOffice(t), newProcess(t, fernmoor.NewKey())
+	lost := o.newToken("laptop")
+	p.start(t, 1, nil, "--callers", filepath.Join(o.dir, "callers.txt"), "--inventory", p.write(t, "ids.csv", "id\n0000000000000001\n"))
+	release := p.hangOn(t, "ids.csv")
+	o.sh(": > callers.txt")
+	p.awaitStatusAs(t, lost, http.StatusUnauthorized, false)
+	if err := release(); err != nil {
+		t.Errorf("the token ended only once the inventory could be read (%v)", err)
 	}
 }
 

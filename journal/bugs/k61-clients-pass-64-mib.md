@@ -118,3 +118,19 @@ A full batch just as all go dark still peaks at 66.7 to 67.9 MiB in the test bin
 So refusing the batch would not be enough, and it would break the promise of one full batch. The waiting events are next: each holds four `time.Time` and its own copy of the profile. That was not tried, nor was anything for long unlike profiles.
 
 Readers of the history do not hang the agent. With 340,000 events, one `outage --history` took 1.8 s, four took 22 s, and 24 took 155 s, as readers in a crowd rest three times as long as they work. Six more got `retry` for the limit of 24. The slowest lookup meanwhile took 64 ms, and the agent peaked at 30 MiB.
+
+## The peaks that came by chance
+The test with long names failed a run of CI at 65.5 MiB. A trace of the runtime's figures, every 0.1 s, showed three causes.
+
+- The agent's first look at its memory came after its doors had opened. A batch that was charged, but not yet read, then hid the whole record, and clients got their full limits. That is probably the run of 80.7 above, too. It now weighs itself before the doors open.
+- DNS clients were charged but never refused, so they came on top if they came last. Their 4.3 MiB are now kept free. An agent with DNS and a whole fleet's record has that much less for the API.
+- The lobby let in all 2,048 connections before the first had been read and charged. It now gives them a turn after every 16.
+
+| Peak in MiB, three at a time on three busy cores | No record | Long names |
+|---|---|---|
+| Before (15 runs each) | 58.9 to 63.1 | 55.4 to 67.7 |
+| With the second fix (18) | | 54.8 to 70.6 |
+| And the first (24 each) | 57.9 to 63.9 | 54.2 to 56.1 |
+| And the third (9) | 58.0 to 59.6 | |
+
+In vain: a smaller stack frame for a waiting watch, so that Go could halve its stack, saved nothing. Test: `TestAChargeHidesNoneOfARecordThatIsReadMeanwhile`.

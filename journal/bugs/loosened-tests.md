@@ -222,3 +222,7 @@ A model that had written none of them read these. The heard site has since got i
 | `TestAGatewayThatJoinsBehindATieIsNotDenied` | It is plain, with three ties and both sides, but only 3 joiners. The old workload is back, plain, as `TestADistrictThatDoublesBehindATieIsNotDenied` | Stricter |
 | The mutations | Three edits no longer applied, and were mended | Equal. The text of each of the 261 is found once. This review did not run them |
 | The simulator's late answers on machines | A late `found` or `retry` counts as none. A late denial or complete range is kept, so that a false one shows | Stricter. Those that are kept still have the old slack of 1.5 s |
+
+## The test that had a session refused
+In `TestARetirementNeedsTheTokenAndCanBeUndone`, the agent never became ready, and its log was not kept. Over 1,800 starts on busy cores did not repeat that, so the cause is inferred: the test opened a port, closed it, and gave it to the agent, which exits if another has taken it meanwhile.
+All tests that must name a port in advance now use `nodetest.LastingAddress`, which the kernel never gives out. That test prints the agent's log when it fails.

@@ -72,6 +72,7 @@ chmod -R g+rX /etc/fernmoor/site
 fernmoor token crew --callers /etc/fernmoor/callers.txt >crew.token
 sed -i '/^id/d' /etc/fernmoor/agent.toml
 printf '%s\n' 'gateways = "site.csv"' 'credentials = "site"' 'callers = "callers.txt"' 'inventory = "all.txt"' >>/etc/fernmoor/agent.toml
+printf '%s\n' 'token_file = ""' 'picture = []' >>/etc/fernmoor/agent.toml # as a template writes them
 systemctl restart fernmoor
 export FERNMOOR_TOKEN="$(cat /operator/crew.token)"
 fernmoor agent --id $field --key-file fleet.key --data field --listen 10.1.0.7:7474 --api 127.0.0.1:0 --seed 10.1.0.7:7470 2>field.log &

@@ -47,10 +47,7 @@ func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) {
 				m.logWarnings(i == 0)
 			}
 		}
-		select {
-		case looks <- struct{}{}:
-		default:
-		}
+		nudge(looks)
 		if watchdog > 0 {
 			a.notify(daemon.SdNotifyWatchdog)
 		}
@@ -59,16 +56,31 @@ func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) {
 
 // followSecrets runs apart from supervise, so that a file on a hung mount keeps nobody from stopping the agent.
 func (a *agent) followSecrets(ctx context.Context, hangups <-chan os.Signal, looks <-chan struct{}) {
+	inventories := make(chan struct{}, 1)
+	defer close(inventories)
+	go func() { // A large one takes longer to read than a withdrawal may wait.
+		for range inventories {
+			a.reloadInventory()
+		}
+	}()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-hangups:
 			a.secrets.reload(a.log, true)
-			a.reloadInventory()
+			nudge(inventories)
 		case <-looks:
 			a.secrets.reload(a.log, false)
 		}
+	}
+}
+
+// nudge asks for one more turn of a worker, unless one is already due.
+func nudge(due chan<- struct{}) {
+	select {
+	case due <- struct{}{}:
+	default:
 	}
 }
 

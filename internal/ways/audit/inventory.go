@@ -98,8 +98,8 @@ func (v *Inventory) read(file io.ReaderAt, options ReadOptions) (*Inventory, err
 		v.note("Line %d is the first with letters that are not UTF-8. They show as \ufffd, so feeders that differ only in them count as one. "+
 			`To keep them, save the file as "CSV UTF-8".`, outline.firstGarbled)
 	}
-	// A file for 'agent --gateways' has its ids under that name, whatever its other columns hold.
-	if options.IDColumn == "" && indexOf(v.names, "id") >= 0 && indexOf(v.names, "listen") >= 0 && v.idsOnly {
+	// A file for 'agent --gateways' has its ids under that name, whatever its other columns hold. Beside another name for ids, it may only number the rows.
+	if options.IDColumn == "" && indexOf(v.names, "id") >= 0 && indexOf(v.names, "listen") >= 0 && len(v.named(idKeys)) == 1 && v.idsOnly {
 		options.IDColumn = "id"
 	}
 	if err := v.chooseColumns(options); err != nil {

@@ -60,3 +60,10 @@ func TestAnAgentReadsADatabasesExportAsTheAuditDoes(t *testing.T) {
 		t.Errorf("got %v, %v", ids, err)
 	}
 }
+
+func TestAnAgentTakesNoRowNumbersForIDs(t *testing.T) {
+	ids, err := ReadIDs(strings.NewReader("id,gateway_id,listen\n1,0101000000000007,10.0.0.7:7470\n"), ReadOptions{}, 1)
+	if err != nil || len(ids) != 1 || ids[0] != 0x0101000000000007 {
+		t.Errorf("got %v, %v", ids, err)
+	}
+}

@@ -14,6 +14,8 @@ import (
 
 const (
 	lengthBytes = 2
+	// readAhead holds a few queries.
+	readAhead   = 512
 	idleTimeout = 10 * time.Second
 	// stallTimeout ends a connection whose client takes in nothing, as its replies hold slots.
 	stallTimeout = 2 * time.Second
@@ -38,7 +40,7 @@ func (s *Server) serveTCP(guest *door.Guest) {
 		remote: guest.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), local: guest.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap(),
 		overTCP: true, send: c.send,
 	}
-	for reader, text := bufio.NewReader(guest), make([]byte, MaxUDPBytes); ; runtime.Gosched() {
+	for reader, text := bufio.NewReaderSize(guest, readAhead), make([]byte, MaxUDPBytes); ; runtime.Gosched() {
 		_ = guest.SetReadDeadline(time.Now().Add(idleTimeout)) // If it fails, so does the read.
 		size, err := readQuery(reader, text)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -92,6 +93,9 @@ func (g *Guest) Reset() {
 	_ = g.Close()
 }
 
+// acceptsInARow is how many guests come before those have their turn. Until their requests are read and charged, there seems to be room for more.
+const acceptsInARow = 16
+
 // Lobby serves the connections of one listener, as many as there are places for.
 type Lobby struct {
 	listener net.Listener
@@ -105,7 +109,10 @@ func OpenLobby(listener net.Listener, places *Places, log *slog.Logger, serve fu
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Lobby{listener: listener, cancel: cancel, places: places}
 	l.running.Go(func() {
-		for {
+		for count := 1; ; count++ {
+			if count%acceptsInARow == 0 {
+				runtime.Gosched()
+			}
 			var conn net.Conn
 			if Persist(ctx, log, func() (err error) { conn, err = l.accept(); return err }) != nil {
 				return
