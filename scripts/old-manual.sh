@@ -39,9 +39,11 @@ start_fleet() {
 	done
 	sleep 10 # Rosters become trusted.
 	for _ in {1..120}; do # Founders with certificates may each have made a key.
-		"$agent" status 0/0 | grep -E '7 +keys [0-9a-f]{8}$' >/dev/null && break
+		"$agent" status 0/0 | grep -E '7 +keys [0-9a-f]{8}$' >/dev/null && return
 		sleep 1
 	done
+	echo "the fleet has not agreed on one key" >&2
+	exit 1
 }
 
 # play AGENT TOOLS runs in a network namespace of its own, where the manual's addresses and ports are free.

@@ -276,7 +276,8 @@ Some came from the fixes above, and were in no release.
 | [A blackout could forget a gateway that had joined in the last 30 s](r006-newcomer-within-30-s.md) | fixed |
 | [A gateway that returned and died beyond a cut kept its old date](r008-return-beyond-a-cut.md) | fixed |
 | [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | impossible |
-| [A new site that lacks its fleet can deny it with no mark](r023-site-without-its-fleet-is-unmarked.md) | open |
+| [A process with more work than time had its gateways denied](r019-overrun-process-is-denied.md) | fixed |
+| [A new site that lacks its fleet can deny it with no mark](r023-site-without-its-fleet-is-unmarked.md) | impossible |
 | [A size that garbage had swelled outlasted a restart](r024-early-garbage-outlasts-a-restart.md) | fixed |
 | [A small fleet stayed marked for a day after a merge without its old tie](r024-merged-small-fleet-stays-marked.md) | fixed |
 | [`silent_ms` counted from the start of a block](r025-silence-counted-from-a-block.md) | fixed |
@@ -358,13 +359,17 @@ Some came from the fixes above, and were in no release.
 | [A crowd of new gateways jammed its seeds](r149-crowd-jams-the-key-exchange.md) | fixed |
 | [After a missed key, a heal waited for further knocks](r151-heal-waits-after-a-missed-key.md) | fixed |
 | [Revocations in a row keep the stolen group key in use](r152-revocations-in-a-row-keep-the-key.md) | open |
+| [A retirement that had timed out was made later, and hid a new outage](n-abandoned-retire-takes-a-later-death.md) | fixed |
+| [An agent took row numbers for ids, beside a column `listen`](n-agent-reads-row-numbers.md) | fixed |
 | [An agent refused an inventory that ends in a count of rows](n-agent-refuses-a-count-of-rows.md) | fixed |
+| [One block that could not be read stopped the whole history](n-bad-block-stops-the-history.md) | fixed |
 | [A bench's revocation ended the fleet's key file on a spare](n-bench-ends-the-fleets-key-file.md) | fixed |
 | [A link that came up for a moment behind a tie got its gateway denied](n-blink-behind-a-tie.md) | fixed |
 | [A connection that broke inside a line ended a batch or a stream](n-break-inside-a-line.md) | fixed |
 | [One large revocation split the fleet by key](n-bulk-revocation-splits-the-fleet.md) | fixed |
 | [A callers file that breaks off within its last line can lift that token's limits](n-callers-file-cut-after-a-hash.md) | fixed |
 | [Several checks passed while a promise was broken](n-checks-excuse-too-much.md) | fixed |
+| [After a clock was set back, the history's gaps named the wrong times](n-clock-set-back-leaves-no-gap.md) | fixed |
 | [The earlier of two decisions can stand if each side of a cut loses power](n-crossing-after-two-power-cuts.md) | impossible |
 | [A picture's cursor missed an undoing for a gateway that had left the inventory](n-cursor-misses-a-hidden-undoing.md) | fixed |
 | [Damage to the history's newest events lost an outage with no gap](n-damaged-last-events-leave-no-gap.md) | fixed |
@@ -375,15 +380,21 @@ Some came from the fixes above, and were in no release.
 | [A denial gave the address from before a move as the last](n-denial-gives-an-old-address.md) | fixed |
 | [Two names that the documents gave did not exist](n-documented-names-are-missing.md) | fixed |
 | [Folders in doubt hid dark gateways, and a visit to a bench cost a center its record](n-doubted-folders-hide-the-dark.md) | fixed |
+| [A dropped authority's gateways kept the group key](n-dropped-authority-keeps-the-key.md) | fixed |
 | [A feeder's fade had answers marked `partitioned`](n-fade-marks-a-whole-fleet.md) | fixed |
 | [A feeder whose links narrow under load jammed for 10 to 15 s](n-feeder-that-narrows-jams.md) | fixed |
+| [A weak gateway that had missed a revocation took up to 50 s to get the key](n-fetch-of-revocations-asks-the-wrong-gateway.md) | fixed |
+| [A forwarder quit if it started while the agent's API was locked](n-forwarder-quits-at-a-locked-api.md) | fixed |
 | [A dual-stack gateway stayed at the address of an IP version that had failed](n-found-at-a-dead-ip-version.md) | fixed |
 | [A history with no room for a copy was not trimmed](n-full-disk-stops-trimming.md) | fixed |
 | [The full links of a narrow feeder proved a block that was not there](n-full-links-prove-a-block.md) | fixed |
 | [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | fixed |
-| [A fleet that reaches only two hubs stays overloaded](n-hub-only-fleet-stays-overloaded.md) | open |
+| [After a heal, a held down lost its mark and kept the cut's date](n-held-down-keeps-a-cuts-date.md) | fixed |
+| [A fleet that reaches only two hubs stayed overloaded](n-hub-only-fleet-stays-overloaded.md) | fixed |
 | [Beside a tie, some of the dead were refused for as long as the block lasted](n-inquests-never-begin.md) | fixed |
+| [Reloading a large inventory kept a withdrawn token working](n-inventory-holds-up-a-withdrawal.md) | fixed |
 | [A gateway that returned or joined behind a tie was denied](n-joiner-behind-a-tie-is-denied.md) | fixed |
+| [Junk pointers marked their holder until they had been given up](n-junk-pointers-mark-their-holder.md) | fixed |
 | [A slow disk forgot every revocation](n-late-disk-forgets-revocations.md) | fixed |
 | [A start on slow disks forgot the dark for good](n-late-disk-forgets-the-dark.md) | fixed |
 | [A link-local address for clients on a missing interface ended the agent](n-link-local-address-for-clients.md) | fixed |
@@ -395,10 +406,11 @@ Some came from the fixes above, and were in no release.
 | [A long outage list never crossed a slow link](n-long-outage-list-never-crosses.md) | fixed |
 | [A listing never crossed a narrow link](n-long-page-never-crosses-a-narrow-link.md) | fixed |
 | [One range with profiles crashed a feeder's agents on IPv6](n-long-profiles-crash-ipv6-agents.md) | fixed |
-| [A rollback takes long profiles from stored events](n-long-profiles-lost-from-the-history.md) | open |
+| [A rollback takes long profiles from stored events](n-long-profiles-lost-from-the-history.md) | impossible |
 | [Renewing many revocations split off the gateways that were behind](n-long-renewal-splits-the-fleet.md) | fixed |
 | [An alert paged for dark gateways while all ran](n-low-estimate-pages-for-dark-gateways.md) | fixed |
 | [A merged outage list was complete with most of a running fleet as dark](n-marked-denials-complete-an-outage.md) | fixed |
+| [A merged outage list passed over what the agent beyond a cut knew](n-merged-list-passes-over-a-cut-off-agent.md) | fixed |
 | [Outage lists, batches and retirements went by one agent of several](n-merged-lists-pass-over-an-agent.md) | fixed |
 | [An agent of several gateways that could not send reported the fleet as down](n-mute-site-reports-all-down.md) | fixed |
 | [A new watch of a dark feeder was synced without a gateway that had returned](n-new-watch-of-a-dark-feeder-asks-nobody.md) | fixed |
@@ -413,22 +425,27 @@ Some came from the fixes above, and were in no release.
 | [A busy client refused its denials beside a frozen agent behind nginx](n-proxys-handshakes-pass-for-life.md) | fixed |
 | [A dead agent behind a proxy whose 503 is JSON stopped all denials](n-proxys-json-passes-for-the-agent.md) | fixed |
 | [A reboot with a full disk stopped forwarding](n-reboot-on-a-full-disk-stops-forwarding.md) | fixed |
+| [After a broken stream, a client called goodbyes silent](n-reconnected-watch-calls-goodbyes-silent.md) | fixed |
 | [A fleet can retire only 98,304 different ids in its life](n-register-holds-98304-ids.md) | impossible |
+| [A spare that got the fleet's key while it ran brought its bench along](n-rekeyed-spare-brings-its-bench.md) | fixed |
 | [A relayed knock took the turn of a direct one](n-relayed-knock-takes-a-turn.md) | fixed |
 | [A renewal in one half of a partition lost a revocation of the other](n-renewal-in-half-a-fleet.md) | fixed |
 | [The cursor of a reset was taken after a trim](n-reset-cursor-outlasts-a-trim.md) | fixed |
-| [A restored center listed its backup's retirements, and undid none with exit 0](n-restored-center-goes-by-its-backup.md) | open |
+| [A restore onto a machine from a bench brought the bench's retirements](n-restore-over-a-benchs-folder.md) | fixed |
+| [A restored center listed its backup's retirements, and undid none with exit 0](n-restored-center-goes-by-its-backup.md) | fixed |
 | [Lists took no account of retirements that were still to be fetched](n-retired-list-before-the-fetch.md) | fixed |
 | [A retirement just after a join retired nobody](n-retirement-just-after-a-join.md) | fixed |
 | [A gateway that returned beyond a cut got a false length, shown as exact](n-return-beyond-a-cut-is-exact.md) | fixed |
 | [Some fetches of revocations were not encrypted](n-revocations-fetched-in-the-open.md) | fixed |
 | [The roll call before a revocation missed running gateways](n-roll-call-misses-running-gateways.md) | fixed |
+| [The manual's rollback opened the API if `token_file` was empty](n-rollback-with-an-empty-token-file.md) | fixed |
 | [After a rollout beside a tie, a dead gateway is refused](n-rollout-beside-a-tie-refuses-the-dead.md) | open |
+| [After a cut of scattered gateways, a false length was given as exact](n-scattered-cut-gives-an-exact-outage.md) | fixed |
 | [An outage in a second quick cut was in neither the history nor a gap](n-second-cut-leaves-no-gap.md) | fixed |
 | [A site of several machines kept an IP version that its router had stopped passing](n-site-keeps-a-dead-ip-version.md) | fixed |
 | [A block between a few gateways held every other feeder for 15 s](n-small-block-holds-other-feeders.md) | fixed |
-| [A small site that restarts behind a pair is denied](n-small-site-returns-behind-a-pair.md) | open |
-| [An unseen death's span can begin just after it](n-span-begins-after-a-late-up.md) | open |
+| [A small site that restarted behind a pair was denied](n-small-site-returns-behind-a-pair.md) | fixed |
+| [An unseen death's span can begin just after it](n-span-begins-after-a-late-up.md) | fixed |
 | [A large batch behind a deep queue got that agent's gateways denied](n-stalled-answer-passes-for-silence.md) | fixed |
 | [An agent that is short of CPU saves the fleet's size and new neighbors late](n-starved-agent-saves-late.md) | fixed |
 | [What a stolen revoker signed after step 3 does not lapse](n-stolen-revokers-work-stays.md) | open |
@@ -436,9 +453,10 @@ Some came from the fixes above, and were in no release.
 | [A first lookup missed the twin at a distant agent that was cut off](n-twin-at-a-distant-agent.md) | fixed |
 | [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | fixed |
 | [Two agents that no longer watched retired nothing](n-unwatching-agents-retire-nothing.md) | fixed |
-| [A center that visits a bench takes what it sees there for its own fleet's](n-visit-to-a-bench-enters-the-record.md) | open |
+| [A center that visited a bench took what it saw there for its own fleet's](n-visit-to-a-bench-enters-the-record.md) | fixed |
 | [A watch of a feeder behind one healthy pair never synced](n-watch-across-a-tie-never-syncs.md) | fixed |
 | [A watch was accepted just after a last gasp](n-watch-after-a-last-gasp.md) | fixed |
 | [As a block begins, gateways behind a slow or narrow pair are denied for seconds](n-weak-pair-is-proved-too-late.md) | open |
 | [A small new fleet stays marked once a founder with a wrong seed has gone](n-whole-fleet-is-marked.md) | impossible |
+| [Word of a tie went round for 80 s after the heal](n-word-of-a-tie-outlives-the-heal.md) | fixed |
 | [One waiting proof with a wrong number kept a gateway from being proved](n-wrong-number-uses-up-a-certificate.md) | fixed |

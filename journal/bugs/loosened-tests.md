@@ -196,7 +196,7 @@ A model that had written none of them read these. The heard site has since got i
 | The client's isolated agent (`isolate`, `deafen`), in the mixes, health, watches, ranges and batches | It lost its neighbors, so the limits of a second still pass. The old agent has a new test, of requests only, which allows 4 s | **Looser.** The old limit cannot hold beside the fix of r027, and the changelog says so. [Its page](r027-isolated-agent-finds-slowly.md) has the proof. A watch's `down` and a health report had no limit left beside the old agent, and now have 4 s and 9 s |
 | `TestDownsWithNoTimeFitTheMemoryOfWatches` | After it failed on a slow machine, it got a fake clock, on which the watches begin within 0.4 s | **Looser timing.** Copies are shared only within a quarter second. That is mended: the old test is back, and a run over 40 s, which took 40 MiB, is beside it |
 | `TestADownWaitsForItsLookup` | "Never answered" takes 30 s, where it took 4. A district has 1 s, and its old case stays as "an unlisted crowd" | **Looser** in that one case, and stricter in the rest. The old limit contradicts the new case "found slowly", as [its page](r029-crowd-of-held-downs.md) proves. A new test holds it wherever lookups are answered in time. The changelog says so |
-| `scripts/old-manual.sh` | It waits up to two minutes for one key, and goes on either way. It masks each word of eight hex digits, not just a line's first. It adds certificates and a picture | **Slightly looser** in the wait and the mask. It plays more |
+| `scripts/old-manual.sh` | It waits up to two minutes for one key, and goes on either way. It masks each word of eight hex digits, not just a line's first. It adds certificates and a picture | **Slightly looser** in the mask. The wait now fails if it runs out. It plays more |
 | `TestASiteWithCertificatesThatIsHeardOneWayIsNotDenied` | It is plain, with 100 lookups, long chains and a heal | Stricter, but it lost the check that a member is found during the block |
 | `TestNoInterimKeySealsBesideAnOlderGateway` | It runs 65 s, not 40, and gains `Always` for r152 | Stricter in length. **The mark is a constant in effect:** the line before demands the old key, so the error must follow |
 | New `Always`: r005 and n-stolen-revokers-work-stays | r005's constant error is gone. The revoker's plain test, of the same day, was marked when its fix was undone | Computed. But a plain test beside each demands the same outcome, so no fix can pass both |
