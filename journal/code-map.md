@@ -26,7 +26,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `gateway` | The wiring, and the API that a driver calls |
 | `watch` | Watches, at both ends, and the callers who make roll calls for them |
 | `census`, `inquiry` | How much of the fleet is in reach; a far gateway's status |
-| `search` | The searches of origins, keepers, collectors, and neighbors that search for another |
+| `search` | The searches of origins, keepers, collectors, ferries, and neighbors that search for another |
 | `route` | Each query's next step |
 | `keyring` | Revocations, and the group key with its exchange |
 | `merge` | Word of another fleet that has just been met |

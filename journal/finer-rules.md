@@ -63,7 +63,10 @@ A single blocked gateway has the first two as well, so they count only where the
 
 While it stands, those losses are not denied, and no range grows. A gateway that has started since then, or has forgotten its losses, denies only those that it has held itself, and ids that the roster lacks.
 
-The word names the *ways* that carried the proof. A keeper asks them to search for a gateway that gives no answer, and after 10 s to hold an *inquest*. Each way tries the last address, and has two gateways on either side do so. The id may be denied while every way has just said that all those tries fail.
+The word names the *ways* that carried the proof. A keeper asks them to search for a gateway that gives no answer, and after 10 s to hold an *inquest*. Each way tries the last address, and has two gateways on either side do so. The id may be denied while every way has just said that all those tries fail. One that answers gets no other inquest for 5 s.
+
+A range crosses by *ferry*, once for all who ask: the near way asks the far one, and that a *scout* among its neighbors, which calls the members. Only the living come back, and the rest are asked about singly.
+For a minute after a way has said that it is full, it is sent no query to pass on, and no repair for a stranger or a suspect. It still carries answers, the edges that work or prove the tie, and the repair of those who join.
 
 Until there can be proof, several losses at once are held: for 1.5 s and two round trips of a slow gateway beside them, for 5 s after any word from across or once a relay serves two separate pairs, one through a second relay, for 3 s after each round of a detour that is still being proved, and for 15 s beside a tie.
 A gateway with a round trip of half a second or more may be one end of a pair. While it is silent too, they are held for four of those, up to 7.5 s in all. From 1.5 s on, those who doubt it plead with those who still hold it. While word comes of it or through it, they are held for up to 15 s. A side that is cut off waits six round trips of a distant neighbor.

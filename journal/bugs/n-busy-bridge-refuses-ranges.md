@@ -1,6 +1,6 @@
 # Ranges that cross a busy bridge are refused
 
-Status: open.
+Status: open. It is mended for a lasting block under moderate load.
 
 ## Found by
 
@@ -22,12 +22,31 @@ The independent check's phase of the district was traced in the simulator, at 30
 | 250 | Relayed repair and queries |
 | 70 | Inquests into gateways that run |
 
-So a fix must cross the block once for a whole range, have one gateway ask for each id, and thin the relayed repair. None of that has been tried.
+With no request at all, repair alone sent the pair 200 to 650 datagrams a second. It cannot carry every edge that the block has cut, so they kept failing, being tried and being made again. And a full bridge fell silent for a quarter of a second before each round of testimony, which only helps a narrow link.
+
+## Fix
+
+- A range crosses once for all who ask, by a [ferry](../finer-rules.md) that brings back only the living. A keeper does not ask across for an origin that does.
+- A way that has said that it is full gets no repair for strangers and suspects, and no queries to pass on. The edges that work, and those that prove the tie, stay.
+- A wide link does not fall silent beside a tie, and [inquests leave the living alone](n-inquests-into-the-living-fill-a-bridge.md).
+
+Seven simulated seeds of that phase at 150, under the check's load, had 202 late requests against 680, and no denial. At 60 they had 17 against 275.
+On 60 real agents (seed 7741, once each, on shared cores) the phase had 81 violations against 184, none a denial. The searches `bridges` and `ties` had refusals in 13 of 90 runs against 20, and no denial.
+
+## Cost
+
+A lookup crosses after its second missed try, and not its first. Edges across a full way are not made again for a minute, so the overlay is not exact while such a block lasts. Queries and reports have a new field each.
+
+## What is left
+
+The ways are named only about 9 s after a block begins, so the requests of its first seconds are still late. Under the check's load the pair stays full, and about a sixth of all attempts get retry, or a third among 60 real agents. It was not measured above 150.
 
 ## Tried
+
+Rationing what each gateway sends through a relay, to about a datagram a second, had more edges fail, and more attempts refused. Ending the edges that work, and keeping vetoes off the bridge, gained no more than luck explains: drafts that differed little had 110 to 202.
 
 A gateway that is asked for a proof which it lacks fetches it for the next demand: 13 of 16 replays still refused, and as many demands failed.
 
 ## Test
 
-`TestRangesCrossABusyBridge` in lab/judge/chaos.
+`TestRangesCrossTheOnePairOfALoadedDistrict` has the part that is fixed. `TestRangesCrossABusyBridge` in lab/judge/chaos is marked to fail.

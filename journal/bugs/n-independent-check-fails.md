@@ -107,6 +107,15 @@ So a quicker view or another keeper would not help in the phase of trouble: ever
 The check's agents lack [the kernel settings](r051-lossy-death-without-kernel-settings.md). In the simulator, that took the mixed links from 146 to 258.
 [The district](n-busy-bridge-refuses-ranges.md) has its own page.
 
+## What is left in the phase of trouble
+[A wait that stuck](n-long-wait-for-a-bridge-sticks.md) caused about two fifths of the late requests. Most of the rest are ranges of a feeder with two troubles in a row: a death beside a round trip of 3 s, whose verdict takes 8.3 s, and another death or a flapping link.
+No quicker view or other keeper can mend that, only a shorter trial, and each of those has denied the living.
+In some seeds, singly blocked gateways also prove a tie that is not there, which holds the dead for as long as it stands. That is not traced.
+
+Tried in vain: not extending the wait for a slow proof where the only word came in a veto left 99 late requests against 97.
+
+On mixed links, most are of a narrow gateway that stated its full queue as loss and then died, [which takes 15 s without the kernel settings](r051-lossy-death-without-kernel-settings.md).
+
 ## Test
 That command, which is expected to fail. So is `TestTroubleOfSingleGatewaysHoldsUpNoAnswer`. The part that is fixed has `TestADistantGatewayDoesNotHoldUpAnswersAboutThoseItIsNoWayTo` and `detector/sight_test.go`.
 

@@ -16,6 +16,7 @@ func (g *Gateway) onRelay(from *session.Sender, m *wire.Relay) {
 		g.pacer.HearReport(m.From.ID, busy)
 		g.port.Unwrap(from, m, func(origin session.Sender) {
 			g.tenure.Calls(origin.ID, busy, 0) // behind a block, its Syncs may be the last to get through
+			g.tenure.Vetoes.OnCarried(origin.Address, busy || origin.Waited > 0)
 			g.tenure.Vetoes.OnRelayed(origin.Pointer, from.Pointer, origin.Waited.Duration())
 			if g.read(&origin) != nil {
 				g.self.Counters.Malformed++

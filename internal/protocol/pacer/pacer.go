@@ -15,6 +15,8 @@ import (
 type Pacer struct {
 	self *base.Self
 	port *session.Port
+	// Spares reports whether a datagram of repair must do without its relay. A layer above sets it.
+	Spares func(to, via netip.AddrPort) bool
 
 	timing
 	capacity capacity
@@ -40,7 +42,8 @@ type Pacer struct {
 // New returns a pacer whose first round counts as spent.
 func New(self *base.Self, port *session.Port) Pacer {
 	p := Pacer{
-		self: self, port: port, gate: newGate(self.Round, self.Budget),
+		Spares: func(_, _ netip.AddrPort) bool { return false },
+		self:   self, port: port, gate: newGate(self.Round, self.Budget),
 		timing: timing{floor: self.Round}, jam: newJam(self.Now), queue: newQueue(self.Now), fadedAt: base.LongAgo,
 		capacity:     capacity{most: float64(self.Budget*linkBytesPerDatagram) / self.Round.Seconds()},
 		floodedUntil: self.Now, sounding: newSounding(self.Now, port.Boot()),
@@ -98,6 +101,9 @@ func (p *Pacer) MaySend(at base.Time, share Share) bool {
 
 // Send meters the datagram under way and sends it. It is the only way out. The caller has asked the gate.
 func (p *Pacer) Send(to netip.AddrPort, share Share) {
+	if via := p.port.FirstHop(to); share != Lookups && via != to && p.Spares(to, via) {
+		p.port.Via(to)
+	}
 	bytes := p.port.Emit(to, share != Lookups)
 	p.gate.record(p.self.Now, share, bytes)
 	p.sent.Add(p.self.Now, float64(bytes+packetOverhead))

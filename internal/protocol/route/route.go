@@ -311,9 +311,12 @@ func (r *Router) Call(q *wire.Query, subject wire.Pointer, forClient bool) {
 }
 
 func (r *Router) forward(q *wire.Query, to wire.Pointer, ownFirst bool) {
+	if q.Way != wire.Help && (to.ID != q.Subject || q.Leg != 0) && r.Tenure.Vetoes.Burdens(to.Address) {
+		return // its origin has the ways search, which ask once for all
+	}
 	sent, lane := *q, pacer.Queries
-	if q.Purpose == wire.Introduce {
-		lane = pacer.Notices // the queries for its subject must not crowd it out
+	if q.Purpose == wire.Introduce || q.Purpose == wire.List && q.Leg != 0 {
+		lane = pacer.Notices // the queries that it would spare must not crowd it out
 	}
 	sent.To, sent.Twice = to, q.Twice || r.Pacer.Lossy()
 	if q.Origin.IsValid() {

@@ -86,6 +86,9 @@ func (a *asker) callBookedMembers(s *search) {
 // restOf is the least time between a search's rounds. Lookups of a nearby gateway that welcomes calls need not gather for long.
 func (a *asker) restOf(s *search) base.Time {
 	rest := a.waits.betweenRounds(s)
+	if s.purpose != wire.List && s.entries[0].ferried {
+		return max(rest, acrossRest)
+	}
 	if a.book[s.want.From].IsValid() && s.purpose == wire.Locate {
 		return min(rest, max(bookedRest, a.Pacer.RoundTrip()))
 	}

@@ -34,7 +34,7 @@ func (s *search) short() bool {
 
 // collectable reports whether a collector could do this search.
 func (s *search) collectable() bool {
-	return s.role != collector && s.purpose == wire.List && s.short()
+	return s.role != collector && s.leg == 0 && s.purpose == wire.List && s.short()
 }
 
 // collectorName returns the id whose best kin is one of a range's collectors.

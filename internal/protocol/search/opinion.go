@@ -49,7 +49,8 @@ func (h hearer) believes(s *search, m *wire.Report) bool {
 		o.healing = o.healing || len(m.Silent) > 0 && (old && h.View.CutOff() || h.Tenure.Vetoes.MissesMost())
 		return true
 	case h.Tenure.Vetoes.SeesBlock() && !h.View.CutOff():
-		return false // its sender may be behind the block that this gateway sees across
+		// Its sender may be behind the block that this gateway sees across, so it takes an inquest too.
+		return m.Range.From == m.Range.To && h.View.LeavesOut(m) && h.bearsOut(m)
 	case s.role != origin:
 		o.takenAt = now
 		return true

@@ -37,6 +37,8 @@ type topic struct {
 	trace, flanked bool
 	// detailed: members are asked for their details. streamed: its clients want partial answers.
 	detailed, streamed bool
+	// leg, unless zero, makes a helper a ferry.
+	leg wire.Leg
 	// class is that of an origin's requests.
 	class class
 }
@@ -46,6 +48,10 @@ type waiter struct {
 	// tag is a client's, and asker another gateway.
 	tag   uint64
 	asker reply.Asker
+	// missed is a member that it asks a ferry for.
+	missed skipplus.ID
+	// crosses: it asks across a block by itself.
+	crosses bool
 	progress
 }
 
@@ -68,6 +74,8 @@ type search struct {
 	roundTrip, memberRest base.Time
 	// heardAt is when a report last came. From rosterAt, ids that only the roster names are looked up.
 	heardAt, rosterAt base.Time
+	// ferriedAt dates the last words that have come across a block.
+	ferriedAt base.Time
 	// promised is how soon that report said that another would follow.
 	promised base.Time
 	// All are asked for word that is no older than roundAt. weight waiters had come for that round, and arrivals have since.
@@ -101,8 +109,8 @@ type search struct {
 // join adds a waiter. An origin that asks again keeps its place.
 func (s *search) join(w waiter) {
 	for i := range s.waiters {
-		if old := &s.waiters[i]; old.asker.Origin == w.asker.Origin && old.asker.Ticket.Search == w.asker.Ticket.Search {
-			old.deadline = max(old.deadline, w.deadline)
+		if old := &s.waiters[i]; old.asker.Origin == w.asker.Origin && old.asker.Ticket.Search == w.asker.Ticket.Search && s.leg == 0 {
+			old.deadline, old.crosses = max(old.deadline, w.deadline), w.crosses
 			old.early, old.sent = old.early || w.early, 0 // what it was sent may have been lost
 			return
 		}

@@ -1,6 +1,8 @@
 package veto
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
@@ -11,6 +13,7 @@ import (
 const (
 	// retellAfter is how much later a word must end to be news. Each is kept that much longer.
 	retellAfter = 2 * safety.VetoEvery
+	maxHolds    = 8
 	// From this round trip on, the end of a pair is heard of only after the verdicts on those behind it.
 	slowEnd = safety.UsualRoundTrip / 2
 )
@@ -18,19 +21,43 @@ const (
 // distantWait follows several losses beside a slow gateway, which may be a bridge to all who fell silent with them.
 // Until its word can have come, a block looks just like a power cut. Only that one's neighbors know of it, so they tell the rest.
 type distantWait struct {
-	// A loss is held for so long after its first missed try. So later losses add nothing to an earlier one's wait.
-	takes base.Time
-	// The word holds until a time. The last that was passed on ends at passedUntil, and asked for passedTakes.
-	until, passedUntil, passedTakes base.Time
+	// words are those that have come, and passed those that were passed on.
+	words, passed holds
+}
+
+// hold keeps each loss from being denied for so long after its first missed try, until a time. So later losses add nothing to an earlier one's wait.
+type hold struct{ takes, until base.Time }
+
+// holds are kept apart, or the longest would go on for as long as any other is renewed.
+type holds []hold
+
+func (all holds) cover(h hold) bool {
+	return slices.ContainsFunc(all, func(old hold) bool { return old.takes >= h.takes && old.until >= h.until })
+}
+
+// add drops those that have ended or say less. A full list widens the new one, and loses none.
+func (all *holds) add(h hold, now base.Time) {
+	if all.cover(h) {
+		return
+	}
+	if *all = slices.DeleteFunc(*all, func(old hold) bool { return old.until <= now || holds{h}.cover(old) }); len(*all) >= maxHolds {
+		last := (*all)[len(*all)-1]
+		*all, h = (*all)[:len(*all)-1], hold{max(h.takes, last.takes), max(h.until, last.until)}
+	}
+	*all = append(*all, h)
+}
+
+func (all *holds) audit(now base.Time) {
+	*all = append(holds(nil), slices.DeleteFunc(*all, func(h hold) bool { return h.until <= now || h.until > now+safety.GrownBlock+retellAfter })...)
 }
 
 // AwaitsBridge reports whether word of a lost neighbor may still be on its way through a slow gateway.
 func (v *Vetoes) AwaitsBridge(id skipplus.ID) bool {
-	if v.Self.Now >= v.distant.until {
+	if len(v.distant.words) == 0 {
 		return false
 	}
 	l := v.find(id)
-	return l != nil && v.Self.Now < l.missedAt+v.distant.takes
+	return l != nil && v.distant.words.cover(hold{v.Self.Now - l.missedAt, v.Self.Now})
 }
 
 // reviewDistant begins the wait, if this gateway misses several and one of them has a slow neighbor.
@@ -127,14 +154,11 @@ func (v *Vetoes) awaitBridge(m wire.Tie, from skipplus.ID, passes bool) {
 	if m.Lasts == 0 {
 		return
 	}
-	if now >= w.until {
-		w.takes, w.passedTakes = 0, 0
-	}
-	until := now + min(m.Lasts.Duration(), safety.GrownBlock)
-	w.takes, w.until = min(max(w.takes, m.Age()+m.Lasts.Duration()), safety.GrownBlock), max(w.until, until+retellAfter)
-	if passes && (until > w.passedUntil+retellAfter || w.takes > w.passedTakes+leastGrace) && m.Hops < maxHops {
+	h := hold{min(m.Age()+m.Lasts.Duration(), safety.GrownBlock), now + min(m.Lasts.Duration(), safety.GrownBlock)}
+	w.words.add(hold{h.takes, h.until + retellAfter}, now)
+	if passes && !w.passed.cover(hold{h.takes - leastGrace, h.until - retellAfter}) && m.Hops < maxHops {
 		m.Hops++
-		v.tellTie(m, from, w.passedUntil <= now)
-		w.passedUntil, w.passedTakes = max(w.passedUntil, until), w.takes
+		v.tellTie(m, from, !w.passed.cover(hold{until: now}))
+		w.passed.add(h, now-retellAfter)
 	}
 }

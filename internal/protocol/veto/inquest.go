@@ -43,7 +43,7 @@ func (v *Vetoes) findInquest(id skipplus.ID) *inquest {
 
 // openInquest returns nil if there is no room, or the id is being tried at another address.
 func (v *Vetoes) openInquest(subject wire.Pointer) *inquest {
-	if v.findInquest(subject.ID) == nil && subject.ID != v.Self.ID && v.makeRoomForInquest() {
+	if v.findInquest(subject.ID) == nil && subject.ID != v.Self.ID && !v.spoken.Has(subject.ID) && v.makeRoomForInquest() {
 		never := base.LongAgo
 		v.inquests = append(v.inquests, inquest{Pointer: subject, askedAt: never, passedAt: never, triedAt: never, endsAt: [2]base.Time{never, never}})
 	}
@@ -58,7 +58,7 @@ func (v *Vetoes) makeRoomForInquest() bool {
 	if len(v.inquests) >= maxInquests {
 		idlest := slices.MinFunc(v.inquests, func(a, b inquest) int { return cmp.Compare(a.wantedAt(), b.wantedAt()) })
 		if v.Self.Now-idlest.wantedAt() > 2*askEvery {
-			v.EndInquest(idlest.ID)
+			v.dropInquest(idlest.ID)
 		}
 	}
 	return len(v.inquests) < maxInquests
@@ -85,8 +85,11 @@ func (v *Vetoes) RulesOut(subject wire.Pointer) bool {
 	return v.Unreached(subject.ID)
 }
 
-func (v *Vetoes) isWay() bool {
-	return slices.ContainsFunc(v.across, func(w way) bool { return w.ID == v.Self.ID })
+func (v *Vetoes) isWay() bool { return v.IsWay(v.Self.ID) }
+
+// IsWay reports whether a gateway is known to reach across a tie.
+func (v *Vetoes) IsWay(id skipplus.ID) bool {
+	return slices.ContainsFunc(v.across, func(w way) bool { return w.ID == id })
 }
 
 // Unreached reports whether every other way has just said that a gateway answers on none of its sides.
@@ -135,8 +138,14 @@ func (v *Vetoes) passInquest(q *inquest, hops uint8) {
 
 // OnInquest takes in a question, or the answer of one whose own tries have all failed.
 func (v *Vetoes) OnInquest(from *session.Sender, m *wire.Inquest) {
+	if m.Runs {
+		v.EndInquest(m.Subject.ID)
+		return
+	}
 	q := v.openInquest(m.Subject)
 	switch {
+	case !m.Answer && (v.spoken.Has(m.Subject.ID) || m.Subject.ID == v.Self.ID):
+		v.Pacer.Post(pacer.Notices, from.Address, &wire.Inquest{Subject: m.Subject, Runs: true})
 	case q == nil:
 	case m.Answer:
 		v.takeFindings(q, from.Address, v.transit(from.ID), m.Silent)
@@ -162,6 +171,7 @@ func (v *Vetoes) takeFindings(q *inquest, from netip.AddrPort, transit base.Time
 // reviewInquests sends the tries that are due. One counts only if this gateway's link works, and has room.
 func (v *Vetoes) reviewInquests() {
 	now := v.Self.Now
+	v.spoken.Keep(now-safety.VetoLasts, now)
 	v.inquests = slices.DeleteFunc(v.inquests, func(q inquest) bool { return (now - q.wantedAt()).Abs() > 2*safety.LongestVeto })
 	for i := range v.inquests {
 		q, gap := &v.inquests[i], safety.InquestGap
@@ -181,7 +191,14 @@ func (v *Vetoes) reviewInquests() {
 	}
 }
 
-// EndInquest follows any word from a gateway.
+// EndInquest follows any word from a gateway. Those who cannot reach it go on asking, and the tries of each new inquest would fill a way's budget.
 func (v *Vetoes) EndInquest(id skipplus.ID) {
+	if v.findInquest(id) != nil {
+		v.spoken.Renew(id, v.Self.Now, maxLeases)
+		v.dropInquest(id)
+	}
+}
+
+func (v *Vetoes) dropInquest(id skipplus.ID) {
 	v.inquests = slices.DeleteFunc(v.inquests, func(q inquest) bool { return q.ID == id })
 }

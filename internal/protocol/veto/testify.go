@@ -77,7 +77,7 @@ func (v *Vetoes) chooseHearers() {
 		v.told = slices.DeleteFunc(v.told, func(t telling) bool { return t.to == next.to })
 		v.told, v.untold = append(v.told[max(len(v.told)+1-maxTold, 0):], telling{next.to, now}), append(v.untold, next.to)
 	}
-	if len(v.untold) > 0 && v.swamped() && (v.Bridging() || len(v.untold) == fewTold) {
+	if len(v.untold) > 0 && v.swamped() && (!v.Tied() || v.Pacer.Slowed() || v.unpaced()) && (v.Bridging() || len(v.untold) == fewTold) {
 		v.Pacer.Hush(reviewEvery) // the next review hands it to a queue that has drained
 		return
 	}

@@ -43,6 +43,19 @@ const (
 	ways
 )
 
+// Leg says how far a Query has come on its way across a block. Zero is for a search that makes no such crossing.
+type Leg uint8
+
+// The legs, by what the receiver of a List is. Any of them tells the keeper of one id that it need not ask across itself.
+const (
+	// NearWay reaches across, by its own links or by another way's.
+	NearWay Leg = iota + 1
+	// FarWay is that other.
+	FarWay
+	// Scout calls the members that it reaches.
+	Scout
+)
+
 // Ticket comes back in the Report that answers a Query.
 type Ticket struct {
 	Search uint32
@@ -103,6 +116,8 @@ type Query struct {
 	Detailed, Early bool
 	// Calls, unless zero, asks the subject of an Open to call the members of that stretch for the origin. A hop of release 0.5.0 drops it.
 	Calls skipplus.Range
+	// Leg is dropped by a hop of release 0.6.0, which does the whole search for such a List.
+	Leg Leg
 }
 
 func (m *Query) fields(c *codec) {
@@ -138,6 +153,7 @@ func (m *Query) fields(c *codec) {
 	}
 	c.id(&m.Calls.From)
 	c.id(&m.Calls.To)
+	integer(c, &m.Leg, 1)
 }
 
 func (m *Query) handsOver() bool { return m.Purpose == List || m.Way == Help }

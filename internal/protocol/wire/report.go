@@ -51,6 +51,8 @@ type Report struct {
 	Welcome bool
 	// Called, with its own word: it has called the members that the query asked it to.
 	Called bool
+	// Ferried, with Collecting: it answers a List with a Leg, and no Result will follow.
+	Ferried bool
 	// Collectors, unless zero, says that many ranges call the sender, and among how many collectors they had better be shared.
 	Collectors uint8
 	Profile    []byte
@@ -68,7 +70,7 @@ func (m *Report) fields(c *codec) {
 	integer(c, &m.Finding, 1)
 	integer(c, &m.Hops, 1)
 	integer(c, &m.RoundTrip, 1)
-	c.flags(&m.Recent, &m.CutOff, &m.Heeds, &m.Busy, &m.Welcome, &m.Called)
+	c.flags(&m.Recent, &m.CutOff, &m.Heeds, &m.Busy, &m.Welcome, &m.Called, &m.Ferried)
 	last := c.pointerList(&m.Living, beforeFirst)
 	c.rangeNear(&m.Range, skipplus.ID(last.id))
 	c.failed = c.failed || m.Finding >= findings || m.Finding == OwnWord && len(m.Living) != 1

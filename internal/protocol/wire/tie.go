@@ -38,6 +38,8 @@ func (m *Tie) fields(c *codec) {
 type Inquest struct {
 	// Answer: the sender's own tries have all failed.
 	Answer bool
+	// Runs is the other answer: the sender has just heard Subject.
+	Runs bool
 	// Hops is how many gateways have asked in turn.
 	Hops    uint8
 	Subject Pointer
@@ -46,7 +48,7 @@ type Inquest struct {
 }
 
 func (m *Inquest) fields(c *codec) {
-	c.flags(&m.Answer)
+	c.flags(&m.Answer, &m.Runs)
 	integer(c, &m.Hops, 1)
 	c.pointer(&m.Subject)
 	c.named(&m.Silent)
