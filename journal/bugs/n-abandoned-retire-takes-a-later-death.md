@@ -12,10 +12,10 @@ A center was paused. `outage --retire FEEDER --yes` gave up after 10 s. Another 
 The request waited in the socket, and nothing asked whether its caller was still there.
 
 ## Fix
-A retirement or undoing is dropped if its connection is closed. The agent first gives that time to show.
+A retirement or undoing is dropped if its connection is closed. For a range, the agent first gives a hang-up time to arrive.
 
 ## Cost
-5 ms for one id, and 250 ms for a range. Behind a proxy, that must pass the hang-up on, as nginx does by default.
+250 ms for a range. A request that the network has delayed is still made if its hang-up comes later than that. Behind a proxy, that must pass the hang-up on, as nginx does by default.
 
 ## Tried in vain
 Nothing.

@@ -72,17 +72,16 @@ func changeRange(w http.ResponseWriter, r *http.Request, change func(fernmoor.Ra
 	reply(w, http.StatusOK, body(count))
 }
 
-// A hang-up that has come with its request shows within hangUpShows. One that follows it over a slow link takes longer.
-const hangUpShows, hangUpFollows = 5 * time.Millisecond, 250 * time.Millisecond
+// hangUpFollows is how soon after a delayed request its hang-up mostly arrives.
+const hangUpFollows = 250 * time.Millisecond
 
-// awaitHangUp fails if the caller has given up, as while the agent was paused. Made now, its change would take in gateways that have died since.
-// Only a range is worth the longer wait, since single ids come by the thousand.
+// awaitHangUp fails if the caller has given up, as while the agent was paused. Made now, its change would overrule later ones, and take in later deaths.
+// Only a range is worth a wait, since single ids come by the thousand.
 func awaitHangUp(ctx context.Context, ids fernmoor.Range) error {
-	wait := hangUpFollows
-	if ids.From == ids.To {
-		wait = hangUpShows
+	if ids.From != ids.To {
+		time.Sleep(hangUpFollows)
 	}
-	if time.Sleep(wait); ctx.Err() != nil {
+	if door.HungUp(ctx) {
 		return &fernmoor.RetryError{Reason: "nothing is changed: the caller has closed its connection", After: time.Second}
 	}
 	return nil

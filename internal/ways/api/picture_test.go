@@ -12,7 +12,7 @@ import (
 )
 
 func TestAChangeWhoseCallerHasGoneIsNotMade(t *testing.T) {
-	for stays, want := range map[time.Duration]bool{time.Millisecond: false, time.Second: true} {
+	for stays, want := range map[time.Duration]bool{0: false, time.Second: true} {
 		for _, ids := range []string{"prefix=0/0", "from=1&to=1"} {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), stays)
