@@ -9,6 +9,7 @@ The author of [the first fix](n-joiner-listed-as-dark.md).
 ## How it showed
 
 In a test of the record. 120 joins beside a real center did not show it.
+Nor did 280 simulated joins beside a new agent, with round trips of up to 3 s, 64 kbit/s or 30% loss. Where a synced watch lacked the joiner, it had it within 3.6 s of the roster.
 
 ## Cause
 

@@ -20,6 +20,14 @@ func (g *Gateway) RecallWitnessed(now base.Time, earlier register.Witnessed) {
 	g.retirements.Recall(earlier)
 }
 
+// dateDisk lets the roster tell its stored copy's age by the disk's last sighting.
+func (g *Gateway) dateDisk(earlier register.Witnessed) {
+	if count := len(earlier.Sightings); count > 0 {
+		last := earlier.Sightings[count-1].Moment
+		g.roster.Absence = func() base.Time { return g.retirements.Since(last) }
+	}
+}
+
 // CutOff reports whether it marks its answers by its own count or its neighbors'.
 func (g *Gateway) CutOff() bool { return g.mark.CutOff() }
 

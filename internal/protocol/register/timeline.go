@@ -86,6 +86,14 @@ func (r *Retirements) timeOf(m Moment) (at base.Time, known bool) {
 	return 0, false
 }
 
+// Since returns the age of a moment on the fleet's timeline, and zero for any other.
+func (r *Retirements) Since(m Moment) time.Duration {
+	if t := &r.timeline; t.exists() && t.name == m.Timeline {
+		return r.Self.Now - t.timeOf(m)
+	}
+	return 0
+}
+
 // seniority is coarse, so that two which began at about the same time are ordered alike everywhere, by their names.
 func seniority(reading base.Time) int { return bits.Len64(uint64(reading / time.Second)) }
 

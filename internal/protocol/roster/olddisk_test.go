@@ -1,6 +1,7 @@
 package roster_test
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func namedAfterAnOldDiskReturns(t *testing.T) bool {
 	return count > 0
 }
 
-// The eight were the fleet's first, and its rosters have let that id expire.
+// The eight were the fleet's first, and its rosters have let that id expire. It has had a blackout since.
 func TestADiskFromTheFleetsEarlyDaysBringsNoExpiredIDBack(t *testing.T) {
 	var shown error
 	if namedAfterAnOldDiskReturns(t) {
@@ -56,4 +57,70 @@ func TestTheOnlyDiskThatKnowsOfASitesDeadBringsThemToTheFleet(t *testing.T) {
 	if !namedAfterAnOldDiskReturns(t) {
 		t.Error("nobody names it")
 	}
+}
+
+// Here the fleet has kept its timeline, which shows whether the disk was in it, and when.
+func TestADiskThatLeftThisFleetWeeksAgoBringsNoExpiredIDBack(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	for name, c := range map[string]struct {
+		off         time.Duration
+		site, named bool
+	}{"long ago": {off: 3 * week}, "lately": {off: week, named: true}, "never": {off: 3 * week, site: true, named: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			world := sim.NewWorld(sim.Settings{Seed: 1})
+			start := func(first, size skipplus.ID, seed *sim.Node) (nodes []*sim.Node) {
+				for id := range size {
+					nodes = append(nodes, world.Add(first+100*id, sim.FieldLink))
+					nodes[id].Config.Center = true
+					nodes[id].Start(cmp.Or(seed, nodes[0]).Address())
+				}
+				world.RunFor(2 * time.Minute)
+				return nodes
+			}
+			var seed *sim.Node
+			if c.site {
+				seed = start(5000, 8, nil)[0]
+			}
+			early := start(1000, 8, nil)
+			dead, off := early[0], early[1]
+			dead.PowerCut()
+			for _, n := range early[1:] {
+				if n == off || c.site {
+					n.Save()
+					n.PowerCut()
+				}
+			}
+			seed = cmp.Or(seed, early[2])
+			start(9000, 24, seed)
+			letWeeksPass(world, c.off)
+			off.Start(seed.Address())
+			world.RunFor(2 * time.Minute)
+			if count := silentAt(world, dead.ID()); c.named && count != len(world.Up()) || !c.named && count != 0 {
+				t.Errorf("%d of %d name it", count, len(world.Up()))
+			}
+		})
+	}
+}
+
+// letWeeksPass has all but the running expire from their rosters. No machine is off meanwhile.
+func letWeeksPass(world *sim.World, weeks time.Duration) {
+	running := world.Up()
+	var ids []skipplus.ID
+	for _, n := range running {
+		n.JumpClock(weeks)
+		ids = append(ids, n.ID())
+	}
+	world.RunFor(time.Minute)
+	for _, n := range running {
+		n.StaysOn = true
+		n.Stop()
+	}
+	world.RunFor(5 * time.Second)
+	for _, n := range running {
+		n.SetRoster(ids)
+		n.SetGeneration(60)
+		n.Start(running[0].Address(), running[len(running)-1].Address())
+	}
+	world.RunFor(2 * time.Minute)
 }
