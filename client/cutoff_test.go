@@ -33,9 +33,12 @@ func TestAnOutageIsNotCompleteUntilTheAgentBeyondACutHasItsList(t *testing.T) {
 
 // A retirement from before the cut has been undone on the large side.
 func TestWhatWasRetiredBeyondACutIsNotDark(t *testing.T) {
-	for ago, want := range map[time.Duration]int{time.Minute: 1, 20 * time.Minute: 2} {
+	for ago, want := range map[time.Duration]int{time.Minute: 1, 15 * time.Minute: 1, 20 * time.Minute: 2} {
 		synctest.Test(t, func(t *testing.T) {
 			a, b := cutInTwo(t)
+			// The cut began 18 minutes ago, and the second agent has restarted since.
+			a.answering("/v1/watch/outage", fmt.Sprintf(`{"since":%q,"complete":true,"dark":[{"gateway":{"id":"2"}},{"gateway":{"id":"3"}},{"gateway":{"id":"5"},"time":%[1]q}]}`,
+				time.Now().Add(-18*time.Minute).Format(time.RFC3339)))
 			b.answeringAll(map[string]string{
 				"/v1/watch/outage":    fmt.Sprintf(`{"since":%q,"partitioned":true,"dark":[]}`, time.Now().Add(-10*time.Minute).Format(time.RFC3339)),
 				"/v1/picture/retired": fmt.Sprintf(`{"retired":[{"gateway":{"id":"2"},"retired_at":%q}]}`, time.Now().Add(-ago).Format(time.RFC3339)),

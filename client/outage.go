@@ -45,6 +45,8 @@ func ownReply[Value any](value Value, err error, sure bool) reply[Value] {
 type record struct {
 	directory.Outage
 	agent *agent
+	// cutBy is a time by which it was cut off, if it is.
+	cutBy time.Time
 }
 
 // rank is highest for one that is of the present and of most of the fleet.
@@ -75,7 +77,7 @@ func (c *Client) outage(ctx context.Context, ranges []directory.Range, toRetire 
 		thorough: true, long: true,
 		try: func(ctx context.Context, a *agent) reply[record] {
 			outage, err := a.outage(ctx, ranges)
-			return ownReply(record{outage, a}, err, outage.Complete)
+			return ownReply(record{Outage: outage, agent: a}, err, outage.Complete)
 		},
 		merge: func(replies []reply[record]) record {
 			for _, r := range replies {
@@ -98,6 +100,7 @@ func (c *Client) outage(ctx context.Context, ranges []directory.Range, toRetire 
 	beyond, listed := c.darkBeyondCut(ctx, outage, records)
 	outage.Dark = distinct(append(outage.Dark, beyond...), idOfDark)
 	reached, unsure := c.settle(ctx, c.disputed(ctx, outage.Dark, records), outage.Partitioned)
+	dateCut(records, outage.Dark, reached)
 	outage.Dark = slices.DeleteFunc(outage.Dark, func(d directory.Dark) bool { return has(reached, d.Gateway.ID) })
 	// Near half of the fleet, neither side of a cut is marked. Then one agent reaches what the other has lost.
 	cut := len(reached) > 0 || slices.ContainsFunc(records, func(r record) bool { return r.Partitioned })
@@ -109,6 +112,21 @@ func (c *Client) outage(ctx context.Context, ranges []directory.Range, toRetire 
 	outage.Complete = outage.Complete && err == nil && listed && sifted && len(unsure) == 0 &&
 		!slices.ContainsFunc(records, func(r record) bool { return r.mayYetShowMore(ctx, cut) })
 	return outage, unsure, nil
+}
+
+// dateCut goes by when the large side lost those that run beyond it, or else by each agent's last break.
+func dateCut(records []record, dark []directory.Dark, reached []directory.ID) {
+	var lostBy time.Time
+	for _, d := range dark {
+		if has(reached, d.Gateway.ID) && d.Time.After(lostBy) {
+			lostBy = d.Time
+		}
+	}
+	for i, r := range records {
+		if records[i].cutBy = r.Since; !lostBy.IsZero() && lostBy.Before(r.Since) {
+			records[i].cutBy = lostBy
+		}
+	}
 }
 
 // mayYetShowMore reports whether an agent that may be beyond a cut has no whole list of its side.
@@ -167,7 +185,7 @@ func unretired(ctx context.Context, dark []directory.Dark, records []record, cut
 		}
 		dark = slices.DeleteFunc(dark, func(d directory.Dark) bool {
 			at, found := search(d.Gateway.ID, retired, idOfDark)
-			return found && !ranUntil(d).After(retired[at].RetiredAt) && (!cutOff || retired[at].RetiredAt.After(r.Since))
+			return found && !ranUntil(d).After(retired[at].RetiredAt) && (!cutOff || retired[at].RetiredAt.After(r.cutBy))
 		})
 	}
 	return dark, true

@@ -15,10 +15,10 @@ A model testing the watches and lists on real agents.
 
 ## Fix
 1. At any sign of a cut, the list is complete only once each agent at work has its own. A list has the new field `filling`, and is marked `partitioned` with no watch too. The command waits for all until its timeout.
-2. What the agent that is cut off has retired since its last break is left out.
+2. What the agent that is cut off has retired in the cut is left out. That counts from its last break, or from when the large side lost those of the range that run beyond it.
 
 ## Cost
-In a partition, a program that calls only `Outage` gets no complete list unless each agent watches the range. An agent of 0.6.0 does not say that it is filling.
+In a partition, a program that calls only `Outage` gets no complete list unless each agent watches the range. In a range where none runs beyond the cut, a restart there has that gateway listed as dark again. An agent of 0.6.0 does not say that it is filling.
 
 ## Tried in vain
 Nothing.

@@ -18,7 +18,7 @@ Keys of which the lineage has none put the folder in doubt, as they do at a star
 Such a gateway gets a new boot number, and its watches end. If a whole fleet's key is replaced in one step, its outage lists are not complete for about 20 s. A rotation by the manual is not affected.
 
 ## Tried in vain
-Nothing.
+Keeping the old key of a gateway that had been in no fleet. A model testing the fix showed that such a one then vouched for the bench's folders.
 
 ## Test
-`TestAGatewayThatGetsAnotherFleetsKeyAsItRunsBringsNothingAlong`, `TestACenterInDoubtThatGetsItsOwnKeyBackAsItRunsForgetsTheBench` and `TestAFleetThatIsGivenANewKeyAsItRunsKeepsItsRecord` in runtime/node.
+`TestAWrongKeyThatLedIntoNoFleetIsForgotten`, `TestAGatewayThatGetsAnotherFleetsKeyAsItRunsBringsNothingAlong`, `TestACenterInDoubtThatGetsItsOwnKeyBackAsItRunsForgetsTheBench` and `TestAFleetThatIsGivenANewKeyAsItRunsKeepsItsRecord` in runtime/node.

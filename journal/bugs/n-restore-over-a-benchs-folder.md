@@ -12,14 +12,14 @@ A center was restored, by the manual, onto a spare that had run on a bench with 
 No backup overwrites a file of retirements, so that it loses none. But it did overwrite the `lineage` that showed those to be the bench's.
 
 ## Fix
-Such a file's name ends with the fingerprint of a key or authority of its fleet. At a start, one whose fingerprint is neither in the lineage nor in the settings is renamed to `former-*`.
+Such a file's name ends with the fingerprint of a key or authority of its fleet. At a start, one whose fingerprint is not in the lineage is renamed to `former-*`. It is taken back once that key turns out to be the fleet's.
 
 ## Cost
-A backup that is two rotations old can have the folder's own file renamed. The agent then fetches those retirements from the fleet.
+After a restore from before a rotation, the folder's own later retirements count only once the fleet has been asked.
 A backup or a bench of release 0.6.0 has no fingerprints, and [cannot be told](n-spares-spread-their-bench.md).
 
 ## Tried in vain
-Nothing.
+Going by the present key too, and taking nothing back. A model testing that showed two faults. One more start on the bench merged the files, and a start with the backup's old key lost a retirement that had not spread.
 
 ## Test
-`TestARestoreOverABenchsFolderBringsNoneOfItsRetirements` in runtime/node.
+`TestARestoreOverABenchsFolderBringsNoneOfItsRetirements` in runtime/node, and `TestRetirementsOfAKeyThatABackupLacksWaitUntilThatIsKnownAsTheFleets` in runtime/store.

@@ -20,7 +20,7 @@ The history is copied once, which takes up to 100 MB for the time of the doubt. 
 If a whole fleet gets a new key, and goes back to the old one before the verdict, the history has a gap for that time. A cursor from then is refused.
 
 ## Tried in vain
-Nothing.
+Leaving the sightings out of it. A model testing the fix showed that one from the bench later undid a retirement at home. They are now held back in doubt, and none is saved meanwhile.
 
 ## Test
-`TestAVisitToABenchLeavesNothingInTheRecord` in runtime/node, and `TestWhatIsSeenInDoubtCountsOnlyInThatFleet` in runtime/store.
+`TestAVisitToABenchLeavesNothingInTheRecord` and `TestSightingsNeitherLeaveNorEnterAFolderInDoubt` in runtime/node, and `TestWhatIsSeenInDoubtCountsOnlyInThatFleet` in runtime/store.

@@ -117,7 +117,7 @@ type keepsake struct {
 func (n *Node) keepsake() keepsake {
 	k := keepsake{peers: n.core.Remembered(), roster: n.core.Roster(), rate: n.core.OwnLink().MeasuredRate, last: n.closing || n.rejoin != nil}
 	_, lineage, doubt := n.heritage.read()
-	if k.lineage, k.early, k.interim = lineage, n.Recalling(), doubt != nil; k.last {
+	if k.lineage, k.early, k.interim = lineage, n.Recalling(), doubt != nil; k.last && !k.interim {
 		k.witnessed = n.core.Witnessed()
 	}
 	return k

@@ -102,6 +102,7 @@ func (n *Node) hear(d *doubt) {
 		case d.lineage.Has(present.Tags), found == ownFolder && rounds >= verdictRounds:
 			n.log.Info("the data folder is this fleet's, though the key or authority has changed")
 			n.acceptFolder(d)
+			n.takeBackStrays()
 		case found == foreignFolder && rounds >= verdictRounds:
 			if err := n.rejectFolder(d, e.fleetTags()); err != nil {
 				n.log.Warn("cannot set another fleet's files aside", "error", err)

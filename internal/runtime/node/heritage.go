@@ -27,8 +27,9 @@ type heritage struct {
 
 // doubt is what a folder in doubt holds.
 type doubt struct {
-	lineage store.Lineage
-	roster  gateway.Roster
+	lineage   store.Lineage
+	roster    gateway.Roster
+	witnessed register.Witnessed
 	// size is its fleet's, or zero if that was never counted.
 	size int
 	// stayed: it had counted a fleet, with the seeds that the gateway still has.
@@ -37,6 +38,10 @@ type doubt struct {
 	strayed bool
 	// retirements are under the heritage's mutex.
 	retirements register.Table
+}
+
+func (d *doubt) again() *doubt {
+	return &doubt{lineage: d.lineage, roster: d.roster, witnessed: d.witnessed, size: d.size, stayed: d.stayed}
 }
 
 func sumOfSeeds(seeds []string) uint32 {
@@ -62,12 +67,15 @@ func (n *Node) noteKeys() {
 	inFleet := roster.Known.Len() > 1
 	switch {
 	case len(lineage.Tags) == 0:
-	case lineage.Has(present.Tags) || !inFleet && before == nil || n.Recalling() || n.closing || n.rejoin != nil:
+	case lineage.Has(present.Tags) || n.Recalling() || n.closing || n.rejoin != nil:
+	case before == nil && !inFleet:
+		lineage = present // The old keys were no fleet's that it can vouch for.
 	case before == nil:
 		size := n.disk.fleetMemory().Size
-		d = &doubt{lineage: lineage, roster: roster, size: size, stayed: size > 0}
+		d = &doubt{lineage: lineage, roster: roster, size: size, stayed: size > 0, witnessed: n.core.Witnessed()}
 	default:
-		d = &doubt{lineage: before.lineage, roster: before.roster, size: before.size, stayed: before.stayed, strayed: before.strayed || inFleet}
+		d = before.again()
+		d.strayed = before.strayed || inFleet
 	}
 	h.mu.Lock()
 	if h.present = present; d != before {
@@ -76,7 +84,10 @@ func (n *Node) noteKeys() {
 		}
 		h.lineage, h.doubt = present, d
 	} else if len(h.lineage.Tags) > 0 {
-		h.lineage = h.lineage.Then(present)
+		if len(lineage.Tags) == 0 { // The folder has just been read.
+			lineage = h.lineage
+		}
+		h.lineage = lineage.Then(present)
 	}
 	h.mu.Unlock()
 	if d == before {
@@ -146,7 +157,7 @@ func (n *Node) describeHeritage() (tags []uint32, displaced bool) {
 // takeBackFiles has the disk's turn.
 func (n *Node) takeBackFiles(tags []uint32) {
 	present, _, _ := n.heritage.read()
-	if err := errors.Join(n.disk.folder.TakeBack(tags), n.disk.folder.PutStraysAside(present)); err != nil {
+	if err := errors.Join(n.disk.folder.TakeBack(tags), n.disk.folder.SortRetirements(present)); err != nil {
 		n.log.Warn("cannot sort the files of this fleet from another's", "error", err)
 	}
 }
@@ -162,6 +173,7 @@ func (n *Node) recallLineage(l *legacy) {
 		return
 	}
 	h.lineage, h.doubt = h.present, &doubt{lineage: stored, roster: l.roster, size: l.fleet.Size, stayed: l.fleet.Size > 0 && stored.Seeds == h.present.Seeds}
+	h.doubt.witnessed, l.witnessed = l.witnessed, register.Witnessed{}
 	if l.roster = n.disk.folder.LoadInterimRoster(n.network, h.present); l.roster.Known.Len() == 0 && h.doubt.roster.Known.Has(n.id) {
 		l.roster = n.rosterOfOne()
 	}
@@ -220,11 +232,20 @@ func (n *Node) acceptFolder(d *doubt) {
 		h.lineage, h.doubt = d.lineage.Then(h.present), nil
 		h.mu.Unlock()
 		n.core.AdoptRoster(n.now, d.roster)
+		n.core.RecallWitnessed(n.now, d.witnessed)
 		n.core.WriteRetirements(n.now, slices.Collect(d.retirements.All())...)
 		n.memory.compared = rosterMark{}
 		n.noticeRegister()
 		n.saveSoon()
 	})
+}
+
+// takeBackStrays follows acceptFolder. The next save reads them.
+func (n *Node) takeBackStrays() {
+	_, lineage, _ := n.heritage.read()
+	// The next start tries again.
+	_ = n.disk.write(func(folder *store.Folder) error { return folder.SortRetirements(lineage) })
+	n.turn(n.planTending)
 }
 
 // rejectFolder puts the files aside, and goes on with any that were put aside under one of the fleet's tags, or else with none.
@@ -239,7 +260,7 @@ func (n *Node) rejectFolder(foreign *doubt, fleetTags []uint32) error {
 		}
 		n.log.Warn("the data folder was kept in another fleet, as on a test bench: its roster, record and retirements are set aside as former-*")
 		n.takeBackFiles(fleetTags)
-		next := &doubt{lineage: folder.LoadLineage()}
+		next := &doubt{lineage: folder.LoadLineage(), witnessed: folder.LoadSightings(machineClock())}
 		next.roster, _ = folder.LoadRoster(n.network) // The fleet's is at hand.
 		d.savedFleet, d.savedRoster, d.savedLineage = gateway.FleetMemory{}, gateway.Roster{}, store.Lineage{}
 		fleet, _ := folder.LoadFleet() // It can be counted again.
@@ -265,7 +286,7 @@ func (n *Node) dropInterim(strayed *doubt) error {
 		if err := folder.DropInterim(); err != nil {
 			return err
 		}
-		next := &doubt{lineage: strayed.lineage, roster: strayed.roster, size: strayed.size, stayed: strayed.stayed}
+		next := strayed.again()
 		n.recallAnew(next)
 		go n.hear(next)
 		return nil

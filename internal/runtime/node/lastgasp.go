@@ -72,7 +72,7 @@ func (n *Node) startCore(config gateway.Config) {
 	if n.core != nil {
 		config.Retirements, config.Witnessed, config.Keyring = n.core.Retirements(), n.core.Witnessed(), n.core.Keyring()
 		if n.heritage.doubted() != nil {
-			config.Retirements = register.Table{} // They may be another fleet's.
+			config.Retirements, config.Witnessed = register.Table{}, register.Witnessed{} // They may be another fleet's.
 		}
 	}
 	n.core = gateway.New(n.now, config, (*driver)(n))

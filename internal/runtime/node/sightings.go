@@ -49,7 +49,7 @@ func (n *Node) tendSightings() {
 	var witnessed register.Witnessed
 	d := n.disk
 	n.turn(func() {
-		if d.sightings.due = false; !n.paused && !n.Recalling() && d.sightings.maySave(n.now, n.core.CutOff()) {
+		if d.sightings.due = false; !n.paused && !n.Recalling() && n.heritage.doubted() == nil && d.sightings.maySave(n.now, n.core.CutOff()) {
 			witnessed = n.core.Witnessed()
 			n.planSightingsInACut()
 		} else {

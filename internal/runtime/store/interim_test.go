@@ -69,3 +69,16 @@ func TestWhatIsSeenInDoubtCountsOnlyInThatFleet(t *testing.T) {
 		}
 	}
 }
+
+func TestRetirementsOfAKeyThatABackupLacksWaitUntilThatIsKnownAsTheFleets(t *testing.T) {
+	dir, backups, later := t.TempDir(), Lineage{Tags: []uint32{1}}, Lineage{Tags: []uint32{2}}
+	r := startRun(t, dir, "net")
+	must(t, r.folder.SaveLineage(later))
+	must(t, r.retire(7).folder.SaveLineage(backups))
+	for i, present := range []Lineage{later, backups, backups.Then(later)} {
+		must(t, r.folder.SortRetirements(present))
+		if found := r.folder.namesWith(RetirementsName); (len(found) > 0) != (i == 2) {
+			t.Errorf("under %v, it has %v", present.Tags, found)
+		}
+	}
+}

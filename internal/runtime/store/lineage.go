@@ -110,18 +110,27 @@ func (l Lineage) mark() string {
 	return fmt.Sprintf(".%08x", l.Tags[len(l.Tags)-1])
 }
 
-// PutStraysAside renames the retirements that were saved under a tag which neither the folder nor the gateway has.
+// SortRetirements puts aside those that were saved under a tag which is not known to be of the folder's fleet, and takes back any that now is.
 // A backup replaces all other files of the folder that it is copied over, which may be another fleet's.
-func (f *Folder) PutStraysAside(present Lineage) (err error) {
-	stored := f.LoadLineage()
-	if f.mark = cmp.Or(stored.mark(), present.mark()); len(stored.Tags) == 0 || len(stored.Tags) >= maxTags {
-		return nil
+func (f *Folder) SortRetirements(present Lineage) (err error) {
+	known := f.LoadLineage()
+	f.mark = cmp.Or(known.mark(), present.mark())
+	whole := len(known.Tags) > 0 && len(known.Tags) < maxTags
+	if len(known.Tags) == 0 || known.Has(present.Tags) {
+		known.Tags = append(known.Tags, present.Tags...)
+	}
+	rename := func(from, to string) {
+		err = errors.Join(err, os.Rename(filepath.Join(f.dir, from), filepath.Join(f.dir, to)))
 	}
 	for _, name := range f.namesWith(RetirementsName) {
 		_, mark, _ := strings.Cut(name, ".")
-		tag, unmarked := strconv.ParseUint(mark, 16, 32)
-		if tags := []uint32{uint32(tag)}; unmarked == nil && !stored.Has(tags) && !present.Has(tags) {
-			err = errors.Join(err, os.Rename(filepath.Join(f.dir, name), filepath.Join(f.dir, formerPrefix+mark+"."+name)))
+		if tag, unmarked := strconv.ParseUint(mark, 16, 32); whole && unmarked == nil && !slices.Contains(known.Tags, uint32(tag)) {
+			rename(name, formerPrefix+name)
+		}
+	}
+	for _, name := range f.namesWith(formerPrefix + RetirementsName) {
+		if slices.ContainsFunc(known.Tags, func(tag uint32) bool { return strings.HasSuffix(name, Lineage{Tags: []uint32{tag}}.mark()) }) {
+			rename(name, strings.TrimPrefix(name, formerPrefix))
 		}
 	}
 	return err
@@ -155,7 +164,7 @@ func (f *Folder) TakeBack(tags []uint32) error {
 
 // renameFleets gives a fleet's files another prefix. The lineage goes last, so that the work is taken up again after a power cut.
 func (f *Folder) renameFleets(from, to string) error {
-	for _, stem := range [...]string{outageName, historyName, RetirementsName, clearedName, fleetName, tieName, rosterName, lineageName} {
+	for _, stem := range [...]string{outageName, historyName, RetirementsName, clearedName, fleetName, tieName, sightingsName, rosterName, lineageName} {
 		for _, name := range f.namesWith(from + stem) {
 			if err := os.Rename(filepath.Join(f.dir, name), filepath.Join(f.dir, to+name[len(from):])); err != nil {
 				return err

@@ -37,7 +37,7 @@ type Folder struct {
 	// locked is the lock's file, and moved says that it is not the one that Moved last saw.
 	locked fs.FileInfo
 	moved  bool
-	// mark ends the names of new files of retirements: see [Folder.PutStraysAside].
+	// mark ends the names of new files of retirements: see [Folder.SortRetirements].
 	mark string
 }
 
