@@ -1,9 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
@@ -81,4 +84,18 @@ func TestRetirementsOfAKeyThatABackupLacksWaitUntilThatIsKnownAsTheFleets(t *tes
 			t.Errorf("under %v, it has %v", present.Tags, found)
 		}
 	}
+}
+
+func TestABackupWithNoLineageGetsNoneOfABenchsRetirements(t *testing.T) {
+	r := startRun(t, t.TempDir(), "net")
+	must(t, r.folder.SaveLineage(Lineage{Tags: []uint32{1}}))
+	var restored gateway.Roster
+	restored.Known, _ = restored.Known.With(1, 2, 7)
+	must(t, r.retire(7).folder.SaveRoster("net", restored))
+	must(t, r.folder.SortRetirements(Lineage{Tags: []uint32{2}}))
+	var shown error
+	if found := r.folder.namesWith(RetirementsName); len(found) > 0 {
+		shown = fmt.Errorf("%v will be accepted with the backup's roster", found)
+	}
+	knownbug.Always(t, "n-old-backup-over-a-benchs-folder", shown)
 }
