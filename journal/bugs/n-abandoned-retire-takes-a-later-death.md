@@ -15,7 +15,7 @@ The request waited in the socket, and nothing asked whether its caller was still
 A retirement or undoing is dropped if its connection is closed. For a range, the agent first gives a hang-up time to arrive.
 
 ## Cost
-250 ms for a range. A request that the network has delayed is still made if its hang-up comes later than that. Behind a proxy, that must pass the hang-up on, as nginx does by default.
+250 ms for a range. A client that shuts its sending side, as `nc -N` does, looks like one that has gone, and gets a retry. A request that the network has delayed is still made if its hang-up comes later than that. Behind a proxy, that must pass the hang-up on, as nginx does by default.
 
 ## Tried in vain
 Nothing.
