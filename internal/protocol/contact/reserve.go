@@ -17,6 +17,9 @@ const reserveKnock, isolatedReserveKnock = 10 * time.Second, 500 * time.Millisec
 // wholePass is the longest that such a gateway, or one that is cut off from its fleet, takes over its whole reserve, so that it is back within the bound on repair.
 const wholePass = time.Minute
 
+// cutOffKnock is the longest between two knocks on a lost peer by a gateway that is cut off. That leaves the bound on repair time for two to be lost.
+const cutOffKnock = 25 * time.Second
+
 // putInReserve adds a peer, which waits for all the others.
 func (t *table) putInReserve(peer wire.Pointer) {
 	t.takeFromReserve(peer.Address)
@@ -65,6 +68,20 @@ func (ks *Knocks) KnockOnReserve(share pacer.Share, cutOff func() bool) {
 	}
 	t.reserve = append(t.reserve, peer)
 	ks.knockAt(address, share)
+}
+
+// SeekFleet brings forward the knocks of a gateway that has lost more neighbors than it has, and is cut off.
+func (ks *Knocks) SeekFleet(cutOff func() bool) {
+	lost := ks.candidates.lost
+	overdue := func(k *candidate) bool { return k.state != spared && ks.self.Now-k.sentAt >= cutOffKnock }
+	if len(lost) <= len(ks.table.Neighbors) || !slices.ContainsFunc(lost, overdue) || !cutOff() {
+		return
+	}
+	for _, k := range lost {
+		if overdue(k) {
+			k.stretch = 0
+		}
+	}
 }
 
 // knockAt tries a bare address. The cookie is all that its echo needs.
