@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open. With just under half of a fleet cut off and a quarter of its links slow, about one first denial in 8,000 comes before the mark, in one fleet of 300. On field links none has been seen. Holding denials was tried, and lost.
+Status: open. It last showed in one fleet of 300, with just under half cut off and a quarter of the links slow. It no longer shows in 1,220, but no rule excludes it.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -121,3 +121,15 @@ but it was not among the voters, and the others fell one short of a third. It no
 
 The six that are left are one verdict, 2.5 s after the cut (seed 243). Those origins counted 59 to 74% even without the overdue, and no neighbor of theirs had voted. A storm that takes a fifth reads the same.
 Only a hold would mark them, and that has lost twice.
+
+## Since losses near a slow gateway are held
+
+We searched again, and found no denial that lacked the mark. The likely reason is that [several losses beside a slow gateway now wait](../../docs/design.md#blocks), which gives the count its time. That was not bisected.
+
+| A quarter of the links have | Fleets | Denials |
+|---|---|---|
+| 400 or 700 ms, or 10% loss, as above | 900 | 137,422 |
+| 400 or 700 ms | 120 | 14,269 |
+| 90 or 150 ms, or 20% loss | 200 | 39,977 |
+
+[A patch](k08-mark-while-a-third-is-awaited.patch) marks without any hold, as soon as a third of the neighbors owe an echo. It had nothing left to gain in those 120 fleets. With a fifth cut off, it marked 196 of the large side's 2,529 denials, against none of 2,898. It lost.
