@@ -152,7 +152,11 @@ func (co *Courier) OnHandoff(from *session.Sender, m *wire.Handoff) {
 		}
 	}
 	if all && m.Nonce != 0 {
-		co.pacer.Post(pacer.Chores, from.Address, &wire.Taken{Nonce: m.Nonce})
+		lane := pacer.Chores
+		if co.pacer.Takes(co.pacer.Waiting(lane)) > pacer.MaxTryGap {
+			lane = pacer.Notices // until it leaves, the offer is repeated, and each time with a probe
+		}
+		co.pacer.Post(lane, from.Address, &wire.Taken{Nonce: m.Nonce})
 	}
 }
 

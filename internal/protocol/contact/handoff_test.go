@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -44,5 +45,17 @@ func TestALateConfirmationLetsGoOfNothingThatWasOfferedSince(t *testing.T) {
 	f.offerInVain(t, 2000)
 	if f.Courier.OnTaken(&wire.Taken{Nonce: first}); f.Len() != 2 {
 		t.Errorf("it holds only %s", f.Describe())
+	}
+}
+
+func TestAConfirmationDoesNotWaitBehindSecondsOfChores(t *testing.T) {
+	f := newFixture()
+	f.Pacer.Gauge().SetRate(8000, 0)
+	for _, to := range peers(1000, 1100) {
+		f.Pacer.Post(pacer.Chores, to.Address, &wire.Heard{})
+	}
+	f.Courier.OnHandoff(f.sender(coretest.Peer(5)), &wire.Handoff{To: own, Nonce: 64, Pointers: peers(20, 20)})
+	if f.Pacer.Waiting(pacer.Notices) != 1 {
+		t.Errorf("it is the last of %d", f.Pacer.Waiting(pacer.Chores))
 	}
 }
