@@ -76,5 +76,5 @@ assumption in turn, and wants a denial each time. `-v` prints those runs.
 
 - **A block and a fade just after its verdict, in a large fleet on quick links.** The code keeps `VetoOutlastsVerdicts` only where ways are few.
 - **A block and a crash during a join.** See [K5](bugs/k05-block-and-then-the-last-view.md), which also has the runs with a block that are mended.
-- A merge has one bridge and one direction. With several, a sign from a roster that lags may be no news to one that is further on.
+- A merge has one direction, and one or two bridges. Two are safe for 3 rosters and 6 ids (17,843 states, and 21,685 if the other fleet is not founded). If the second did not name its joiners, a sign from a roster that lags could be no news to one that is further on.
 - With five gateways, nearly all are neighbors. A chain of joiners that hide one another needs six or more, which the search cannot finish.

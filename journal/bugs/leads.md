@@ -34,6 +34,11 @@ Testers, all of them models, saw these or found them by reading. None has been f
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.
 
+## Wrong answers that did not come back
+
+- With certificates, `walls` 100294 and 100324 each denied once. As 0.6.0 generates those seeds, neither denied in 40 more replays.
+- A range once listed a gateway that a script took for frozen. Among 12 real agents, we froze one 30 times while ranges were under way, and asked again once all its threads had stopped. None of 660 answers listed it.
+
 ## Tests that pass by their seeds
 
 The seven that were known were each played with 20 to 60 other seeds, by adding to every world's seed.

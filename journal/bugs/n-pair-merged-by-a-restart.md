@@ -54,4 +54,6 @@ Ending that hold once an acknowledged gateway of the other fleet is a neighbor l
 In seven of the ten, the tie had not been acknowledged when it stopped, so it had no fleet to name.
 Holding before the roster has grown left 8 and 1, but gave a fleet that is never reached retry for 25 s, which two tests forbid. Even then, 200 merges from seed 101000000 had the same one denial and four refusals as with no hold.
 
+300 more merges and heals, from seed 103000000, had two denials, each within 0.25 s of its tie's start.
+
 **Test.** `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` passes. `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.

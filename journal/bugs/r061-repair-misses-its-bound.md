@@ -15,9 +15,7 @@ By then the offer had been repeated with a new nonce, so the confirmation counte
 ## Fix
 In part. An offer that is repeated unchanged keeps its nonce. That alone hardly helps this case, which missed the bound in 4 replays of 8, against 5. Such a gateway still spends most of its budget on lookups and calls for others.
 
-## Tried, and not merged
-With [a patch](r061-confirmation-first.patch), a confirmation also skips a long queue. The case then missed the bound in 1 replay of 8, against 5 before both changes.
-But `walled/small-budget-renews-too-seldom` then fails its limit on idle traffic, since word of a tie goes round for 80 s after the heal. The patch is probably not the cause: that happened in 1 replay of 12 with it, 1 of 17 without, and 2 of 15 before both changes. [That is fixed](n-word-of-a-tie-outlives-the-heal.md).
+A confirmation now also skips a long queue. That had to wait until word of a tie ended promptly after a heal. The case then missed the bound in 2 replays of 8, against 5 before both changes, and two more idled at 407 and 431 bytes a second.
 
 ## Test
 `contact/handoff_test.go` has the fixed part. `TestRepairAndWatchesKeepTheirBounds` is marked to fail.

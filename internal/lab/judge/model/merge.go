@@ -7,6 +7,8 @@ type Merge struct {
 	IDs int
 	// Unfounded: its gateways are still joining, show no digest, and are acknowledged a wait after the meeting.
 	Unfounded bool
+	// TwoBridges: the last of the row meets the last of that fleet too, at any later time.
+	TwoBridges bool
 }
 
 // CheckMerge searches for a roster that speaks, a wait after the meeting, while it lacks a gateway of the other fleet.
@@ -40,7 +42,7 @@ type merging struct {
 	// grew have pulled a page since the last wait. owed could have at its end, and have yet to.
 	grew, owed set
 	// waited: a wait has ended since the fleets met.
-	met, waited bool
+	met, metTwice, waited bool
 }
 
 func (m *mergeModel) judge(s *merging, result *Result) step {
@@ -74,6 +76,9 @@ func (m *mergeModel) canPull(s *merging, g int) bool {
 
 // offered returns the ids that a gateway would pull from the one beside it.
 func (m *mergeModel) offered(s *merging, g, source int) set {
+	if source == m.Gateways && s.metTwice {
+		source = theOtherFleet
+	}
 	seeks := s.short[g] > 0 && m.with(SeekWhileShort)
 	switch {
 	case !s.met || source == m.Gateways || !seeks && !m.shows(s, source):
@@ -105,6 +110,9 @@ func (m *mergeModel) steps(from *merging, next func(*merging, step)) {
 			}
 		}
 	}
+	if m.TwoBridges && !from.metTwice {
+		try(step{text: "X meets the other fleet", x: m.Gateways - 1}, m.meetAgain)
+	}
 	if m.mayWait(from) {
 		try(step{text: "some seconds pass"}, m.wait)
 	}
@@ -115,6 +123,17 @@ func (m *mergeModel) meet(s *merging) {
 	s.hear(0, 0, !m.Unfounded && m.with(StrangerIsASign))
 	if m.Unfounded && m.with(NameJoiners) {
 		s.hear(0, 1, true)
+	}
+}
+
+// meetAgain is meet at the other end. An id that the gateway has already is no sign.
+func (m *mergeModel) meetAgain(s *merging) {
+	g, id := m.Gateways-1, m.IDs-1
+	if s.metTwice = true; !s.has[g].has(id) {
+		s.hear(g, id, !m.Unfounded && m.with(StrangerIsASign))
+	}
+	if m.Unfounded && m.with(NameJoiners) && !s.has[g].has(id-1) {
+		s.hear(g, id-1, true)
 	}
 }
 

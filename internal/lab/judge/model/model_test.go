@@ -64,6 +64,8 @@ func TestNoAcknowledgedGatewayIsDenied(t *testing.T) {
 		ofTenure(Fleet{Roles: "jAAJ"}),
 		ofTenure(Fleet{Roles: "aAAA", Crashes: 2, Returns: 1}),
 		ofTenure(Fleet{Roles: "aAAAJ"}),
+		ofMerge(Merge{Gateways: 3, IDs: 6, TwoBridges: true}),
+		ofMerge(Merge{Gateways: 3, IDs: 6, TwoBridges: true, Unfounded: true}),
 	}
 	if *deep {
 		checks = append(checks,
