@@ -71,9 +71,7 @@ func (d *driftingSite) grow(by int) {
 func TestASiteThatOutgrowsTheWordOfItsTieStaysMarked(t *testing.T) {
 	d := smallUntiedSite(t, 4, 8)
 	d.grow(16)
-	if mustStayMarked(t, d.World, d.site, time.Minute); joined(d.site) != len(d.site) {
-		t.Fatalf("%d have joined", joined(d.site))
-	}
+	d.mustBeMarkedAfter(t, time.Minute)
 }
 
 func TestASiteThatStartsLargeIsMarkedForItsTie(t *testing.T) {
@@ -81,7 +79,13 @@ func TestASiteThatStartsLargeIsMarkedForItsTie(t *testing.T) {
 	d := &driftingSite{World: world, site: newSite(world, 24), grid: grid, heal: world.Partition(grid)}
 	d.start()
 	d.site[23].Start(d.site[0].Address(), grid[0].Address())
-	if d.RunFor(90 * time.Second); joined(d.site) != len(d.site) {
+	d.mustBeMarkedAfter(t, 90*time.Second)
+}
+
+// mustBeMarkedAfter is expected to fail.
+func (d *driftingSite) mustBeMarkedAfter(t *testing.T, period time.Duration) {
+	t.Helper()
+	if d.RunFor(period); joined(d.site) != len(d.site) {
 		t.Fatalf("%d have joined", joined(d.site))
 	}
 	var shown error
@@ -91,14 +95,29 @@ func TestASiteThatStartsLargeIsMarkedForItsTie(t *testing.T) {
 	knownbug.Always(t, "r023-site-without-its-fleet-is-unmarked", shown)
 }
 
-func TestAGrownSiteKeepsItsMarkUntilTheSeedOfItsTieIsCorrected(t *testing.T) {
+func TestAFleetOutgrowsTheSilentSeedOfAFounderThatHasGone(t *testing.T) {
 	d := smallUntiedSite(t, 4, 8)
-	tie := d.Nodes()[len(d.Nodes())-1]
-	d.grow(16)
-	tie.Start(d.site[0].Address(), d.grid[0].Address())
-	mustStayMarked(t, d.World, d.site, 2*time.Minute)
-	tie.Start(d.site[0].Address())
-	d.mustLoseTheMark(t, append(d.site, tie))
+	for _, n := range d.grid {
+		n.PowerCut()
+	}
+	d.grow(24)
+	d.mustLoseTheMark(t, d.site)
+}
+
+func TestALargeSiteLosesTheMarkOnceMostSeedsOfItsHeadAnswer(t *testing.T) {
+	t.Parallel()
+	world := sim.NewWorld(sim.Settings{Seed: *seed})
+	d := &driftingSite{World: world, site: newSite(world, 27)}
+	head, centers := d.site[0], d.site[24:]
+	head.Start(addresses(centers...)...)
+	for _, n := range d.site[1:24] {
+		n.Start(head.Address())
+	}
+	mustStayMarked(t, world, d.site[:24], 80*time.Second)
+	for _, n := range centers[:2] {
+		n.Start(addresses(centers[:2]...)...)
+	}
+	d.mustLoseTheMark(t, d.Up())
 }
 
 func TestANewFleetWhoseCommonSeedIsOffOutgrowsItsMark(t *testing.T) {

@@ -17,7 +17,6 @@ type Fleet interface {
 }
 
 // drift is word that a fleet was founded although one of its gateways, the source, had reached none of its seeds.
-// The tie of a small site says so too, though it has reached some, so that the site keeps its mark as it grows.
 //
 // It holds until it is taken back, so it outlasts the source's run. All keep the latest turn that they have heard.
 // The source takes it back once a seed answers, and any other that has still reached none then raises it again.
@@ -86,9 +85,7 @@ func missesATie(n *overlay.Neighbor) bool { return n.Apart.Get().Near && !n.Join
 func (d *drift) review(j *Join, gaveUp bool) {
 	d.forgetJunk()
 	knocks, own := &j.Contacts.Knocks, j.Self.ID
-	source := d.Holds() && d.Source == own
-	tie := j.founding.apart.hasLongBeenTie(j) || source && isTie(j)
-	silent := tie || (gaveUp || source) && knocks.ReachedNoSeed()
+	silent := (gaveUp || d.Holds() && d.Source == own) && knocks.ReachedNoSeed()
 	switch {
 	case d.Turn >= wire.LastTurn || len(j.Table.Neighbors) == 0:
 		return
@@ -96,7 +93,7 @@ func (d *drift) review(j *Join, gaveUp bool) {
 		d.take(j, wire.Drift{Turn: wire.LastTurn})
 	case d.Holds() && d.Source == own && !silent:
 		d.take(j, wire.Drift{Turn: d.Turn + 1})
-	case !d.Holds() && silent && !j.founding.counted && (tie || d.Turn > 0 || !slices.ContainsFunc(j.Table.Neighbors, ofAnotherFleet)):
+	case !d.Holds() && silent && !j.founding.counted && (d.Turn > 0 || !slices.ContainsFunc(j.Table.Neighbors, ofAnotherFleet)):
 		d.take(j, wire.Drift{Turn: d.Turn + 1, Source: own})
 	}
 	if d.Holds() && silent {

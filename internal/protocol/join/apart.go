@@ -19,8 +19,6 @@ type apartness struct {
 	heard bool
 	// source is the last of those. Its word outlasts its run, or the others would meanwhile take the site for the whole fleet.
 	source base.Checked[skipplus.ID]
-	// tieSince is from when this gateway has been a small site's tie.
-	tieSince base.Checked[base.Time]
 }
 
 // hear takes in a neighbor's word. One that is joining cannot yet tell that it no longer holds.
@@ -58,26 +56,3 @@ func (a *apartness) review(j *Join) {
 }
 
 func lacksASeed(n *overlay.Neighbor) bool { return n.Apart.Get().Own }
-
-// isTie reports whether this gateway has a silent seed, and most of its neighbors have none. A seed that all share is likelier to be off.
-func isTie(j *Join) bool {
-	sharing := 0
-	for _, n := range j.Table.Neighbors {
-		if lacksASeed(n) {
-			sharing++
-		}
-	}
-	return 2*sharing < len(j.Table.Neighbors) && j.Contacts.Knocks.AnySeedSilent()
-}
-
-// hasLongBeenTie reports whether it has been that of a small fleet for longer than a start or a heal explains.
-func (a *apartness) hasLongBeenTie(j *Join) bool {
-	switch {
-	case !a.own || j.Self.Listed > safety.SiteSize || !isTie(j):
-		a.tieSince = base.Checked[base.Time]{}
-		return false
-	case !a.tieSince.Held():
-		a.tieSince.Set(j.Self.Now)
-	}
-	return j.Self.Now >= a.tieSince.Get()+safety.StrandedAtMost
-}
