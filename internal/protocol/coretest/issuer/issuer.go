@@ -2,6 +2,7 @@
 package issuer
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
@@ -87,7 +88,8 @@ func (a *Authority) Issue(id skipplus.ID) Certificate {
 	key := keyFrom(a.name, a.issued)
 	c := sure(credential.Issue(a.certificate, a.key, credential.GatewayName(skipplus.DefaultNetwork, id), credential.SerialFrom(binary.BigEndian.Uint64(key)), key.Public()))
 	if a.ChainBytes > 0 {
-		c.ExtraExtensions = []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 999}, Value: make([]byte, a.ChainBytes-len(c.Raw))}}
+		// The wire would leave zeros out.
+		c.ExtraExtensions = []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 999}, Value: bytes.Repeat([]byte{1}, a.ChainBytes-len(c.Raw))}}
 		c = sure(x509.ParseCertificate(sure(x509.CreateCertificate(nil, c, a.certificate, key.Public(), a.key))))
 	}
 	return Certificate{c, key}
