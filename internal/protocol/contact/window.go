@@ -30,8 +30,8 @@ func (w window) mayBeFull() bool {
 	return link.Narrow() || w.fetchesChains() || w.entering() && (link.Slowed() || link.RoundTrip() > base.SlowRoundTrip)
 }
 
-// fetchesChains reports whether each new neighbor takes a good part of a second of the link, even after the join.
-func (w window) fetchesChains() bool { return w.contacts.self.LongChain && w.contacts.pacer.Slowed() }
+// fetchesChains reports whether each new neighbor brings a chain of several datagrams, even after the join.
+func (w window) fetchesChains() bool { return w.contacts.self.LongChain }
 
 // roomToOpen returns how many more candidates may get their first try. One that has missed a few holds up no other.
 func (w window) roomToOpen() int {

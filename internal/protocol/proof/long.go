@@ -11,27 +11,36 @@ import (
 // A chain of several datagrams takes many times an echo's bytes, and the echo waits for it. On a slow link, the repeats of both would keep the queue full for minutes.
 // A gateway takes the others' chains to be as long as its own.
 
+// datagramsPerChain of the budget allow one chain to be on its way. Those of a whole feeder would overflow a field link's queue many times.
+const datagramsPerChain = 6
+
 // longChains paces the demands that bring one.
 type longChains struct {
 	// askedAt is when each address's chain was last asked for, and lastAt when any was.
 	askedAt Cache[netip.AddrPort, base.Time]
 	lastAt  base.Time
+	// awaited are the addresses whose chains may be on their way.
+	awaited []netip.AddrPort
 }
 
 // strained reports whether chains are long, and the link slow.
 func (g *Guard) strained() bool { return g.Self.LongChain && g.Pacer.Slowed() }
 
-// mayAskForChain allows one demand at a time for each, however many messages wait for it. They get half of a slow link.
+// mayAskForChain allows one demand at a time for each, however many messages wait for it, and a few in all. They get half of a slow link.
 func (g *Guard) mayAskForChain(holder netip.AddrPort) bool {
 	if !g.Self.LongChain || g.knownAt(holder) != 0 {
 		return true
 	}
 	l, now, takes := &g.waiting.long, g.Self.Now, g.Pacer.AirTime(len(g.Own.Chain)+pieceBytes)
-	at, found := l.askedAt.Get(holder, aPage)
-	if found && (now-at).Abs() < g.Pacer.Timeout(0)+takes || g.strained() && (now-l.lastAt).Abs() < 2*takes {
+	underWay := func(address netip.AddrPort) bool {
+		at, found := l.askedAt.Get(address, aPage)
+		return found && (now-at).Abs() < g.Pacer.Timeout(0)+takes && g.knownAt(address) == 0
+	}
+	l.awaited = slices.DeleteFunc(l.awaited, func(address netip.AddrPort) bool { return !underWay(address) })
+	if len(l.awaited) >= max(g.Self.Budget/datagramsPerChain, 1) || underWay(holder) || g.strained() && (now-l.lastAt).Abs() < 2*takes {
 		return false
 	}
-	l.lastAt = now
+	l.lastAt, l.awaited = now, append(l.awaited, holder)
 	l.askedAt.Put(holder, now, aPage)
 	return true
 }

@@ -59,6 +59,9 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 	if err != nil {
 		return false
 	}
+	if g.Self.LongChain { // Even if this proof is late or only for an address, the next needs no chain.
+		g.lastAt.Put(m.Address, holding{m.ID, number}, aPage)
+	}
 	covers := func(token wire.Token) bool { return g.statement(m, token).SignedBy(key, m.Signature) }
 	at, _ := g.places.Get(spotOf(m.Pointer), wholeFleet)
 	switch gone := (run{m.ID, m.Boot}); {
