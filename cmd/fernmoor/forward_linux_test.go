@@ -72,7 +72,7 @@ func startBroker(t *testing.T, p *process, consumer *forwardtest.Consumer, via f
 	host, port, _ := strings.Cut(address, ":")
 	must(t, exec.CommandContext(t.Context(), "mosquitto_passwd", "-c", "-b", passwords, "grid", "pass word").Run())
 	settings := p.write(t, "mosquitto.conf", fmt.Sprintf("listener %s %s\nuser root\npassword_file %s\npersistence_location %s/\n", port, host, passwords, p.dir)+
-		"persistence true\nautosave_interval 1\nmax_queued_messages 0\n")
+		"persistence true\nautosave_interval 1\nmax_queued_messages 1000000000\n")
 	// A limit on the size of files is to fail its writes, as a full disk does, and not to end it.
 	broker = startService(t, func() *exec.Cmd {
 		return exec.CommandContext(t.Context(), "sh", "-c", `trap '' XFSZ; exec "$0" -c "$1"`, mosquitto, settings)

@@ -147,6 +147,16 @@ func (c *chain) startMQTT(random *rand.Rand) string {
 	limit := new(quota)
 	c.addService("the broker", broker, random, c.copyOf("mosquitto.db"))
 	c.add("the broker", "under a quota", limit.apply)
+	c.add("the broker", "under a limit of its own", func(meanwhile func()) {
+		usual, err := os.ReadFile(c.path("mosquitto.conf"))
+		must(c.t, err)
+		restartWith := func(more string) {
+			broker.end(c.t, unix.SIGTERM, func() { c.write(c.t, "mosquitto.conf", string(usual)+more) })
+		}
+		restartWith("message_size_limit 10\n")
+		meanwhile()
+		restartWith("")
+	})
 	c.addService("the subscriber", listener, random, c.subscriber.BackUp)
 	return strings.Replace(direct, parsed.Host, c.linkTo("the broker", parsed.Host, limit.carryMQTT), 1)
 }
