@@ -185,6 +185,7 @@ func (k *Keyring) onSigned(from netip.AddrPort, m *wire.Keying) {
 		k.nameLender(from, m)
 	case k.statement(*m, answered).SignedBy(key, m.Signature) && !k.Revoked(k.Own.Number):
 		k.refillShares(from)
+		k.Certificates.SeenAt(wire.Pointer{ID: m.Sender, Address: from}, credential.Number(m.Number))
 		k.onChecked(from, m)
 	}
 }

@@ -26,6 +26,8 @@ type Certificates struct {
 	holders fleetCache[credential.Number, holder]
 	// chains are kept to be passed on.
 	chains Cache[credential.Number, []byte]
+	// lastAt has the certificate that was last shown at an address.
+	lastAt Cache[netip.AddrPort, holding]
 	// partial has the pieces that have come, by the holder's id and the sender's address.
 	partial Cache[wire.Pointer, [][]byte]
 }
@@ -96,6 +98,13 @@ func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from neti
 		return "", cmp.Or(err, ErrNotShown)
 	}
 	return h.Key, nil
+}
+
+// SeenAt notes where the holder of a checked certificate is, so that its long chain is not asked for again.
+func (c *Certificates) SeenAt(holder wire.Pointer, number credential.Number) {
+	if c.self.LongChain {
+		c.lastAt.Put(holder.Address, holding{holder.ID, number}, aPage)
+	}
 }
 
 // Superseded is [credential.Trust.Superseded] for one that has just been checked.

@@ -132,7 +132,7 @@ func (g *Guard) addChallenge(d *datagram, nonce uint32) {
 
 // knownAt returns the number of the certificate that is likeliest at an address and need not be sent, or zero.
 func (g *Guard) knownAt(address netip.AddrPort) uint64 {
-	last, _ := g.lastAt.Get(address, aPage)
+	last, _ := g.Certificates.lastAt.Get(address, aPage)
 	if _, found := g.Certificates.known(last.id, last.number); !found {
 		return 0
 	}

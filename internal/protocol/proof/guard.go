@@ -69,8 +69,7 @@ type Guard struct {
 	// answered are the nonces whose answers have been proved, and challenges those that this gateway is to prove.
 	answered   Cache[answer, bool]
 	challenges Cache[uint32, challenge]
-	// lastAt has the certificate that was last proved at an address, and callers when each last said that it knows this gateway.
-	lastAt  Cache[netip.AddrPort, holding]
+	// callers has when each address last said that it knows this gateway.
 	callers Cache[netip.AddrPort, base.Time]
 	// untrusted has when each run answered with a certificate that is not trusted. It may have the key from a gateway that still trusts its authority.
 	untrusted Cache[answer, base.Time]
@@ -168,7 +167,7 @@ func (g *Guard) Audit() {
 		g.places.Age()
 		g.located.Age()
 		g.Certificates.chains.Age()
-		g.lastAt.Age()
+		g.Certificates.lastAt.Age()
 		g.farewells.Age()
 		g.Certificates.holders.Age()
 		g.keepWatched()

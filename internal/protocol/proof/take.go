@@ -59,9 +59,7 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 	if err != nil {
 		return false
 	}
-	if g.Self.LongChain { // Even if this proof is late or only for an address, the next needs no chain.
-		g.lastAt.Put(m.Address, holding{m.ID, number}, aPage)
-	}
+	g.Certificates.SeenAt(m.Pointer, number)
 	covers := func(token wire.Token) bool { return g.statement(m, token).SignedBy(key, m.Signature) }
 	at, _ := g.places.Get(spotOf(m.Pointer), wholeFleet)
 	switch gone := (run{m.ID, m.Boot}); {
@@ -69,7 +67,7 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 		g.farewells.Put(gone, signed{number, slices.Clone(m.Signature)}, aPage)
 	case m.Step == wire.Answered && (covers(g.token(0, m.Nonce)) || covers(g.token(1, m.Nonce))):
 		g.places.Put(spotOf(m.Pointer), place{number, m.Boot}, wholeFleet)
-		g.lastAt.Put(m.Address, holding{m.ID, number}, aPage)
+		g.Certificates.lastAt.Put(m.Address, holding{m.ID, number}, aPage)
 		g.answered.Put(answer{m.Pointer, m.Boot, m.Nonce}, true, aPage)
 	case m.Step == wire.Located && (at.number == number || covers(wire.Token{})):
 		if at.number != number {
