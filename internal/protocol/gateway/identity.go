@@ -187,6 +187,9 @@ func (id *identity) advance() base.Time {
 	if id == nil {
 		return base.Never
 	}
+	if id.guard.Self.LongChain { // A caller that gets no referral sends its whole chain unasked.
+		return min(id.keyring.Advance(), id.guard.Advance())
+	}
 	return min(id.guard.Advance(), id.keyring.Advance())
 }
 

@@ -113,7 +113,7 @@ func (g *Guard) Advance() base.Time {
 
 // demandAll asks for what has been lacking since a time, and returns how many demands it has made.
 func (g *Guard) demandAll(since base.Time) (made int) {
-	for _, h := range g.waiting.held {
+	for _, h := range g.inTurn() {
 		for _, need := range h.needs {
 			if h.since > since || g.outbox.crowded() && !g.strained() || made == slowBatch && g.Pacer.Slowed() {
 				return made

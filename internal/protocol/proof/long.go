@@ -45,10 +45,18 @@ func (g *Guard) mayAskForChain(holder netip.AddrPort) bool {
 	return true
 }
 
+// inTurn returns what is held, the oldest first. But no lookup or echo waits for the long chains of a list.
+func (g *Guard) inTurn() []held {
+	if !g.Self.LongChain {
+		return g.waiting.held
+	}
+	return slices.SortedStableFunc(slices.Values(g.waiting.held), func(a, b held) int { return min(len(a.needs), 2) - min(len(b.needs), 2) })
+}
+
 // declines reports whether the answer to a demand would leave only after its asker had asked again.
 func (g *Guard) declines(asker netip.AddrPort) bool {
 	queued := g.outbox.parcels
-	return g.strained() && (len(queued) >= g.Pacer.Budget()/2 || slices.ContainsFunc(queued, func(p parcel) bool { return p.to == asker }))
+	return g.Self.LongChain && (len(queued) >= g.Pacer.Budget()/2 || slices.ContainsFunc(queued, func(p parcel) bool { return p.to == asker }))
 }
 
 // holdsAnswer reports whether a nonce has been answered, and lacks only its proof.

@@ -20,6 +20,8 @@ type Outbox struct {
 	pacer   *pacer.Pacer
 	encoder *wire.Encoder
 	parcels []parcel
+	// hadTurn: it has sent since queries last had a chance.
+	hadTurn bool
 }
 
 type parcel struct {
@@ -56,6 +58,10 @@ func (o *Outbox) Drain() base.Time {
 	for len(o.parcels) > 0 {
 		if !o.pacer.Admits(pacer.Lookups) {
 			return o.pacer.OpensAt(pacer.Lookups)
+		}
+		// Long chains can use up the budget for many seconds, so they take turns with queries.
+		if o.hadTurn = !o.hadTurn || !o.self.LongChain || o.pacer.Waiting(pacer.Queries) == 0; !o.hadTurn {
+			return o.self.Now
 		}
 		next := o.parcels[0]
 		o.parcels = slices.Delete(o.parcels, 0, 1)
