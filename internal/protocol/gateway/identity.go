@@ -38,9 +38,10 @@ func (g *Gateway) wireIdentity() {
 	g.identity = id
 	id.guard.Init(proof.Parts{
 		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Own: own, Revoked: id.keyring.Revoked, Lenient: id.keyring.Lenient,
-		Raises:  func(m *wire.Update) bool { return watch.WouldRaise(&g.watcher, m) },
-		Watched: watch.Listed(&g.watcher),
-		Read:    func(from *session.Sender) { _ = g.read(from) }, // What is malformed is lost in any case.
+		Thronged: id.keyring.Thronged,
+		Raises:   func(m *wire.Update) bool { return watch.WouldRaise(&g.watcher, m) },
+		Watched:  watch.Listed(&g.watcher),
+		Read:     func(from *session.Sender) { _ = g.read(from) }, // What is malformed is lost in any case.
 	})
 	id.keyring.Init(keyring.Parts{
 		Parts: register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, Own: own, Certificates: &id.guard.Certificates,

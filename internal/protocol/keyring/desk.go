@@ -114,6 +114,9 @@ func (k *Keyring) busy(toFetch bool) bool {
 	return booked >= bookedAtMost || toFetch && (booked > bookedAtMost/4 || len(k.desk.fetches) >= busyFetches || k.fetchers() >= maxFetchers)
 }
 
+// Thronged reports whether callers have lately been sent on.
+func (k *Keyring) Thronged() bool { return (k.Self.Now - k.desk.referrals.at).Abs() < visitLasts }
+
 func (k *Keyring) fetchers() (count int) {
 	for _, f := range k.desk.fetching {
 		if f.from.IsValid() && (k.Self.Now-f.at).Abs() < fetcherStays && k.lately(&k.desk.guests, f.from) {

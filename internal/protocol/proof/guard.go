@@ -47,6 +47,8 @@ type Parts struct {
 	Revoked func(credential.Number) bool
 	// Lenient reports whether gateways with no certificate are still admitted. Proofs are then given, and none is required.
 	Lenient func() bool
+	// Thronged reports whether a crowd has lately been calling for the group key.
+	Thronged func() bool
 	// Raises reports whether an update would tell a watcher that a gateway is up.
 	Raises func(*wire.Update) bool
 	// Watched yields the gateways that a watcher lists.

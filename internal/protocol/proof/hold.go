@@ -105,6 +105,7 @@ func (g *Guard) Advance() base.Time {
 			w.lookAt = now + max(rest, longest*base.Time(made)/slowBatch)
 		}
 	}
+	g.outbox.takesTurns = g.mobbed()
 	if len(w.held) == 0 {
 		return g.outbox.Drain()
 	}

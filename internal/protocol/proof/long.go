@@ -26,6 +26,9 @@ type longChains struct {
 // strained reports whether chains are long, and the link slow.
 func (g *Guard) strained() bool { return g.Self.LongChain && g.Pacer.Slowed() }
 
+// mobbed reports whether a crowd wants this seed's long chain. That would use up its budget for many seconds, and they can join elsewhere.
+func (g *Guard) mobbed() bool { return g.Self.LongChain && g.Thronged() }
+
 // mayAskForChain allows one demand at a time for each, however many messages wait for it, and a few in all. They get half of a slow link.
 func (g *Guard) mayAskForChain(holder netip.AddrPort) bool {
 	if !g.Self.LongChain || g.knownAt(holder) != 0 {
@@ -56,7 +59,8 @@ func (g *Guard) inTurn() []held {
 // declines reports whether the answer to a demand would leave only after its asker had asked again.
 func (g *Guard) declines(asker netip.AddrPort) bool {
 	queued := g.outbox.parcels
-	return g.Self.LongChain && (len(queued) >= g.Pacer.Budget()/2 || slices.ContainsFunc(queued, func(p parcel) bool { return p.to == asker }))
+	behind := (g.strained() || g.mobbed()) && len(queued) >= g.Pacer.Budget()/2 || g.outbox.Room() < wire.MaxPieces
+	return g.Self.LongChain && (behind || slices.ContainsFunc(queued, func(p parcel) bool { return p.to == asker }))
 }
 
 // holdsAnswer reports whether a nonce has been answered, and lacks only its proof.

@@ -20,8 +20,8 @@ type Outbox struct {
 	pacer   *pacer.Pacer
 	encoder *wire.Encoder
 	parcels []parcel
-	// hadTurn: it has sent since queries last had a chance.
-	hadTurn bool
+	// takesTurns with queries, for now. hadTurn: it has sent since they last had a chance.
+	takesTurns, hadTurn bool
 }
 
 type parcel struct {
@@ -59,8 +59,7 @@ func (o *Outbox) Drain() base.Time {
 		if !o.pacer.Admits(pacer.Lookups) {
 			return o.pacer.OpensAt(pacer.Lookups)
 		}
-		// Long chains can use up the budget for many seconds, so they take turns with queries.
-		if o.hadTurn = !o.hadTurn || !o.self.LongChain || o.pacer.Waiting(pacer.Queries) == 0; !o.hadTurn {
+		if o.hadTurn = !o.hadTurn || !o.takesTurns || o.pacer.Waiting(pacer.Queries) == 0; !o.hadTurn {
 			return o.self.Now
 		}
 		next := o.parcels[0]
