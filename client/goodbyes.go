@@ -33,13 +33,9 @@ func (g *goodbyes) before(ctx context.Context, a *agent, event directory.Event) 
 		delete(g.missing, id)
 	case event.Kind == directory.EventSynced && len(g.missing) > 0:
 		for _, dark := range g.recorded(ctx, a) {
-			seen := directory.Sighting{Reason: dark.Reason, Date: dark.Date}
-			if dark.First != nil {
-				seen = *dark.First
-			}
-			if boot, missed := g.missing[dark.Gateway.ID]; missed && boot == dark.Gateway.Boot && seen.Reason != "silent" {
+			if boot, missed := g.missing[dark.Gateway.ID]; missed && boot == dark.Gateway.Boot && dark.Reason != "silent" {
 				downs = append(downs, directory.Event{
-					Kind: directory.EventDown, Gateway: dark.Gateway, Reason: seen.Reason, Time: seen.Time, After: seen.After, Partitioned: event.Partitioned,
+					Kind: directory.EventDown, Gateway: dark.Gateway, Reason: dark.Reason, Time: dark.Time, After: dark.After, Partitioned: event.Partitioned,
 				})
 			}
 		}

@@ -213,7 +213,7 @@ func TestAnAgentThatHasJustReturnedIsWaitedFor(t *testing.T) {
 
 func TestAGoodbyeDuringABreakOfTheStreamKeepsItsReason(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		only := newSite(t, 1, 2, 3)
+		only := newSite(t, 1, 2, 3, 4)
 		var dark []fernmoor.Dark
 		only.before = func(w http.ResponseWriter, r *http.Request) bool {
 			return r.URL.Path == "/v1/watch/outage" && json.NewEncoder(w).Encode(fernmoor.Outage{Dark: dark}) == nil
@@ -225,19 +225,20 @@ func TestAGoodbyeDuringABreakOfTheStreamKeepsItsReason(t *testing.T) {
 				dark = append(dark, fernmoor.Dark{Gateway: event.Gateway, Reason: "power"})
 			case event.Kind == fernmoor.EventDown:
 				reasons[event.Gateway.ID] = event.Reason
-			case event.Kind == fernmoor.EventSynced && len(dark) == 3:
-				dark = dark[1:]
-				dark[1].Gateway.Boot++ // That is another run's goodbye.
+			case event.Kind == fernmoor.EventSynced && len(dark) == 4:
+				dark = append(dark[1:], fernmoor.Dark{})
+				dark[1].Gateway.Boot++ // That is another run's goodbye, as the next may be.
+				dark[2].Reason, dark[2].First = "silent", &fernmoor.Sighting{Reason: "left"}
 				only.stop()
-				only.Remove(2, 3)
+				only.Remove(2, 3, 4)
 				wait(time.Second)
 				only.off.Store(false)
 			}
-			if err != nil || len(reasons) == 2 {
+			if err != nil || len(reasons) == 3 {
 				break
 			}
 		}
-		if reasons[2] != "power" || reasons[3] != "silent" {
+		if reasons[2] != "power" || reasons[3] != "silent" || reasons[4] != "silent" {
 			t.Errorf("got %v", reasons)
 		}
 	})

@@ -26,6 +26,6 @@ The tests that the pages of rows 135 to 141 name were run on the code from befor
 
 ## The seeded test
 
-`TestConsumersEndWithTheTrueListWhateverBefallsEachParty` kills, stops, pauses, cuts off and restores each party and fills its disk, two troubles at a time. `-forward-seeds N` plays more seeds. A relay applies the quota, since Mosquitto has none on the rate. The webhook runs inside the test, so its troubles are imitated. Seeds 1 to 46 passed, with and without restores, once the test allowed for how `mosquitto_sub` exits. So did `random_forward.py`, with 282 faults in two runs.
+`TestConsumersEndWithTheTrueListWhateverBefallsEachParty` kills, stops, pauses, cuts off and restores each party and fills its disk, two troubles at a time. `-forward-seeds N` plays more seeds. A relay applies the quota, since Mosquitto has none on the rate. Mosquitto's own limit on a message's size is a further trouble, which has run on seed 1. The webhook runs inside the test, so its troubles are imitated. Seeds 1 to 46 passed, with and without restores, once the test allowed for how `mosquitto_sub` exits. So did `random_forward.py`, with 282 faults in two runs.
 
 By reading, one way to a wrong list is left. A broker that is restored could deliver an old epoch that its consumer has never seen, which then leaves the present one. No seed has shown that.

@@ -29,6 +29,8 @@ During that step, ranges that hold the id of a gateway which missed step 4 can b
 
 No change is asked for by a gateway of 0.6.0, or one that has lost its data folder in that step. Nor can one be made once the id is near zero: by arithmetic that befalls 1 in 2,000 fleets of 60,000, and a thief with a changed program can plant such a key during the step. Any revocation then changes the key, as the manual says.
 
+A model testing the fix found a gap that is not mended. A gateway that restarts while a key spreads, and joins under the one before, takes the spreading key for the change that it owes. If that is the last restart, the old authority's gateways keep the key. There was no time to try saving the next key's id with the duty.
+
 ## Tried in vain
 
 On paper only: shutting old certificates out as soon as one gateway has dropped their authority. One slip during step 4 would then shut out most of the fleet.

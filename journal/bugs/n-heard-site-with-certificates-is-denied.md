@@ -22,7 +22,7 @@ The ids are sealed with a key that follows from the root certificate, which is a
 ## Cost
 
 A certificate and about 200 bytes with each such knock, at most every 16 s after the first few. A tester measured nearly four times the traffic to a dark seed.
-In a simulated idle fleet of 40, a gateway sent 116 bytes a second, 131 with a seed that had never answered, and 146 with hails, or 181 with a long chain. That is under a fiftieth of P5's bytes in one round. Knocks grow rarer beyond 100 gateways, so by arithmetic hails add 1.5 or 5 bytes a second among the 1,000 of the manual's table. A seed of 0.6.0 ignores hails, and a site of 0.6.0 sends none.
+In a simulated idle fleet of 40, a gateway sent 116 bytes a second, 131 with a seed that had never answered, and 146 with hails, or 263 with a long chain. That is far within P5. Knocks grow rarer beyond 100 gateways, so by arithmetic hails add 1.5 or 13 bytes a second among the 1,000 of the manual's table. A seed of 0.6.0 ignores hails, and a site of 0.6.0 sends none.
 
 ## Test
 

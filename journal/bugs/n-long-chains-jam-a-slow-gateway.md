@@ -17,7 +17,7 @@ Each echo waited for its sender's chain, so both ends repeated their tries, also
 ## Fix
 
 A chain is demanded once at a time, and chains get half of a slow link. A slow gateway drops demands that it could not answer in time, and always makes its own. A candidate whose echo is held is not tried again for 3 s, and the joiner's window stays after the join.
-Simulated among 100, in six seeds, the fleet is exact after 23 to 46 s with chains of 700 bytes, and 35 to 48 s with 2,400. Before, it took 113 s or more.
+Simulated among 100, in six seeds, the fleet is exact after 23 to 46 s with chains of 700 bytes, and 35 to 48 s with 2,400. Before, it took 113 s or more. Those chains were [shorter on the wire](n-real-chains-jam-field-links.md).
 
 ## Cost
 

@@ -17,5 +17,8 @@ It first asks that agent's outage list for them, and takes a goodbye of the run 
 ## Cost
 The `synced` after a break waits for that request, for up to 0.7 s and four round trips. If the list takes longer, the gateways are `silent` as before. The client keeps a boot number for each gateway and agent.
 
+## Tried in vain
+Taking the first sighting of an outage that spans a gap. A model testing the fix showed that a later crash then passed for a clean stop.
+
 ## Test
 `TestAGoodbyeDuringABreakOfTheStreamKeepsItsReason`.
