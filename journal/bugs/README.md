@@ -366,6 +366,7 @@ Some came from the fixes above, and were in no release.
 | [A bench's revocation ended the fleet's key file on a spare](n-bench-ends-the-fleets-key-file.md) | fixed |
 | [A link that came up for a moment behind a tie got its gateway denied](n-blink-behind-a-tie.md) | fixed |
 | [A connection that broke inside a line ended a batch or a stream](n-break-inside-a-line.md) | fixed |
+| [A gateway beside a block refuses the dead if their keepers count themselves cut off](n-bridge-refuses-a-finding-that-is-marked.md) | fixed |
 | [One large revocation split the fleet by key](n-bulk-revocation-splits-the-fleet.md) | fixed |
 | [A callers file that breaks off within its last line can lift that token's limits](n-callers-file-cut-after-a-hash.md) | fixed |
 | [Several checks passed while a promise was broken](n-checks-excuse-too-much.md) | fixed |
@@ -391,6 +392,7 @@ Some came from the fixes above, and were in no release.
 | [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | fixed |
 | [After a heal, a held down lost its mark and kept the cut's date](n-held-down-keeps-a-cuts-date.md) | fixed |
 | [A fleet that reaches only two hubs stayed overloaded](n-hub-only-fleet-stays-overloaded.md) | fixed |
+| [Inquests into running gateways fill the only way across a block](n-inquests-into-the-living-fill-a-bridge.md) | fixed |
 | [Beside a tie, some of the dead were refused for as long as the block lasted](n-inquests-never-begin.md) | fixed |
 | [Reloading a large inventory kept a withdrawn token working](n-inventory-holds-up-a-withdrawal.md) | fixed |
 | [A gateway that returned or joined behind a tie was denied](n-joiner-behind-a-tie-is-denied.md) | fixed |
@@ -408,12 +410,14 @@ Some came from the fixes above, and were in no release.
 | [One range with profiles crashed a feeder's agents on IPv6](n-long-profiles-crash-ipv6-agents.md) | fixed |
 | [A rollback takes long profiles from stored events](n-long-profiles-lost-from-the-history.md) | impossible |
 | [Renewing many revocations split off the gateways that were behind](n-long-renewal-splits-the-fleet.md) | fixed |
+| [One long wait for a bridge holds every later death for 15 s](n-long-wait-for-a-bridge-sticks.md) | fixed |
 | [An alert paged for dark gateways while all ran](n-low-estimate-pages-for-dark-gateways.md) | fixed |
 | [A merged outage list was complete with most of a running fleet as dark](n-marked-denials-complete-an-outage.md) | fixed |
 | [A merged outage list passed over what the agent beyond a cut knew](n-merged-list-passes-over-a-cut-off-agent.md) | fixed |
 | [Outage lists, batches and retirements went by one agent of several](n-merged-lists-pass-over-an-agent.md) | fixed |
 | [An agent of several gateways that could not send reported the fleet as down](n-mute-site-reports-all-down.md) | fixed |
 | [A new watch of a dark feeder was synced without a gateway that had returned](n-new-watch-of-a-dark-feeder-asks-nobody.md) | fixed |
+| [A backup of 0.6.0 that is restored onto a machine from a bench gets the bench's retirements](n-old-backup-over-a-benchs-folder.md) | open |
 | [With certificates, an old watch called clean stops silent](n-old-watch-calls-goodbyes-silent.md) | fixed |
 | [One gateway that died just after a fade held all later deaths for 5 s](n-old-word-holds-later-deaths.md) | fixed |
 | [Any client's watch set or cleared `partitioned` for the whole outage list](n-one-watchs-mark-stands-for-all.md) | fixed |

@@ -48,7 +48,7 @@ func openPhone(t testing.TB, trustedKey string) phone {
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("ignore-certificate-errors-spki-list", trustedKey),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 127.9.*"),
 	})...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
