@@ -1,6 +1,7 @@
 package statuspage_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -53,7 +54,7 @@ func (a *agent) hold(t *testing.T, paths ...string) (release func()) {
 				time.Sleep(10 * time.Millisecond)
 			}
 		}
-		handler.ServeHTTP(w, r)
+		handler.ServeHTTP(w, r.WithContext(context.WithoutCancel(r.Context()))) // as behind a proxy that keeps its connection
 	}))))
 	release = func() { held.Store(false) }
 	t.Cleanup(release)
