@@ -420,6 +420,7 @@ Some came from the fixes above, and were in no release.
 | [A backup of 0.6.0 that is restored onto a machine from a bench gets the bench's retirements](n-old-backup-over-a-benchs-folder.md) | open |
 | [With certificates, an old watch called clean stops silent](n-old-watch-calls-goodbyes-silent.md) | fixed |
 | [One gateway that died just after a fade held all later deaths for 5 s](n-old-word-holds-later-deaths.md) | fixed |
+| [One lost knock took a heal past its bound](n-one-lost-knock-delays-a-heal.md) | fixed |
 | [Any client's watch set or cleared `partitioned` for the whole outage list](n-one-watchs-mark-stands-for-all.md) | fixed |
 | [An outage beside a center had it marked `partitioned` for seconds](n-outage-beside-a-center-marks-it.md) | fixed |
 | [A blink of the client's own link ruled its second agent out](n-own-link-rules-an-agent-out.md) | fixed |
@@ -428,6 +429,7 @@ Some came from the fixes above, and were in no release.
 | [Traces and the bounds in replies named ids beyond a token's prefix](n-prefix-token-sees-other-ids.md) | fixed |
 | [A busy client refused its denials beside a frozen agent behind nginx](n-proxys-handshakes-pass-for-life.md) | fixed |
 | [A dead agent behind a proxy whose 503 is JSON stopped all denials](n-proxys-json-passes-for-the-agent.md) | fixed |
+| [With an RSA 4096 chain, ordinary load jammed field links](n-real-chains-jam-field-links.md) | fixed |
 | [A reboot with a full disk stopped forwarding](n-reboot-on-a-full-disk-stops-forwarding.md) | fixed |
 | [After a broken stream, a client called goodbyes silent](n-reconnected-watch-calls-goodbyes-silent.md) | fixed |
 | [A fleet can retire only 98,304 different ids in its life](n-register-holds-98304-ids.md) | impossible |
