@@ -222,8 +222,7 @@ func TestACenterThatWasOnABenchThroughARotationTakesItsRecordBack(t *testing.T) 
 func TestAVisitToABenchLeavesNothingInTheRecord(t *testing.T) {
 	t.Parallel()
 	for name, benchSize := range map[string]int{"small": 3, "large": 9} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, func(t *testing.T) { // In turn, since they share their keys.
 			// The ids of the fleet's dark and retired gateways run on the bench.
 			fleet, bench := startKeyedFleet(t, keyOf(t, 1), 1, 11), startKeyedFleet(t, keyOf(t, 2), 10, benchSize)
 			dark, retired := fleet.loseTwo()

@@ -17,10 +17,7 @@ import (
 func TestWhatAnEndedWatchHasSeenDecidesNothing(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			playEndedWatch(t, seed)
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playEndedWatch(t, seed) }) // In turn, since they share a key.
 	}
 }
 
