@@ -41,6 +41,9 @@ At 0.05 even the first pass of brief turns takes 3.9 s. The simulated turn used 
 ## Cost
 Requests about such a process are refused where they were denied: 607 and 658 gave up in the real runs, against 501 and 618. A gateway that dies there is refused for up to 20 s more. Sync has one more flag, which older releases ignore.
 
+It may also cost where a whole fleet fills its core. In six real runs of `storm` with 1,500 gateways on one, 64, 70, 89, 90, 376 and 964 requests gave up. With the rule off, 62, 73, 79, 88, 112 and 183 did.
+Those runs evicted 47 and 28 of the living in all, and denied nobody.
+
 ## Tried in vain
 The word alone, taken from a neighbor's lag, left 74 to 171 denials at those first three speeds. Turns of 16 datagrams had the slow gateways give up more of their own neighbors.
 
