@@ -165,3 +165,34 @@ func TestASmallSiteThatReturnsBehindAPairIsNotDenied(t *testing.T) {
 		})
 	}
 }
+
+// tieSecond blocks further gateways from all others, but for one pair.
+func tieSecond(world *sim.World, second []*sim.Node, inner, outer *sim.Node) {
+	others := allBut(world.Nodes(), second...)
+	for _, between := range [][2][]*sim.Node{{allBut(second, inner), others}, {{inner}, allBut(others, outer)}} {
+		world.Block(between[0], between[1])
+		world.Block(between[1], between[0])
+	}
+}
+
+func TestADistrictThatGetsOneLinkBackBesideAnotherTieIsNotDenied(t *testing.T) {
+	t.Parallel()
+	for seed, cutFor := range []time.Duration{20 * time.Second, 50 * time.Second, 100 * time.Second} {
+		t.Run(fmt.Sprint(cutFor), func(t *testing.T) {
+			t.Parallel()
+			d := blockedDistrict{fleet: 48, size: 8, lasts: time.Minute, gap: time.Second / 24}
+			world, random := sim.NewWorld(sim.Settings{Seed: uint64(seed)}), rand.New(rand.NewPCG(uint64(seed), 0))
+			sides, ends := d.block(t, world, random)
+			rest := allBut(sides[1], ends...)
+			tied := rest[:12]
+			world.RunFor(25 * time.Second)
+			heal := world.Partition(tied)
+			tieSecond(world, tied, rest[11], rest[12])
+			world.RunFor(cutFor)
+			heal()
+			if err := denials(d.askAcross(world, random, [2][]*sim.Node{tied, rest[12:]})); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

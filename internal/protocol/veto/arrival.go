@@ -63,7 +63,7 @@ func (v *Vetoes) tellFew(m wire.Message) {
 // needsVeto reports whether the far side of a tie may take this gateway for absent.
 // A rollout on the large side of a large fleet would fill the ways' links, and the small side marks its denials.
 func (v *Vetoes) needsVeto(placedAt base.Time) bool {
-	if slices.ContainsFunc(v.ties, func(t tie) bool { return v.Self.Now < t.until && t.endsCut() }) {
+	if slices.ContainsFunc(v.ties, func(t tie) bool { return v.Self.Now < t.until && (t.endsCut() || t.resumed) }) {
 		return true
 	}
 	return v.TiedBefore(placedAt+safety.TieBefore) && (v.Self.Listed <= safety.MostArrivals || v.Self.Now-placedAt < safety.TieRemembered || v.CutOff())

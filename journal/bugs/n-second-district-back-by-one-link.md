@@ -1,0 +1,24 @@
+# A district that got one link back was denied if another was already tied
+
+Status: fixed. 0.6.0 denies it with no other block too.
+
+## Found by
+A model checking its record of real agents against the promises.
+
+## How it showed
+Of 48, eight were blocked but for one pair. Twelve others were then cut off for 50 s, and got one pair back. From 32 s later, 30 of 175 requests about those were denied, with no mark.
+
+## Cause
+The first word that came by the new pair was that of the older tie. [The district vetoes its own ids](n-partly-healed-district-is-denied.md) only if its cut came before the tie's date, and this one came after.
+
+## Fix
+If word of a tie begins or resumes at a gateway that was cut off after that tie's date, the tie is widened to the cut, and the gateway vetoes its own id.
+
+## Cost
+As for any district that gets one link back.
+
+## Tried in vain
+Nothing.
+
+## Test
+`TestADistrictThatGetsOneLinkBackBesideAnotherTieIsNotDenied`. Its three cuts had 23 to 37 denials each.
