@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -117,6 +118,15 @@ func (v *Vetoes) reviewArrivals() {
 			v.spread(&here, v.Self.ID)
 		}
 	}
+}
+
+// pastHolder returns whom to pass the veto of an arrival that this gateway holds through a relay. It needs none itself, but others on this side may have no such path.
+func (v *Vetoes) pastHolder(m *wire.Veto, id skipplus.ID, until base.Time, from skipplus.ID) []*overlay.Neighbor {
+	n := v.Table.Neighbors.Find(id)
+	if m.Lasts != wire.SpanOf(safety.ArrivalLasts) || v.Port.Spoke || n == nil || !v.Port.Relays(n.Address) || !v.passes(m, until, &v.renew(id, base.LongAgo).passedUntil) {
+		return nil
+	}
+	return slices.DeleteFunc(v.nextFor(id, n.Bits, v.ways(m, true), from), func(next *overlay.Neighbor) bool { return !v.answersDirectly(next) })
 }
 
 func (v *Vetoes) auditArrivals() {
