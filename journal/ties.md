@@ -83,3 +83,17 @@ So most of the loss is the price of veto/ferry.go. It stays, since it ends [a de
 
 88 saved cases were replayed 40 times each on that build, with `--answers-only`. Ten broke a promise in at least one replay. Which promise, and how often, was not kept.
 They are the four that always deny, `narrow-bridge-among-poor-links`, `all-who-lodge-die-as-the-way-fades`, `both-fleets-list-one-gateway`, `watch-stays-stale`, `heard-neighbor-given-up-on-a-full-link` and `bridge-narrows-as-a-wall-begins-2727`.
+
+## With the waits for a proof, and thrift on a full way
+
+The same seeds again, as 0.6.0 > now. None had a false denial or a violation. There was no time for `mixed-storm`, `storm-weather` or the saved cases.
+
+| Storm | Gave up | Storm p99, s | Repair, s |
+|---|---|---|---|
+| `storm` | 0 | 2.4 > 2.5 | 3.5 > 3.7 |
+| `cuts` | 1 > **14** | 3.8 > **5.6** | 3.3 > 4.9 |
+| `sites` | 15 > **44** | 5.5 > **7.0** | 8.3 > 10.8 |
+| `fades` | 12 > **35** | 5.9 > **6.9** | 12.1 > 12.6 |
+
+The hold for relayed pairs is still needed: without it, 8 of 30 loaded districts had a denial. Holding only once a direct test of the second relay's path has failed came too late for the same 8.
+303 wide runs of a172c572, from seed 9600000, denied nobody. Six had a refusal.
