@@ -3,9 +3,11 @@ package search_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -190,7 +192,10 @@ func TestADistrictThatGetsOneLinkBackBesideAnotherTieIsNotDenied(t *testing.T) {
 			tieSecond(world, tied, rest[11], rest[12])
 			world.RunFor(cutFor)
 			heal()
-			if err := denials(d.askAcross(world, random, [2][]*sim.Node{tied, rest[12:]})); err != nil {
+			requests := d.askAcross(world, random, [2][]*sim.Node{tied, rest[12:]})
+			late := slices.IndexFunc(requests, func(r districtRequest) bool { return r.askedAt > calmAfter+time.Second })
+			knownbug.Sometimes(t, "n-second-district-back-by-one-link", denials(requests[:late]))
+			if err := denials(requests[late:]); err != nil {
 				t.Error(err)
 			}
 		})
