@@ -391,6 +391,7 @@ Some came from the fixes above, and were in no release.
 | [The full links of a narrow feeder proved a block that was not there](n-full-links-prove-a-block.md) | fixed |
 | [With certificates, a site that is heard one way is denied with no mark](n-heard-site-with-certificates-is-denied.md) | fixed |
 | [After a heal, a held down lost its mark and kept the cut's date](n-held-down-keeps-a-cuts-date.md) | fixed |
+| [A fleet that reaches only two hubs has ranges refused once one has crashed](n-hub-only-fleet-loses-a-hub.md) | open |
 | [A fleet that reaches only two hubs stayed overloaded](n-hub-only-fleet-stays-overloaded.md) | fixed |
 | [Inquests into running gateways fill the only way across a block](n-inquests-into-the-living-fill-a-bridge.md) | fixed |
 | [Beside a tie, some of the dead were refused for as long as the block lasted](n-inquests-never-begin.md) | fixed |
@@ -448,8 +449,10 @@ Some came from the fixes above, and were in no release.
 | [After a rollout beside a tie, a dead gateway is refused](n-rollout-beside-a-tie-refuses-the-dead.md) | open |
 | [After a cut of scattered gateways, a false length was given as exact](n-scattered-cut-gives-an-exact-outage.md) | fixed |
 | [An outage in a second quick cut was in neither the history nor a gap](n-second-cut-leaves-no-gap.md) | fixed |
+| [A district that got one link back was denied if another was already tied](n-second-district-back-by-one-link.md) | open |
 | [A site of several machines kept an IP version that its router had stopped passing](n-site-keeps-a-dead-ip-version.md) | fixed |
 | [A block between a few gateways held every other feeder for 15 s](n-small-block-holds-other-feeders.md) | fixed |
+| [A small site that got one link back was denied now and then, minutes later](n-small-site-back-by-one-link.md) | fixed |
 | [A small site that restarted behind a pair was denied](n-small-site-returns-behind-a-pair.md) | fixed |
 | [An unseen death's span can begin just after it](n-span-begins-after-a-late-up.md) | fixed |
 | [A large batch behind a deep queue got that agent's gateways denied](n-stalled-answer-passes-for-silence.md) | fixed |

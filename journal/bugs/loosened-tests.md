@@ -226,3 +226,29 @@ A model that had written none of them read these. The heard site has since got i
 ## The test that had a session refused
 In `TestARetirementNeedsTheTokenAndCanBeUndone`, the agent never became ready, and its log was not kept. Over 1,800 starts on busy cores did not repeat that, so the cause is inferred: the test opened a port, closed it, and gave it to the agent, which exits if another has taken it meanwhile.
 All tests that must name a port in advance now use `nodetest.LastingAddress`, which the kernel never gives out. That test prints the agent's log when it fails.
+
+## Changes from a172c572 to 55fe7bc1
+
+A model that had written none of them read these. It ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAFleetThatReachesOnlyTwoHubsLeavesThemRoomForRequests` | It was marked, and is gone. A plain test allows a tenth of requests refused after two minutes | **Looser.** Nothing checks its limit of 40 idle datagrams a second. The new test is nearer to the user's fault |
+| `TestNoInterimKeySealsBesideAnOlderGateway` | It runs 55 s, not 65. Its mark moved to a new test of 65 s | **Looser** by 10 s, with reason: no fix could pass the old form |
+| `TestAFileThatBreaksOffGrantsNoMore` | It no longer checks that limits can be deleted. It demands a refusal there | **Looser** in that check, and stricter in the rest. The changelog says so |
+| The status page's `hold` | A held request no longer sees its caller hang up | **Looser.** The mock hides the new rule that drops such a change. It keeps the old scene, as behind a proxy |
+| Two spans in the ledger, and `TestEachEventIsStoredInOrderAndNeverChanges` | The spans begin 3 s earlier. A clock that is set back adds two gaps | **Looser** only in form. Each is still exact, and follows a fix |
+| The simulator's `OneProcess` | A process that is far behind takes brief turns, and tells its core | **Looser** model. It follows the same change in the agent |
+| The new `overrun_test.go` | Later commits dropped its least stall of 1 s, and run on before they check for answers. The core got slower | **Looser** than its first form. Nothing checks that the process is overrun |
+| The new `TestAChangeWhoseCallerHasGoneIsNotMade` | The caller leaves at once, not after 1 ms | **Looser** than its first form. It no longer tests a range's wait of 250 ms |
+| `TestASiteThatOutgrowsTheWordOfItsTieStaysMarked` | It became plain, and was marked again when its fix was undone. That fix's `TestAGrownSiteKeepsItsMark...` went too | **Looser** than in between, but marked as at the start. Newcomers are now blocked from the fleet too |
+| The new `TestADistrictThatGetsOneLinkBackBesideAnotherTieIsNotDenied` | It landed plain. Then denials of requests up to 31 s were marked `Sometimes` | **Looser** than its first form. Its page stays open |
+| New marks on new cases | `Always`: a weak pair at 2.85 s, a site that starts large, and an old backup on a bench's folder. `Sometimes`: 8 of 20 seeds of `tie-joins-slowly`, and a hub's death | All are computed. The hub's refusals have no cap. The slow tie's plain test has one seed, though its page says that 10 of 60 fail |
+| `TestASiteThatStartsLargeIsMarkedForItsTie`, and the other mark of r023 | Plain tests beside them demand no mark in much the same scene | A fix is unlikely to pass both. The page calls it impossible |
+| `TestConsumersEndWithTheTrueListWhateverBefallsEachParty` | It has one more trouble, and a queue of a billion in place of no limit | Stricter. But its seed now draws other pairs of troubles |
+| All others | Marks made plain, more seeds and cases, lasting addresses, the revoker's tests moved to the simulator, the real clock back for held downs, two bridges in the model, one mutation, and a wait in `old-manual.sh` that now fails | Equal or stricter. No saved case changed, and nothing in `verify/` |
+
+**May fail by chance.**
+
+- `TestConsumersEndWithTheTrueListWhateverBefallsEachParty` has real processes, and its author reports one run of the new pairs. No definite race was found.
+- `TestAVisitToABenchLeavesNothingInTheRecord` and `TestWhatAnEndedWatchHasSeenDecidesNothing` had parallel subtests with one key, so a reused port could merge their fleets. df2fa3fa mends that.

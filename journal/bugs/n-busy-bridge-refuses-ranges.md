@@ -50,3 +50,12 @@ A gateway that is asked for a proof which it lacks fetches it for the next deman
 ## Test
 
 `TestRangesCrossTheOnePairOfALoadedDistrict` has the part that is fixed. `TestRangesCrossABusyBridge` in lab/judge/chaos is marked to fail.
+
+## Three more forms
+A model testing the ferry found these on real agents. The build before it has them too. None is traced, and there was no time for an attempt.
+
+- With two tied districts, about a sixth of the lookups that cross both ties are refused while the blocks last (5 of 5 runs).
+- If the district's end of the pair runs 0.6.0, some lookups out of it are refused throughout (one of two seeds).
+- A gateway that crashes and returns at a new address is refused for 34 to 55 s (one of two seeds). By reading, `Place.Contested` waits with no limit for consent from across the tie.
+
+A lead, by reading: `leavesToWays` puts off every try while one crossing is unanswered, and nothing ends that if the tie lapses just then.

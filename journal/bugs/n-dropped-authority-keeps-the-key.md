@@ -29,7 +29,7 @@ During that step, ranges that hold the id of a gateway which missed step 4 can b
 
 No change is asked for by a gateway of 0.6.0, or one that has lost its data folder in that step. Nor can one be made once the id is near zero: by arithmetic that befalls 1 in 2,000 fleets of 60,000, and a thief with a changed program can plant such a key during the step. Any revocation then changes the key, as the manual says.
 
-A model testing the fix found a gap that is not mended. A gateway that restarts while a key spreads, and joins under the one before, takes the spreading key for the change that it owes. If that is the last restart, the old authority's gateways keep the key. There was no time to try saving the next key's id with the duty.
+A model testing the first fix found a gap. A gateway that restarted while a key spread, and joined under the one before, took the spreading key for the change that it owed. So only its own key, or the second of others', now ends the duty. That costs one more change.
 
 ## Tried in vain
 
@@ -37,4 +37,4 @@ On paper only: shutting old certificates out as soon as one gateway has dropped 
 
 ## Test
 
-`TestAGatewayOfADroppedAuthorityLosesTheKey` and `TestAGatewayThatMissedItsEnrollmentTroublesNoOther` in lab/run/sim. `TestADroppedAuthorityIsRememberedWhileTheKeyStays` in runtime/node.
+`TestAGatewayOfADroppedAuthorityLosesTheKey`, `TestAKeyThatSpreadAtTheLastRestartIsReplacedToo` and `TestAGatewayThatMissedItsEnrollmentTroublesNoOther` in lab/run/sim. `TestADroppedAuthorityIsRememberedWhileTheKeyStays` in runtime/node.

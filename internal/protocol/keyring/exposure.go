@@ -20,6 +20,10 @@ type exposure struct {
 	// key was the fleet's best when this gateway had joined it, at since. It may have given that one away too.
 	key            uint64
 	since, drawnAt base.Time
+	// last: the next change ends the exposure. Another's first does not, as that key may have been spreading before this gateway restarted.
+	last bool
+	// made is the last key of its own making.
+	made uint64
 }
 
 // replaceExposed makes a better key once it is this gateway's turn, unless one has come by then.
@@ -32,6 +36,8 @@ func (k *Keyring) replaceExposed() base.Time {
 		e.key, e.since = best.ID, now
 	case k.ring.next.ID != 0:
 		return base.Never
+	case best.ID != e.key && best.ID != e.made && !e.last:
+		e.key, e.since, e.last = best.ID, now, true
 	case best.ID != e.key:
 		*e = exposure{}
 		k.changed()
@@ -46,6 +52,7 @@ func (k *Keyring) replaceExposed() base.Time {
 	for range drawsATurn {
 		if key := newKey(k.drawSecret(), k.set, established); key.ID < best.ID && best.ID-key.ID <= idStep {
 			k.adopt(key)
+			e.made = key.ID
 			return k.ring.next.at
 		}
 	}

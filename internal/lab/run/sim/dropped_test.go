@@ -48,6 +48,32 @@ func TestAGatewayOfADroppedAuthorityLosesTheKey(t *testing.T) {
 	}
 }
 
+// The last two restart while a key spreads, which they have given away, and at first reach only each other.
+func TestAKeyThatSpreadAtTheLastRestartIsReplacedToo(t *testing.T) {
+	t.Parallel()
+	f, thief, next := afterStepFour(t, 1, 12)
+	honest := except(f.Nodes(), thief)
+	site := honest[:2]
+	for _, n := range honest[2:] {
+		f.install(n, next, next.Trust())
+	}
+	f.mustAll(append([]*Node{thief}, site...), f.Now(), time.Minute, "a key spreads", func(n *Node) bool { return len(keysOf(n)) > 1 })
+	heal := f.Partition(site)
+	for _, n := range site {
+		n.PowerCut()
+		n.Install(next.Issue(n.ID()).Under(next.Trust()))
+		n.Start(site[0].Address(), site[1].Address(), honest[2].Address())
+	}
+	f.mustAll(site, f.Now(), time.Minute, "they join each other", isJoined)
+	f.RunFor(time.Second)
+	heal()
+	f.RunFor(2 * time.Minute)
+	f.mustShareOneKey(honest)
+	if slices.Contains(keysOf(thief), keysOf(honest[0])[0]) {
+		t.Fatal("the thief has the key")
+	}
+}
+
 // It gets each key from those that have yet to drop the old authority.
 func TestAGatewayThatMissedItsEnrollmentTroublesNoOther(t *testing.T) {
 	t.Parallel()
