@@ -97,3 +97,28 @@ The same seeds again, as 0.6.0 > now. None had a false denial or a violation. Th
 
 The hold for relayed pairs is still needed: without it, 8 of 30 loaded districts had a denial. Holding only once a direct test of the second relay's path has failed came too late for the same 8.
 303 wide runs of a172c572, from seed 9600000, denied nobody. Six had a refusal.
+
+## All changes together, at 0551531b
+The scoreboard at 1,000, seeds 1 and 2, as 0.6.0 > this build:
+
+              storm  gave-up  false-denials  excused     marked  violations    storm      dead   damaged       join     repair       MB
+              fades    12>35              0        0        1>0           0  5.9>6.9   7.9>6.0      10.0    4.1>4.2  12.1>12.6  379>384
+              sites    15>44              0  472>470    713>601           0  5.5>7.0   5.3>5.4      10.0    4.2>4.1   8.3>10.8  407>416
+               cuts     1>14              0      4>6  3034>2604           0  3.8>5.6   5.7>6.4  7.6>10.0    4.2>4.1    3.3>4.9  435>448
+      storm-weather  108>112              0        0          0           0  9.4>9.2      10.0      10.0        4.2    0.6>0.8  535>546
+        mixed-storm    66>56              0        0    200>158         1>0  8.7>8.6  8.8>10.0      10.0  14.9>14.4    1.3>1.2  360>373
+              storm        0              0        0        1>0           0  2.4>2.5       2.8       3.8    4.7>4.9    3.5>3.7       61
+
+`storm-random`, seed 573281, on 55fe7bc1: 75,121 > 69,520 gave up, with 2,907 > 2,806 violations.
+
+Each of the 88 saved cases got 40 replays, and 13 broke a promise.
+
+| What broke | Cases, with the runs that failed |
+|---|---|
+| A denial | one-of-two-seeds-is-deaf 40, pair-merged-and-looked-up 40, pair-merged-as-it-is-listed 40, narrow-bridge-among-poor-links 24, tie-joins-slowly 4, both-fleets-list-one-gateway 2, all-who-lodge-die-as-the-way-fades 1, garbage-on-small-budgets 1 |
+| Repair or idle traffic | watched-fleet-at-rest 17, garbage-on-small-budgets 9, bridge-relays-stale-handshakes 1 |
+| A refusal or a stale watch | heard-neighbor-given-up-on-a-full-link 37, watch-stays-stale 34, wall-in-a-fleet-of-small-budgets 1 |
+
+The earlier count of 10 cases was too low: on a172c572, watched-fleet-at-rest fails 37 runs and garbage-on-small-budgets 26, with no denial.
+
+`plain-storm-marks-answers-partitioned` marked 358 of 4,854 answers once, beside much other load on the machine. Three runs on an idle one marked none. That is not traced.

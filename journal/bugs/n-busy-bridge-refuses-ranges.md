@@ -58,4 +58,6 @@ A model testing the ferry found these on real agents. The build before it has th
 - If the district's end of the pair runs 0.6.0, some lookups out of it are refused throughout (one of two seeds).
 - A gateway that crashes and returns at a new address is refused for 34 to 55 s (one of two seeds). By reading, `Place.Contested` waits with no limit for consent from across the tie.
 
+`TestLookupsCrossTheTiesOfTwoDistricts` is marked for the first. The other two have no test.
+
 A lead, by reading: `leavesToWays` puts off every try while one crossing is unanswered, and nothing ends that if the tie lapses just then.

@@ -17,7 +17,7 @@ If word of a tie begins or resumes at a gateway that was cut off after that tie'
 A real run then denied none of 194.
 
 ## What is left
-After other changes to the core, one of three simulated fleets denied one request, sent 30.4 s after the link came back. There was no time to mend that.
+After other changes to the core, one of three simulated fleets denied one request, sent 30.4 s after the link came back. There was no time to mend that. A first trace suggests that the link was found only after 22 s, and that the proof took 6 to 8 s more.
 
 ## Cost
 As for any district that gets one link back.

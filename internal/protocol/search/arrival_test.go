@@ -201,3 +201,21 @@ func TestADistrictThatGetsOneLinkBackBesideAnotherTieIsNotDenied(t *testing.T) {
 		})
 	}
 }
+
+func TestLookupsCrossTheTiesOfTwoDistricts(t *testing.T) {
+	t.Parallel()
+	d := blockedDistrict{fleet: 48, size: 8, lasts: time.Minute, gap: time.Second / 24}
+	world, random := sim.NewWorld(sim.Settings{Seed: 1}), rand.New(rand.NewPCG(1, 0))
+	sides, ends := d.block(t, world, random)
+	rest := allBut(sides[1], ends...)
+	tieSecond(world, rest[:12], rest[11], rest[12])
+	requests := d.askAcross(world, random, [2][]*sim.Node{sides[0], rest[:12]})
+	if err := denials(requests); err != nil {
+		t.Error(err)
+	}
+	var refusal error
+	if i := slices.IndexFunc(requests, districtRequest.refused); i >= 0 {
+		refusal = fmt.Errorf("a lookup is refused %v into the blocks", requests[i].askedAt)
+	}
+	knownbug.Always(t, "n-busy-bridge-refuses-ranges", refusal)
+}

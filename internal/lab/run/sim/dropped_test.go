@@ -54,9 +54,11 @@ func TestAKeyThatSpreadAtTheLastRestartIsReplacedToo(t *testing.T) {
 	f, thief, next := afterStepFour(t, 1, 12)
 	honest := except(f.Nodes(), thief)
 	site := honest[:2]
-	for _, n := range honest[2:] {
+	for _, n := range honest[3:] {
 		f.install(n, next, next.Trust())
 	}
+	f.RunFor(2 * time.Minute)
+	f.install(honest[2], next, next.Trust())
 	f.mustAll(append([]*Node{thief}, site...), f.Now(), time.Minute, "a key spreads", func(n *Node) bool { return len(keysOf(n)) > 1 })
 	heal := f.Partition(site)
 	for _, n := range site {
