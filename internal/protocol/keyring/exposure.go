@@ -16,7 +16,8 @@ const (
 // exposure is that of a gateway which has just dropped an authority. Until then it gave the key to that one's gateways, so the key must change.
 // No revocation says so. But of two keys that fit, every release takes the one with the lower id.
 type exposure struct {
-	held bool
+	// held has a check, or junk would have the fleet change its key.
+	held base.Checked[bool]
 	// key was the fleet's best when this gateway had joined it, at since. It may have given that one away too.
 	key            uint64
 	since, drawnAt base.Time
@@ -30,7 +31,7 @@ type exposure struct {
 func (k *Keyring) replaceExposed() base.Time {
 	e, best, now := &k.exposure, k.ring.best(), k.Self.Now
 	switch {
-	case !e.held || !k.inFleet() || k.Lenient() || !k.fits(best.KeyName) || k.Revoked(k.Own.Number):
+	case !e.held.Get() || !k.inFleet() || k.Lenient() || !k.fits(best.KeyName) || k.Revoked(k.Own.Number):
 		return base.Never
 	case e.key == 0:
 		e.key, e.since = best.ID, now

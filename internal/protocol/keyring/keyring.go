@@ -86,7 +86,7 @@ type Keyring struct {
 // Init readies a keyring where it lies, and gives the port its keys.
 func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	*k = Keyring{Parts: parts, fileKeys: fileKeys, public: wire.NewSealer(parts.Self.Network, []wire.Key{{}}), decoder: new(wire.Decoder)}
-	k.exposure.held = saved.Exposed
+	k.exposure.held.Set(saved.Exposed)
 	k.stream = stream{olderAt: base.LongAgo, toldAt: base.LongAgo}
 	if k.Own.Trust.Changing() && saved.Aside.Summary().Len > 0 {
 		if k.lastStep = saved.Key.Set == setOf(saved.Revocations).digest; !k.lastStep {
@@ -122,7 +122,7 @@ func (k *Keyring) drawSecret() (secret wire.Key) {
 
 // Saved returns what to keep on disk, at no cost. The next key is left out, since the others may yet drop it.
 func (k *Keyring) Saved() Saved {
-	return Saved{k.revocations.Table(), k.aside.Table(), k.ring.current, k.exposure.held}
+	return Saved{k.revocations.Table(), k.aside.Table(), k.ring.current, k.exposure.held.Get()}
 }
 
 // Held sums up the revocations. It also returns the best key, and whether that was made after just these.

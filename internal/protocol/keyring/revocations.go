@@ -86,7 +86,7 @@ func (k *Keyring) Write(entries ...register.Entry) {
 
 // TakeIn takes in what [Recall] has made of a disk that was read after the start.
 func (k *Keyring) TakeIn(saved Saved) {
-	k.exposure.held = k.exposure.held || saved.Exposed
+	k.exposure.held.Set(k.exposure.held.Get() || saved.Exposed)
 	untraced := func(e register.Entry) bool { return !k.Own.Trust.Admits(e) }
 	k.aside.Write(slices.Collect(those(saved.Aside, untraced).All())...)
 	k.Write(slices.AppendSeq(slices.Collect(saved.Revocations.All()), those(saved.Aside, k.Own.Trust.Admits).All())...)
