@@ -46,3 +46,20 @@ The seven that were known were each played with 20 to 60 other seeds, by adding 
 - Five passed all 60, on 41f4daa7 or just before. Their earlier failures did not come back, so no cause was found.
 - `TestRadiosThatNarrowUnderACrowdLearnTheirRate` failed once in 60. That seed passes since [a full link's rate is read from its arrivals](n-feeder-that-narrows-jams.md).
 - `small-budget-renews-too-seldom` passed its limit on idle traffic on about 1 seed in 12, since [word of a tie went round after the heal](n-word-of-a-tie-outlives-the-heal.md). That is fixed.
+
+## Not yet followed
+Models that tested the builds from a172c572 to 849c6f53 left these. None has a script.
+
+| Lead | Seen |
+|---|---|
+| A client's watch says `silent` of a gateway that stopped cleanly and was retired while its stream was broken | Twice |
+| A gateway that restarts 1 s after its retirement is dark for a moment, with `after` at the retirement | Once |
+| A dark gateway's `time` keeps moving for 30 s after a heal | Once |
+| If nearly all behind a cut restart, their outages are given as exact, and as long as the cut | Once |
+| One or two denials follow the acknowledgements when a whole tied district restarts, on full cores | Twice |
+| A watch of the whole fleet is `stale` 100 s after a partial heal | Three times |
+| With seven tied sites, 19% of requests are refused. The cap of eight ways is a suspect | Once |
+| The forwarder does not read a changed password file again | Once |
+| An abandoned retirement may still be made during the 5 s waits that follow the check of its caller | By reading |
+| The page's "More" breaks beyond 4,096 retirements, and `outage --history` does not resume | By reading |
+| A failed reload of the inventory raises no warning | By reading |
