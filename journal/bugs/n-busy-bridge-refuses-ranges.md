@@ -60,4 +60,4 @@ A model testing the ferry found these on real agents. The build before it has th
 
 `TestLookupsCrossTheTiesOfTwoDistricts` is marked for the first. The other two have no test.
 
-A lead, by reading: `leavesToWays` puts off every try while one crossing is unanswered, and nothing ends that if the tie lapses just then.
+That model also read that a search could wait for the ways for good, if the tie lapsed just then. 89802bcb had mended that.
