@@ -172,10 +172,10 @@ func (h *holder) release(now time.Time, yield func(Event, error) bool) bool {
 func (h *holder) due(now time.Time) (due []*shelved) {
 	h.reviewAt = time.Time{}
 	for held := range h.held.all() {
-		switch dueAt := h.dueAt(held); {
-		case !held.down:
-		case now.Before(dueAt):
-			h.reviewBy(dueAt)
+		switch {
+		case !held.down: // A mere suspect has no time.
+		case now.Before(h.dueAt(held)):
+			h.reviewBy(h.dueAt(held))
 		default:
 			due = append(due, held)
 		}

@@ -157,3 +157,25 @@ func TestASilenceBeyondACutIsHeldFromTheHeal(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestADownFallsDueBesideAMereSuspect(t *testing.T) {
+	script := []directory.Event{
+		{Kind: directory.EventDown, Time: time.Unix(1, 0)},
+		{Kind: directory.EventSuspect, Time: time.Unix(15, 0)},
+		{Kind: directory.EventHeartbeat, Time: time.Unix(16, 0)},
+	}
+	var downs []directory.ID
+	for event := range directory.DownAfter(15*time.Second, func(yield func(directory.Event, error) bool) {
+		for i, event := range script {
+			event.Gateway.ID = directory.ID(i + 1)
+			yield(event, nil)
+		}
+	}) {
+		if event.Kind == directory.EventDown {
+			downs = append(downs, event.Gateway.ID)
+		}
+	}
+	if !slices.Equal(downs, []directory.ID{1}) {
+		t.Errorf("got the downs of %v", downs)
+	}
+}
