@@ -16,7 +16,7 @@ Such a file's name ends with the fingerprint of a key or authority of its fleet.
 
 ## Cost
 After a restore from before a rotation, the folder's own later retirements count only once the fleet has been asked.
-Release 0.6.0 kept no fingerprints, so this helps neither with [its benches](n-spares-spread-their-bench.md) nor with [its backups](n-old-backup-over-a-benchs-folder.md).
+Release 0.6.0 kept no fingerprints, so this does not help with [its benches](n-spares-spread-their-bench.md). [Its backups](n-old-backup-over-a-benchs-folder.md) needed another fix.
 
 ## Tried in vain
 Going by the present key too, and taking nothing back. A model testing that showed two faults. One more start on the bench merged the files, and a start with the backup's old key lost a retirement that had not spread.

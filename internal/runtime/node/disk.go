@@ -266,8 +266,8 @@ func (d *disk) save(network string, k keepsake) error {
 		if try(rosterFile, k.outdates(d.savedRoster) || otherFiles, func() error { return k.saveRoster(folder, network) }) {
 			d.savedRoster, d.savedInterim, saved = k.roster, k.interim, true
 		}
-		sameLineage := k.lineage.Seeds == d.savedLineage.Seeds && slices.Equal(k.lineage.Tags, d.savedLineage.Tags)
-		if try(lineageFile, !sameLineage || otherFiles, func() error { return k.saveLineage(folder) }) {
+		k.lineage.Sample = store.SampleOf(d.savedRoster)
+		if try(lineageFile, !k.lineage.Equal(d.savedLineage) || otherFiles, func() error { return k.saveLineage(folder) }) {
 			d.savedLineage = k.lineage
 		}
 		if try(linkFile, k.rate != d.savedRate, func() error { return folder.SaveRate(k.rate) }) {

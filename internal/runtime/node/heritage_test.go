@@ -317,9 +317,17 @@ func TestAFleetThatIsGivenANewKeyAsItRunsKeepsItsRecord(t *testing.T) {
 }
 
 func TestARestoreOverABenchsFolderBringsNoneOfItsRetirements(t *testing.T) {
+	restoreOverABenchsFolder(t, 1, 6, func(string) bool { return false })
+}
+
+func TestABackupWithNoLineageGetsNoneOfABenchsRetirements(t *testing.T) {
+	restoreOverABenchsFolder(t, 6, 11, func(path string) bool { return filepath.Base(path) == "lineage" })
+}
+
+func restoreOverABenchsFolder(t *testing.T, benchsFirst fernmoor.ID, fleetSize int, backupLacks func(path string) bool) {
 	t.Parallel()
 	// The bench retires the id of the fleet's dark gateway.
-	bench, fleet := startKeyedFleet(t, keyOf(t, 1), 1, 5), startKeyedFleet(t, keyOf(t, 2), 1, 6)
+	bench, fleet := startKeyedFleet(t, keyOf(t, 1), benchsFirst, 5), startKeyedFleet(t, keyOf(t, 2), 1, fleetSize)
 	bench.loseTwo()
 	bench.stop(0, 1, 2)
 	dark, retired := fleet.loseTwo()
@@ -327,7 +335,7 @@ func TestARestoreOverABenchsFolderBringsNoneOfItsRetirements(t *testing.T) {
 	backup, err := filepath.Glob(filepath.Join(fleet.configs[0].DataDir, "*"))
 	must(t, err)
 	fleet.configs[0].DataDir = bench.configs[0].DataDir
-	for _, path := range backup {
+	for _, path := range slices.DeleteFunc(backup, backupLacks) {
 		content, err := os.ReadFile(path)
 		must(t, err)
 		must(t, os.WriteFile(filepath.Join(fleet.configs[0].DataDir, filepath.Base(path)), content, 0o600))

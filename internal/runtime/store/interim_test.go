@@ -1,11 +1,9 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
@@ -86,16 +84,32 @@ func TestRetirementsOfAKeyThatABackupLacksWaitUntilThatIsKnownAsTheFleets(t *tes
 	}
 }
 
-func TestABackupWithNoLineageGetsNoneOfABenchsRetirements(t *testing.T) {
-	r := startRun(t, t.TempDir(), "net")
-	must(t, r.folder.SaveLineage(Lineage{Tags: []uint32{1}}))
-	var restored gateway.Roster
-	restored.Known, _ = restored.Known.With(1, 2, 7)
-	must(t, r.retire(7).folder.SaveRoster("net", restored))
-	must(t, r.folder.SortRetirements(Lineage{Tags: []uint32{2}}))
-	var shown error
-	if found := r.folder.namesWith(RetirementsName); len(found) > 0 {
-		shown = fmt.Errorf("%v will be accepted with the backup's roster", found)
+func TestALineageKeepsItsRetirementsUnlessAnotherFleetsRosterHasReplacedItsOwn(t *testing.T) {
+	rosterOf := func(first, size skipplus.ID) (r gateway.Roster) {
+		r.Known, _ = r.Known.With(firstIDs(first + size)[first:]...)
+		return r
 	}
-	knownbug.Always(t, "n-old-backup-over-a-benchs-folder", shown)
+	for name, c := range map[string]struct {
+		own, found gateway.Roster
+		tag        uint32
+		kept       bool
+	}{
+		"a bench with some of the fleet's ids": {rosterOf(0, 3), rosterOf(0, 6), 2, false},
+		"a large bench with other ids":         {rosterOf(90, 200), rosterOf(0, 100), 2, false},
+		"a missed rotation":                    {rosterOf(0, 100), rosterOf(0, 100), 2, true},
+		"growth during a rollback":             {rosterOf(0, 100), rosterOf(10, 150), 2, true},
+		"a backup from the fleet's first days": {rosterOf(0, 1000), rosterOf(0, 8), 2, true},
+		"no roster":                            {rosterOf(0, 3), gateway.Roster{}, 2, true},
+		"the same key":                         {rosterOf(0, 3), rosterOf(0, 100), 1, true},
+	} {
+		r := startRun(t, t.TempDir(), "net")
+		must(t, r.folder.SaveLineage(Lineage{Tags: []uint32{1}, Sample: SampleOf(c.own)}))
+		must(t, r.retire(2).folder.SaveRoster("net", c.found))
+		for range 2 {
+			must(t, r.folder.SortRetirements(Lineage{Tags: []uint32{c.tag}}))
+			if found := r.folder.namesWith(RetirementsName); (len(found) > 0) != c.kept || r.folder.LoadLineage().Has([]uint32{1}) != c.kept {
+				t.Errorf("%s: it has %v", name, r.folder.namesWith(""))
+			}
+		}
+	}
 }

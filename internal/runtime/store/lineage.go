@@ -13,7 +13,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
-// The lineage file is one sealed line: the sum of the seeds, and then the tags, all in hex.
+// The lineage file is sealed. One line has the sum of the seeds and then the tags, and the next a sample of the roster, all in hex.
 // Another fleet's files are kept as former-TAG.NAME, by the last tag of their lineage.
 const (
 	lineageName   = "lineage"
@@ -31,6 +31,8 @@ type Lineage struct {
 	Tags []uint32
 	// Seeds is a sum of the seeds that the gateway last had there.
 	Seeds uint32
+	// Sample is of the roster that was saved with it.
+	Sample Sample
 }
 
 // Has reports whether it has any of some tags.
@@ -42,7 +44,12 @@ func (l Lineage) Has(tags []uint32) bool {
 func (l Lineage) Then(later Lineage) Lineage {
 	tags := slices.DeleteFunc(slices.Clone(l.Tags), func(tag uint32) bool { return slices.Contains(later.Tags, tag) })
 	tags = append(tags, later.Tags...)
-	return Lineage{tags[max(len(tags)-maxTags, 0):], later.Seeds}
+	return Lineage{Tags: tags[max(len(tags)-maxTags, 0):], Seeds: later.Seeds}
+}
+
+// Equal reports whether both would be saved alike.
+func (l Lineage) Equal(other Lineage) bool {
+	return l.Seeds == other.Seeds && l.Sample == other.Sample && slices.Equal(l.Tags, other.Tags)
 }
 
 // LoadLineage returns no tags if the file is missing or damaged.
@@ -52,6 +59,7 @@ func (f *Folder) readLineage(name string) Lineage {
 	content, _ := f.read(name)
 	content, sound := unseal(content)
 	content, known := strings.CutPrefix(content, lineageHeader+" ")
+	content, sample, _ := strings.Cut(content, "\n")
 	var words []uint32
 	for field := range strings.FieldsSeq(content) {
 		word, err := strconv.ParseUint(field, 16, 32)
@@ -60,7 +68,7 @@ func (f *Folder) readLineage(name string) Lineage {
 	if !sound || !known || len(words) == 0 {
 		return Lineage{}
 	}
-	return Lineage{words[1:], words[0]}
+	return Lineage{words[1:], words[0], parseSample(sample)}
 }
 
 // SaveLineage replaces it, atomically and durably.
@@ -74,7 +82,7 @@ func (f *Folder) writeLineage(name string, l Lineage) error {
 	for _, tag := range l.Tags {
 		line = fmt.Appendf(line, " %08x", tag)
 	}
-	return f.replace(name, seal(string(line)+"\n"))
+	return f.replace(name, seal(string(line)+"\n"+l.Sample.line()))
 }
 
 // interimFleet stands in for the network's name in an interim roster, which a bench may share.
@@ -113,11 +121,15 @@ func (l Lineage) mark() string {
 // SortRetirements puts aside those that were saved under a tag which is not known to be of the folder's fleet, and takes back any that now is.
 // A backup replaces all other files of the folder that it is copied over, which may be another fleet's.
 func (f *Folder) SortRetirements(present Lineage) (err error) {
-	known := f.LoadLineage()
+	stored := f.LoadLineage()
+	known, outlived := stored, f.outlived(stored, present)
+	if outlived {
+		known = present
+	}
 	f.mark = cmp.Or(known.mark(), present.mark())
 	whole := len(known.Tags) > 0 && len(known.Tags) < maxTags
 	if len(known.Tags) == 0 || known.Has(present.Tags) {
-		known.Tags = append(known.Tags, present.Tags...)
+		known.Tags = slices.Concat(known.Tags, present.Tags)
 	}
 	rename := func(from, to string) {
 		err = errors.Join(err, os.Rename(filepath.Join(f.dir, from), filepath.Join(f.dir, to)))
@@ -133,7 +145,19 @@ func (f *Folder) SortRetirements(present Lineage) (err error) {
 			rename(name, strings.TrimPrefix(name, formerPrefix))
 		}
 	}
+	if outlived && err == nil {
+		return os.Remove(filepath.Join(f.dir, lineageName))
+	}
 	return err
+}
+
+// outlived reports whether another fleet's lineage has stayed beside a roster that is mostly new to it. A backup of an earlier release has none to replace it.
+func (f *Folder) outlived(stored, present Lineage) bool {
+	if len(present.Tags) == 0 || stored.Has(present.Tags) || stored.Sample == (Sample{}) {
+		return false
+	}
+	roster, _ := f.anyRoster()
+	return roster.Known.Len() > 0 && 2*stored.Sample.shares(roster) <= roster.Known.Len()
 }
 
 // HasPutAside reports whether there are files that were put aside under one of some tags.

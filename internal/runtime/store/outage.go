@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -119,7 +117,8 @@ func (o *Outage) takeIn(now time.Time, mayWait bool) (changed bool, err error) {
 }
 
 func (o *Outage) readCurrent(now time.Time, arriving bool) error {
-	source := ledger.Source{Network: o.folder.rosterNetwork(), Arriving: arriving}
+	_, network := o.folder.anyRoster()
+	source := ledger.Source{Network: network, Arriving: arriving}
 	source.Restored = o.upgraded || len(o.folder.namesWith(clearedName)) > 0
 	source.Cleared = func() register.Table { return o.readCleared().Table() }
 	if begun, err := os.Stat(o.path(begunOutageName)); err == nil {
@@ -144,18 +143,6 @@ func (o *Outage) read(name string, source ledger.Source, now time.Time) error {
 		source.Modified, source.Crashed = info.ModTime(), len(o.folder.namesWith(secondCopyName)) > 0
 	}
 	return o.ledger.Load(source, now)
-}
-
-// rosterNetwork returns the tag of the network that a sound roster names, or zero.
-func (f *Folder) rosterNetwork() uint32 {
-	content, _ := f.readUpTo(rosterName, maxRosterBytes)
-	start, _, _ := strings.Cut(rosterHeader, "%s")
-	rest, named := bytes.CutPrefix(content, []byte(start))
-	network, _, _ := bytes.Cut(rest, []byte("\n"))
-	if _, err := parseRoster(string(network), content); !named || err != nil {
-		return 0
-	}
-	return ledger.NetworkTag(string(network))
 }
 
 // putAway moves another network's file at once, since the roster that may be the only sign of that is about to be replaced.
