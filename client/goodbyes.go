@@ -32,11 +32,14 @@ func (g *goodbyes) before(ctx context.Context, a *agent, event directory.Event) 
 		delete(g.listed, id)
 		delete(g.missing, id)
 	case event.Kind == directory.EventSynced && len(g.missing) > 0:
-		for _, dark := range g.recorded(ctx, a) {
-			if boot, missed := g.missing[dark.Gateway.ID]; missed && boot == dark.Gateway.Boot && dark.Reason != "silent" {
-				downs = append(downs, directory.Event{
-					Kind: directory.EventDown, Gateway: dark.Gateway, Reason: dark.Reason, Time: dark.Time, After: dark.After, Partitioned: event.Partitioned,
-				})
+		for _, list := range []deathList{a.dark, a.retired} {
+			for _, dark := range g.recorded(ctx, a, list) {
+				if boot, missed := g.missing[dark.Gateway.ID]; missed && boot == dark.Gateway.Boot && dark.Reason != "silent" {
+					downs = append(downs, directory.Event{
+						Kind: directory.EventDown, Gateway: dark.Gateway, Reason: dark.Reason, Time: dark.Time, After: dark.After, Partitioned: event.Partitioned,
+					})
+				}
+				delete(g.missing, dark.Gateway.ID)
 			}
 		}
 		g.missing = map[directory.ID]uint32{}
@@ -44,13 +47,24 @@ func (g *goodbyes) before(ctx context.Context, a *agent, event directory.Event) 
 	return downs
 }
 
-func (g *goodbyes) recorded(ctx context.Context, a *agent) []directory.Dark {
+// deathList reads an agent's dark or retired gateways.
+type deathList func(context.Context, []directory.Range) ([]directory.Dark, error)
+
+func (a *agent) dark(ctx context.Context, ranges []directory.Range) ([]directory.Dark, error) {
+	outage, err := a.outage(ctx, ranges)
+	return outage.Dark, err
+}
+
+func (g *goodbyes) recorded(ctx context.Context, a *agent, list deathList) []directory.Dark {
+	if len(g.missing) == 0 {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, grace+4*a.pulse.leastRoundTrip()) // That allows for the handshakes.
 	defer cancel()
 	var ranges []directory.Range
 	for ids := range slices.Chunk(slices.Sorted(maps.Keys(g.missing)), 1+len(g.missing)/directory.MaxWatchedRanges) {
 		ranges = append(ranges, directory.Range{From: ids[0], To: ids[len(ids)-1]})
 	}
-	outage, _ := a.outage(ctx, ranges) // Any pages that have come are true.
-	return outage.Dark
+	deaths, _ := list(ctx, ranges) // Any pages that have come are true.
+	return deaths
 }

@@ -243,3 +243,30 @@ func TestAGoodbyeDuringABreakOfTheStreamKeepsItsReason(t *testing.T) {
 		}
 	})
 }
+
+func TestAGoodbyeDuringABreakOfTheStreamOutlastsARetirement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		only := newSite(t, 1, 2)
+		var last fernmoor.Member
+		only.before = func(w http.ResponseWriter, r *http.Request) bool {
+			return r.URL.Path == "/v1/picture/retired" && json.NewEncoder(w).Encode(fernmoor.Retirements{Retired: []fernmoor.Dark{{Gateway: last, Reason: "left"}}}) == nil
+		}
+		for event, err := range clientOf(t, only).Watch(t.Context(), fernmoor.Prefix(0, 0)) {
+			switch {
+			case err != nil, event.Kind == fernmoor.EventDown:
+				if event.Reason != "left" {
+					t.Errorf("got %+v, %v", event, err)
+				}
+				return
+			case event.Kind == fernmoor.EventUp:
+				last = event.Gateway
+			case event.Kind == fernmoor.EventSynced:
+				only.stop()
+				only.Remove(last.ID)
+				wait(time.Second)
+				only.off.Store(false)
+			}
+		}
+		t.Error("the watch has ended")
+	})
+}
