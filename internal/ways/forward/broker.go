@@ -80,6 +80,7 @@ func (b *broker) deliver(ctx context.Context, p parcel) error {
 		if ctx.Err() == nil {
 			b.recover(err, time.Since(began))
 			b.pause.wait(ctx, fmt.Errorf("the broker at %s: %w", b.Host, err))
+			b.reread()
 		}
 	}
 	return ctx.Err()

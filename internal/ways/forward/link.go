@@ -40,7 +40,7 @@ type link struct {
 	done  <-chan struct{}
 }
 
-func (e endpoint) dialBroker(ctx context.Context) (net.Conn, error) {
+func (e *endpoint) dialBroker(ctx context.Context) (net.Conn, error) {
 	dialer := &net.Dialer{Timeout: answerWithin}
 	if e.tls == nil {
 		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(e.Hostname(), cmp.Or(e.Port(), plainPort)))

@@ -3,9 +3,15 @@ package forward_test
 import (
 	"context"
 	"errors"
+	"io"
 	"iter"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"sync/atomic"
 	"testing"
+
+	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
@@ -44,4 +50,25 @@ func TestARefusedTokenEndsOnlyAForwarderThatHasNeverWorked(t *testing.T) {
 	source.add(fernmoor.EventDown, 1)
 	start(t, config)
 	awaitStory(t, consumer, "resetgap0 gap0 down1")
+}
+
+func TestAForwarderFollowsItsTargetsFiles(t *testing.T) {
+	const secret = "bmV3"
+	verifier, _ := webhooks.NewWebhook(secret)
+	consumer, passwordFile, secretFile := new(forwardtest.Consumer), file(t, "old"), file(t, "b2xk")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); verifier.Verify(body, r.Header) == nil && r.Header.Get("Authorization") == "Bearer new" {
+			consumer.Take(body)
+			return
+		}
+		if err := errors.Join(os.WriteFile(passwordFile, []byte("new"), 0o600), os.WriteFile(secretFile, []byte(secret), 0o600)); err != nil {
+			t.Error(err)
+		}
+		w.WriteHeader(http.StatusUnauthorized)
+	}))
+	t.Cleanup(server.Close)
+	config := configFor(t, new(agent), server.URL)
+	config.Target.PasswordFile, config.Target.SecretFile = passwordFile, secretFile
+	start(t, config)
+	awaitStory(t, consumer, "resetgap0 gap0")
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 // answerWithin is how long a target may take for one message.
 const answerWithin = 30 * time.Second
 
-// Target is where messages go. Its files are read at the start.
+// Target is where messages go. Its files are read at the start, and again after each failure.
 type Target struct {
 	// URL is a webhook's, or mqtt://[USER@]HOST[:PORT]/TOPIC. With TLS that is mqtts.
 	URL string
@@ -61,6 +62,31 @@ type endpoint struct {
 	*url.URL
 	password string
 	tls      *tls.Config
+	files    Target
+}
+
+// reread keeps what it had of a file that is bad just now.
+func (e *endpoint) reread() {
+	e.password = cmp.Or(rereadSecret(e.files.PasswordFile), e.password)
+	if !canReread(e.files.CAFile) {
+		return
+	}
+	if roots, err := textfile.ReadCertificates(e.files.CAFile); err == nil {
+		e.tls = &tls.Config{RootCAs: roots}
+	}
+}
+
+// canReread is false for a pipe, which could make its reader wait for ever.
+func canReread(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular()
+}
+
+func rereadSecret(path string) (secret string) {
+	if canReread(path) {
+		secret, _ = readSecret("secret", path) // It is then empty.
+	}
+	return secret
 }
 
 func (t Target) open(log *slog.Logger) (s sink, err error) {
@@ -68,7 +94,7 @@ func (t Target) open(log *slog.Logger) (s sink, err error) {
 	switch {
 	case err != nil:
 	case strings.HasPrefix(e.Scheme, "http"):
-		s, err = newWebhook(e, t.SecretFile, log)
+		s, err = newWebhook(e, log)
 	case t.SecretFile != "":
 		err = invalid.Errorf("only a webhook's requests are signed")
 	default:
@@ -82,6 +108,7 @@ func (t Target) open(log *slog.Logger) (s sink, err error) {
 
 // endpoint never quotes the URL, which may hold a secret.
 func (t Target) endpoint() (e endpoint, err error) {
+	e.files = t
 	if e.URL, err = url.Parse(t.URL); err != nil {
 		e.URL = new(url.URL)
 	}

@@ -28,20 +28,37 @@ type webhook struct {
 	keep   func(place)
 }
 
-func newWebhook(e endpoint, secretFile string, log *slog.Logger) (*webhook, error) {
+func newWebhook(e endpoint, log *slog.Logger) (*webhook, error) {
 	w := &webhook{endpoint: e, pause: backoff{log: log}, http: &http.Client{
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: e.tls, IdleConnTimeout: answerWithin},
+		Transport: e.transport(),
 		Timeout:   answerWithin,
 		// A redirect would turn into a GET, and a login page's 200 would pass for a delivery.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
-	secret, err := readSecret("secret", secretFile)
+	secret, err := readSecret("secret", e.files.SecretFile)
 	if secret != "" {
 		if w.signer, err = webhooks.NewWebhook(secret); err != nil {
-			err = fmt.Errorf("secret file %s must hold a key in base64, with or without whsec_ before it", secretFile)
+			err = fmt.Errorf("secret file %s must hold a key in base64, with or without whsec_ before it", e.files.SecretFile)
 		}
 	}
 	return w, err
+}
+
+func (e *endpoint) transport() *http.Transport {
+	return &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: e.tls, IdleConnTimeout: answerWithin}
+}
+
+func (w *webhook) reread() {
+	trusted := w.tls
+	if w.endpoint.reread(); trusted != nil && !trusted.RootCAs.Equal(w.tls.RootCAs) {
+		w.hangUp()
+		w.http.Transport = w.transport()
+	}
+	if secret := rereadSecret(w.files.SecretFile); secret != "" {
+		if signer, err := webhooks.NewWebhook(secret); err == nil {
+			w.signer = signer
+		}
+	}
 }
 
 func (w *webhook) resume(_ place, keep func(place)) { w.keep = keep }
@@ -55,6 +72,7 @@ func (w *webhook) deliver(ctx context.Context, p parcel) error {
 			return err
 		}
 		w.pause.wait(ctx, err)
+		w.reread()
 	}
 	w.pause.succeeded()
 	w.keep(p.after)
