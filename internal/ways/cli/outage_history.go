@@ -63,14 +63,24 @@ func parseSince(text string) (func(now time.Time) time.Time, error) {
 	return nil, usageError(fmt.Errorf(`--since %.40q must be a length of time such as 48h or 7d, or a date such as 2027-01-08 or "2027-01-08 14:30"`, text))
 }
 
+// readHistory goes on after a break, as long as each connection gets further.
 func readHistory(ctx context.Context, agent *client.Client, ids []fernmoor.Range) (report *outages.Report, last fernmoor.StoredEvent, err error) {
-	for last, err = range agent.History(ctx, fernmoor.HistoryRequest{Ranges: ids, Heartbeats: true}) {
-		if report == nil {
-			report = outages.NewReport(last)
+	for request := (fernmoor.HistoryRequest{Ranges: ids, Heartbeats: true}); ; {
+		from := request.After
+		for last, err = range agent.History(ctx, request) {
+			if err != nil {
+				break
+			}
+			if report == nil {
+				report = outages.NewReport(last)
+			}
+			report.Add(last)
+			request.After = cmp.Or(last.Cursor, request.After)
 		}
-		report.Add(last)
+		if err == nil || request.After == from {
+			return report, last, err
+		}
 	}
-	return report, last, err
 }
 
 // unrecordedOf returns the parts of some ranges that the standing picture lacks.
