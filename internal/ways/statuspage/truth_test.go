@@ -54,7 +54,7 @@ func (a *agent) hold(t *testing.T, paths ...string) (release func()) {
 				time.Sleep(10 * time.Millisecond)
 			}
 		}
-		handler.ServeHTTP(w, r.WithContext(context.WithoutCancel(r.Context()))) // as behind a proxy that keeps its connection
+		handler.ServeHTTP(w, r)
 	}))))
 	release = func() { held.Store(false) }
 	t.Cleanup(release)
@@ -197,9 +197,10 @@ func TestARetirementSaysWhatHappened(t *testing.T) {
 	fleet, dark := a.script(members), members.Members[3]
 	fleet.tell(watch.Down, dark)
 	members.Silence(dark.ID)
+	proxy := func(direct http.Handler) http.Handler { return direct }
 	retire := func(count int, err error, held ...string) (release func()) {
 		directory := retiring{fleet, count, err, new(atomic.Bool)}
-		a.handler.Store(new(api.Handler(api.Config{Directory: directory, Token: func() string { return "secret" }})))
+		a.handler.Store(new(proxy(api.Handler(api.Config{Directory: directory, Token: func() string { return "secret" }}))))
 		p.find(dark.ID.String(), "Retire it")
 		release = a.hold(t, held...)
 		p.click("[data-change]")
@@ -215,7 +216,19 @@ func TestARetirementSaysWhatHappened(t *testing.T) {
 	p.click("#change-cancel")
 	p.sees("", "change-outcome", dark.ID.String()+" is retired")
 
+	// The agent drops a change that the page has given up.
 	release := retire(1, nil, "/v1/")
+	p.sees("", "change-problem", "may still be made")
+	release()
+	p.sees("", "change-outcome", dark.ID.String()+" is not retired")
+
+	// It cannot behind a proxy that keeps its connection.
+	proxy = func(direct http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			direct.ServeHTTP(w, r.WithContext(context.WithoutCancel(r.Context())))
+		})
+	}
+	release = retire(1, nil, "/v1/")
 	p.sees("", "change-problem", "may still be made")
 	p.click("#change-cancel")
 	p.sees("retire-open", "change-outcome", "may still be made")
@@ -298,4 +311,23 @@ func TestTheTitleHasNoOldCountAndANameTurnsNothingAround(t *testing.T) {
 	a.handler.Store(new(api.Handler(api.Config{Directory: fleet, Token: func() string { return "another" }})))
 	p.sees("", "token-help", "refused")
 	p.await("!" + counted)
+}
+
+// allRetired has each of its silent gateways retired.
+type allRetired struct{ *directorytest.Fake }
+
+func (r allRetired) RetiredPage(start fernmoor.ID, limit int, _ ...fernmoor.Range) fernmoor.Retirements {
+	page := r.OutagePage(start, limit)
+	return fernmoor.Retirements{Retired: page.Dark, Next: page.Next}
+}
+
+func TestALongListOfTheRetiredOffersNoPageOfTheLiving(t *testing.T) {
+	p, a := openPage(t)
+	fleet := directorytest.NewFake(1, 3)
+	for id := range fernmoor.ID(5000) {
+		fleet.Silent = append(fleet.Silent, fernmoor.Peer{ID: id + 1})
+	}
+	a.handler.Store(new(api.Handler(api.Config{Directory: allRetired{fleet}, Token: func() string { return "secret" }})))
+	p.find("retired 0/0", "Ask for a narrower range")
+	p.await(`document.getElementById("result").innerText.includes("Over") && document.getElementById("more").hidden`)
 }

@@ -308,7 +308,7 @@ function draw(s) {
   byId("layout").hidden = verb !== "watch";
   byId("district-bits").placeholder = picture.layout?.district ?? "";
   byId("feeder-bits").placeholder = picture.layout?.feeder ?? "";
-  byId("more").hidden = !answer?.next;
+  byId("more").hidden = Boolean(verb) || !answer?.next;
   byId("watch-all").hidden = Boolean(verb || !question || question.id);
   byId("watch-all").href = linkTo(`watch ${query}`, layout);
   redrawIfChanged(byId("more-problem"), s.moreFailure ?? "", (text) => {
