@@ -165,13 +165,15 @@ func TestADownFallsDueBesideAMereSuspect(t *testing.T) {
 		{Kind: directory.EventHeartbeat, Time: time.Unix(16, 0)},
 	}
 	var downs []directory.ID
-	for event := range directory.DownAfter(15*time.Second, func(yield func(directory.Event, error) bool) {
+	for event, err := range directory.DownAfter(15*time.Second, func(yield func(directory.Event, error) bool) {
 		for i, event := range script {
 			event.Gateway.ID = directory.ID(i + 1)
 			yield(event, nil)
 		}
 	}) {
-		if event.Kind == directory.EventDown {
+		if err != nil {
+			t.Fatal(err)
+		} else if event.Kind == directory.EventDown {
 			downs = append(downs, event.Gateway.ID)
 		}
 	}

@@ -12,7 +12,7 @@ One gateway's held `down` fell due while another was a mere `suspect`. The comma
 The pass over the held gateways asked each for its time before it looked whether it was down. A suspect has none, and was looked for in a table of downs.
 
 ## Fix
-It looks first.
+It looks first. The agent also logs any handler's panic as an error, where that of a stream showed only at the debug level.
 
 ## Cost
 None.

@@ -72,14 +72,16 @@ func changeRange(w http.ResponseWriter, r *http.Request, change func(fernmoor.Ra
 	reply(w, http.StatusOK, body(count))
 }
 
-// hangUpFollows is how soon after a delayed request its hang-up mostly arrives.
-const hangUpFollows = 250 * time.Millisecond
+// hangUpFollows is how soon after a delayed request its hang-up mostly arrives, and hangUpTrails how soon if they travel together.
+const hangUpFollows, hangUpTrails = 250 * time.Millisecond, 2 * time.Millisecond
 
 // awaitHangUp fails if the caller has given up, as while the agent was paused. Made now, its change would overrule later ones, and take in later deaths.
-// Only a range is worth a wait, since single ids come by the thousand.
+// Only a range is worth the longer wait, since single ids come by the thousand.
 func awaitHangUp(ctx context.Context, ids fernmoor.Range) error {
 	if ids.From != ids.To {
 		time.Sleep(hangUpFollows)
+	} else {
+		time.Sleep(hangUpTrails)
 	}
 	if door.HungUp(ctx) {
 		return &fernmoor.RetryError{Reason: "nothing is changed: the caller has closed its connection", After: time.Second}

@@ -12,8 +12,8 @@ import (
 )
 
 func TestAChangeWhoseCallerHasGoneIsNotMade(t *testing.T) {
-	for stays, want := range map[time.Duration]bool{0: false, time.Second: true} {
-		for _, ids := range []string{"prefix=0/0", "from=1&to=1"} {
+	for ids, waits := range map[string]time.Duration{"prefix=0/0": 249 * time.Millisecond, "from=1&to=1": time.Millisecond} {
+		for stays, want := range map[time.Duration]bool{0: false, time.Millisecond: false, waits: false, time.Second: true} {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), stays)
 				defer cancel()

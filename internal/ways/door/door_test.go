@@ -51,6 +51,9 @@ func (h *house) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case <-h.release:
 		case <-r.Context().Done():
 		}
+	case "/hold":
+		h.waiting <- r.Context()
+		<-h.release
 	case "/ask/huge":
 		if !Reserve(r.Context(), 1<<30) {
 			w.WriteHeader(http.StatusServiceUnavailable)

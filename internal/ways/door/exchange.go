@@ -23,6 +23,8 @@ type exchange struct {
 	pipelined bool
 	// answered: net/http has written the whole answer, and would keep the connection.
 	answered atomic.Bool
+	// sentAhead is how much of answerStart has been written before the answer.
+	sentAhead int
 
 	class     Class
 	heldBytes atomic.Int64
@@ -79,7 +81,10 @@ func (e *exchange) Write(data []byte) (int, error) {
 	if e.awaitTurn(); e.class != Local {
 		e.caller.server.config.Gateway.Attend()
 	}
-	return e.caller.write(data)
+	skipped := min(e.sentAhead, len(data))
+	e.sentAhead -= skipped
+	count, err := e.caller.write(data[skipped:])
+	return skipped + count, err
 }
 
 func (e *exchange) awaitTurn() {

@@ -107,12 +107,6 @@ func (s *Server) release(class Class, bytes int) {
 	}
 }
 
-// HungUp reports whether a request's client has gone. It asks the kernel too, since the context ends only once a read has found that.
-func HungUp(ctx context.Context) bool {
-	e, served := ctx.Value(exchangeKey{}).(*exchange)
-	return ctx.Err() != nil || served && e.caller.guest.HungUp()
-}
-
 // Reserve charges a request for memory that it will hold until its answer is
 // written. If there is too little, it returns false, and the handler must refuse.
 // It is true for a request that came through no Server.

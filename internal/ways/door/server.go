@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"sync/atomic"
 	"time"
 )
@@ -178,9 +180,22 @@ func (s *Server) inner() *http.Server {
 			if r.Context().Value(exchangeKey{}).(*exchange).last {
 				w.Header().Set("Connection", "close")
 			}
+			defer func() {
+				if s.noteFailure(recover()) {
+					panic(http.ErrAbortHandler)
+				}
+			}()
 			s.config.Handler.ServeHTTP(w, r)
 		}),
 	}
+}
+
+// noteFailure logs what a handler has panicked with, and reports whether it has. net/http's own log is only for debugging.
+func (s *Server) noteFailure(failure any) bool {
+	if err, _ := failure.(error); failure != nil && !errors.Is(err, http.ErrAbortHandler) {
+		s.config.Log.Error("a request's handler failed", "error", failure, "stack", string(debug.Stack()))
+	}
+	return failure != nil
 }
 
 // lender is the listener that net/http takes exchanges from.

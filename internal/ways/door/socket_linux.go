@@ -58,6 +58,16 @@ func (g *Guest) HungUp() (gone bool) {
 	return gone
 }
 
+// receipt reports whether the client's kernel has taken all that was written, and whether more can be.
+func (g *Guest) receipt() (taken, open bool) {
+	control(g.Conn.Conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			taken, open = info.Unacked == 0, info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_ESTABLISHED
+		}
+	})
+	return taken, open
+}
+
 // control calls use with the descriptor of a TCP connection, unless the client has gone.
 func control(conn net.Conn, use func(fd int)) {
 	if stream, ok := conn.(*net.TCPConn); ok {

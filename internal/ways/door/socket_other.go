@@ -25,3 +25,6 @@ func fileLimit() int { return math.MaxInt32 }
 
 // waitingBytes is not known here.
 func (*Guest) waitingBytes() int { return 0 }
+
+// receipt is not known here, so only a failed write tells.
+func (*Guest) receipt() (taken, open bool) { return true, true }
