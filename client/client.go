@@ -34,6 +34,8 @@ import (
 const (
 	DefaultAddress = "127.0.0.1:7471"
 	DefaultTimeout = 10 * time.Second
+	// DefaultStallTimeout outlasts a lost packet behind a deep queue on the narrowest supported link.
+	DefaultStallTimeout = 20 * time.Second
 )
 
 // maxConnections is more than an agent has room for requests. It bounds those that pile up at a frozen one.
@@ -60,14 +62,18 @@ type Config struct {
 	// Timeout is the longest that one lookup or page takes, retries included. A context's deadline can shorten it.
 	// By default that deadline holds, up to [directory.MaxTimeout], or [DefaultTimeout] if there is none.
 	Timeout time.Duration
+	// StallTimeout is how long a list of the dark or retired may stall once it has begun, if that is longer than Timeout.
+	// If neither is set, it is [DefaultStallTimeout].
+	StallTimeout time.Duration
 }
 
 // Client asks agents. Its methods are safe for concurrent use, and share connections.
 type Client struct {
-	agents  []*agent
-	token   *token
-	timeout time.Duration
-	http    *http.Client
+	agents []*agent
+	token  *token
+
+	timeout, stallTimeout time.Duration
+	http                  *http.Client
 }
 
 // New checks the settings. It makes no connection yet.
@@ -81,7 +87,7 @@ func New(config Config) (*Client, error) {
 	if config.Timeout < 0 {
 		return nil, invalid.Errorf("timeout %s is negative", config.Timeout)
 	}
-	c := &Client{token: token, timeout: config.Timeout, http: &http.Client{
+	c := &Client{token: token, timeout: config.Timeout, stallTimeout: config.StallTimeout, http: &http.Client{
 		// Neither a proxy nor a redirect gets to see the token.
 		Transport: &http.Transport{
 			DialContext:           dialPlain,

@@ -49,3 +49,20 @@ func TestWhatWasRetiredBeyondACutIsNotDark(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatWasUnretiredBeyondACutIsDark(t *testing.T) {
+	for later, want := range map[time.Duration]int{time.Minute: 1, -time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			a, b := cutInTwo(t)
+			retiredAt := time.Now().Add(-10 * time.Minute)
+			a.answeringAll(map[string]string{
+				"/v1/watch/outage":    fmt.Sprintf(`{"since":%q,"complete":true,"dark":[]}`, retiredAt.Format(time.RFC3339)),
+				"/v1/picture/retired": fmt.Sprintf(`{"retired":[{"gateway":{"id":"2"},"retired_at":%q}]}`, retiredAt.Format(time.RFC3339)),
+			})
+			b.answering("/v1/watch/outage", fmt.Sprintf(`{"since":%q,"partitioned":true,"dark":[{"gateway":{"id":"2"},"unretired_at":%[1]q}]}`, retiredAt.Add(later).Format(time.RFC3339)))
+			if outage, err := clientOf(t, a, b).Outage(t.Context()); err != nil || !outage.Complete || len(outage.Dark) != want {
+				t.Errorf("undone %s later: got %+v, %v", later, outage, err)
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -11,8 +12,9 @@ import (
 type progressKey struct{}
 
 // timeLimit bounds a request, and returns how to learn its deadline. If it slides, each piece of an answer starts it afresh.
-// It then also outlasts a stall of up to twice its length, since a list that was given up would still fill its link.
-func timeLimit(ctx context.Context, limit time.Duration, slides bool) (context.Context, context.CancelFunc, func() time.Time) {
+// It then also outlasts a stall, up to [Config.StallTimeout], since a list that was given up would still fill its link.
+func (c *Client) timeLimit(ctx context.Context, slides bool) (context.Context, context.CancelFunc, func() time.Time) {
+	limit, longestStall := c.timeFor(ctx), cmp.Or(c.stallTimeout, c.timeout, DefaultStallTimeout)
 	if !slides {
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		deadline, _ := ctx.Deadline()
@@ -25,7 +27,7 @@ func timeLimit(ctx context.Context, limit time.Duration, slides bool) (context.C
 	renew := func(_ int, stall time.Duration) {
 		mu.Lock()
 		defer mu.Unlock()
-		due = later(due, time.Now().Add(min(max(limit, stall), 2*limit))) // One agent's piece takes no time from another's.
+		due = later(due, time.Now().Add(max(limit, min(stall, longestStall)))) // One agent's piece takes no time from another's.
 		watchdog.Reset(time.Until(due))
 	}
 	deadline := func() time.Time {

@@ -91,6 +91,10 @@ func (c *Client) outage(ctx context.Context, ranges []directory.Range, toRetire 
 	if err != nil && !isRetry(err) || len(records) == 0 || len(c.agents) == 1 {
 		return best.Outage, nil, err
 	}
+	// Lookups would take as long again, and fill the queue that has stalled its list.
+	if err != nil && c.timeout > 0 && slices.ContainsFunc(c.agents, func(a *agent) bool { return a.pulse.isStalled() }) {
+		return directory.Outage{}, nil, err
+	}
 	if c.timeout > 0 && !toRetire {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, c.timeout)
@@ -170,7 +174,7 @@ func (c *Client) darkBeyondCut(ctx context.Context, outage directory.Outage, rec
 	return unretired(ctx, slices.DeleteFunc(dark, func(d directory.Dark) bool { return has(living.ids, d.Gateway.ID) }), records, false, c.timeFor(ctx))
 }
 
-// unretired leaves out those that one side of a cut has retired since they last ran, which the other cannot know. It reports false if that fails.
+// unretired leaves out those that one side of a cut has retired since they last ran or were unretired, which the other cannot know. It reports false if that fails.
 // Of the side that is cut off, only what it has surely decided in the cut counts. The other may have undone the rest.
 func unretired(ctx context.Context, dark []directory.Dark, records []record, cutOff bool, timeout time.Duration) ([]directory.Dark, bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -185,7 +189,7 @@ func unretired(ctx context.Context, dark []directory.Dark, records []record, cut
 		}
 		dark = slices.DeleteFunc(dark, func(d directory.Dark) bool {
 			at, found := search(d.Gateway.ID, retired, idOfDark)
-			return found && !ranUntil(d).After(retired[at].RetiredAt) && (!cutOff || retired[at].RetiredAt.After(r.cutBy))
+			return found && !later(ranUntil(d), d.UnretiredAt).After(retired[at].RetiredAt) && (!cutOff || retired[at].RetiredAt.After(r.cutBy))
 		})
 	}
 	return dark, true

@@ -49,7 +49,7 @@ type question[Value any] struct {
 
 // ask returns the first final reply, or else the best once no agent that is still out could better it.
 func ask[Value any](ctx context.Context, c *Client, q question[Value]) (Value, error) {
-	ctx, cancel, deadline := timeLimit(ctx, c.timeFor(ctx), q.long)
+	ctx, cancel, deadline := c.timeLimit(ctx, q.long)
 	defer cancel()
 	attempts, hangUp := ctx, cancel
 	if !q.long {

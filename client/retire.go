@@ -27,7 +27,7 @@ func (c *Client) Retire(ctx context.Context, r directory.Range) (int, error) {
 		return 0, err
 	}
 	return c.changeAll(ctx, path, func(ctx context.Context, a *agent) ([]directory.Range, error) {
-		ctx, cancel, _ := timeLimit(ctx, c.timeFor(ctx), true)
+		ctx, cancel, _ := c.timeLimit(ctx, true)
 		defer cancel()
 		own, err := a.outage(ctx, []directory.Range{r})
 		return sparing(own.Dark, func(id directory.ID) bool {

@@ -22,6 +22,8 @@ const (
 type download struct {
 	pulse *pulse
 	body  io.Reader
+	// ended says why its request has, if so.
+	ended func() error
 	// tell is nil unless the request's limit slides.
 	tell progress
 	// length is negative if the agent has not said it.
@@ -34,7 +36,7 @@ func (p *pulse) expect(ctx context.Context, body io.Reader, length int64) *downl
 	tell, _ := ctx.Value(progressKey{}).(progress)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	d := &download{pulse: p, body: body, tell: tell, length: length, began: time.Now()}
+	d := &download{pulse: p, body: body, ended: ctx.Err, tell: tell, length: length, began: time.Now()}
 	p.downloads = append(p.downloads, d)
 	return d
 }
@@ -79,6 +81,13 @@ func (d *download) end(givenUp bool) {
 		p.leftStall = p.stall()
 	}
 	p.downloads = slices.DeleteFunc(p.downloads, func(other *download) bool { return other == d })
+}
+
+// isStalled reports whether an answer that has been given up, or is about to be, may still fill its link.
+func (p *pulse) isStalled() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.leftStall > 0 || slices.ContainsFunc(p.downloads, func(d *download) bool { return d.ended() != nil })
 }
 
 // stall needs the lock.

@@ -111,3 +111,16 @@ func TestAnAgentSaysHowLongALongAnswerIs(t *testing.T) {
 		}
 	})
 }
+
+func TestAGivenTimeoutEndsAStalledListWithARetry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far, began := newSite(t, 1, 2), newSite(t, 2), time.Now()
+		near.Silence(2)
+		far.stallAfter(t, 149_000, 0, began.Add(never))
+		client := clientOf(t, near, far)
+		client.timeout, client.agents[1].pulse.distant = DefaultTimeout, true
+		if outage, err := client.Outage(t.Context()); !isRetry(err) || outage.Complete || time.Since(began) > DefaultTimeout {
+			t.Errorf("got %+v, %v after %s", outage, err, time.Since(began))
+		}
+	})
+}

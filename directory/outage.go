@@ -51,6 +51,8 @@ type Dark struct {
 	Checked time.Time `json:"checked,omitzero"`
 	// RetiredAt comes with one that is retired, unless release 0.3.0 retired it.
 	RetiredAt time.Time `json:"retired_at,omitzero"`
+	// UnretiredAt is when its last retirement ended, if it has had one and that is known.
+	UnretiredAt time.Time `json:"unretired_at,omitzero"`
 }
 
 // Retirements lists the gateways that are dark on purpose.

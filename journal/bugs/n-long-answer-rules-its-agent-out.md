@@ -13,10 +13,10 @@ A lost segment came again only after the 12 s of that queue. A stalled answer wa
 
 ## Fix
 An answer that has begun is allowed the time that the slowest link takes for what can still be on its way, and as long as it has taken so far. Agents now say the length of a page, so that is seldom much.
-The allowance outlasts the client's timeout, until a probe gets through. Before, it ended there, and with the default timeout `--retire` still took all 4 running gateways. A list's own timeout grows with the allowance, to twice its length at most.
+The allowance outlasts the client's timeout, until a probe gets through. Before, it ended there, and with the default timeout `--retire` still took all 4 running gateways. If no timeout is given, a list may stall for that allowance, up to 20 s. A timeout that is given holds: the list is then a retry, and nothing is looked up.
 
 ## Cost
-A link that dies within a feeder's page holds it for 4 to 7 s. Within an outage list, whose length is not said, it holds that for 9 s, and a second more for each 7 kB that has come. Beyond twice the timeout that is a retry.
+A link that dies within a feeder's page holds it for 4 to 7 s. Within an outage list, whose length is not said, it holds that for 9 s, and a second more for each 7 kB that has come. Beyond 20 s, or a given timeout, that is a retry.
 No shorter wait is safe: until then, a sound link with a deep queue delivers just as little.
 
 ## Tried in vain
@@ -25,4 +25,4 @@ Giving a stalled list up at its timeout, and looking its gateways up instead: th
 On paper only: the kernel's count of segments shows that a stalled link still works, but not behind a tunnel or a proxy.
 
 ## Test
-`TestAnAgentWhoseLongAnswerStallsIsNotRuledOut`, `TestALinkThatDiesInsideAnswersGetsOnlyTheTimeForTheirRest`, `TestAListThatStallsBeyondTheTimeoutIsDoneWithoutOnlyIfItsAgentStaysSilent`, `TestAnAgentSaysHowLongALongAnswerIs`.
+`TestAnAgentWhoseLongAnswerStallsIsNotRuledOut`, `TestALinkThatDiesInsideAnswersGetsOnlyTheTimeForTheirRest`, `TestAListThatStallsBeyondTheTimeoutIsDoneWithoutOnlyIfItsAgentStaysSilent`, `TestAGivenTimeoutEndsAStalledListWithARetry`, `TestAnAgentSaysHowLongALongAnswerIs`.

@@ -18,6 +18,16 @@ type Death struct {
 	History
 	// Checked is until when a return would have been seen. The history is as of then.
 	Checked time.Time
+	// UnretiredAt is when its last retirement ended, by the clock of whoever ended it. It may be zero.
+	UnretiredAt time.Time
+}
+
+func (l *Ledger) unretiredAt(m *member) time.Time {
+	e := l.register.Get(m.ID)
+	if register.IsRetired(e.Version) || register.DateOf(e) == 0 {
+		return time.Time{}
+	}
+	return l.clock.time(instant(register.DateOf(e)))
 }
 
 // Watched returns the ranges of the open watches in order, less those that lie inside another.
@@ -121,7 +131,7 @@ func (l *Ledger) Deaths(state State, start skipplus.ID, ranges []skipplus.Range)
 				continue
 			}
 			event := watch.Event{Kind: watch.Down, Gateway: m.Pointer, Run: m.run, Profile: m.profile}
-			if !yield(Death{event, l.clock.history(m), l.clock.time(max(m.darkBy(), l.watchedUntil(m.ID)))}) {
+			if !yield(Death{event, l.clock.history(m), l.clock.time(max(m.darkBy(), l.watchedUntil(m.ID))), l.unretiredAt(m)}) {
 				return
 			}
 		}

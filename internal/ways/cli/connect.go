@@ -38,7 +38,7 @@ func askingCommand(command *cobra.Command, c *connection, run func(*cobra.Comman
 	flags.DurationVar(&c.timeout, "timeout", client.DefaultTimeout, "how long to try for each lookup or page")
 	flags.BoolVar(&c.json, "json", false, "print JSON")
 	command.RunE = func(cmd *cobra.Command, args []string) error {
-		agent, err := c.open()
+		agent, err := c.open(cmd.Flags().Changed("timeout"))
 		if err != nil {
 			return usageError(err)
 		}
@@ -48,11 +48,14 @@ func askingCommand(command *cobra.Command, c *connection, run func(*cobra.Comman
 	return command
 }
 
-func (c *connection) open() (*client.Client, error) {
+func (c *connection) open(timeoutGiven bool) (*client.Client, error) {
 	if c.timeout <= 0 || c.timeout > fernmoor.MaxTimeout {
 		return nil, fmt.Errorf("--timeout %s must be above zero and at most %s", c.timeout, fernmoor.MaxTimeout)
 	}
 	config := client.Config{Token: os.Getenv("FERNMOOR_TOKEN"), TokenFile: c.tokenFile, CAFile: c.caFile, Timeout: c.timeout}
+	if !timeoutGiven {
+		config.StallTimeout = client.DefaultStallTimeout
+	}
 	for i, address := range c.addresses {
 		if address = strings.TrimSpace(address); i == 0 {
 			config.Address = address
