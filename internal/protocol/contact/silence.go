@@ -17,12 +17,13 @@ func (c *candidate) noteSilence(n *overlay.Neighbor, why overlay.Removal) {
 
 // SilentSince returns the latest time at which a gateway that would be a neighbor, and is none, can have fallen silent.
 // That is the last loss of any peer, unless it was lost with that one. After an earlier loss it may have run elsewhere, out of this gateway's range.
+// Nor is it before the last heal, since it may have run behind the same cut.
 func (ks *Knocks) SilentSince(id skipplus.ID) base.Time {
-	last := ks.candidates.lastLoss.Get()
+	last, healedAt := ks.candidates.lastLoss.Get(), ks.candidates.lastHeal.Get()
 	for _, k := range slices.Backward(ks.candidates.lost) {
 		if k.ID == id && !k.elsewhere && k.silentSince.Held() && (last-k.lostAt).Abs() < lostTogether {
-			return k.silentSince.Get()
+			return max(k.silentSince.Get(), healedAt)
 		}
 	}
-	return last
+	return max(last, healedAt)
 }

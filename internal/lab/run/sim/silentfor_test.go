@@ -36,3 +36,22 @@ func TestSilenceIsNotCountedFromTheStartOfABlock(t *testing.T) {
 		})
 	}
 }
+
+func TestSilenceIsNotCountedThroughACutThatHasHealed(t *testing.T) {
+	f, nodes := convergedFleet(t, 20)
+	f.RunFor(30 * time.Second)
+	district := nodes[7:13]
+	dying, rest := district[2], except(nodes, district...)
+	mend := f.cut(district, rest)
+	f.RunFor(30 * time.Second)
+	dying.PowerCut()
+	diedAt := f.Now()
+	f.RunFor(time.Second / 2)
+	mend()
+	f.RunFor(30 * time.Second)
+	for _, c := range f.finish(f.schedule(4*time.Second, 5, except(nodes, dying), *LookupCall(dying.ID()))) {
+		if a := c.Answer; a.Outcome != search.NotFound || a.SilentFor > c.Ended-diedAt {
+			t.Fatalf("%v, and said to be silent for %v after %v", a.Outcome, a.SilentFor, c.Ended-diedAt)
+		}
+	}
+}
