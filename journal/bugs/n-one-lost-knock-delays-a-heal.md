@@ -12,10 +12,10 @@ That test's first failures ended with [the fix for relayed knocks](n-relayed-kno
 A small site knocked on each lost peer once in 2.5 s for each of them, up to 90 s apart. If only one could answer, that left no time for a lost datagram.
 
 ## Fix
-A gateway that is cut off, and has lost more neighbors than it has, knocks on each about every 25 s.
+A gateway that is cut off, and has lost more neighbors than it has, knocks on each [every 10 to 20 s](n-second-district-back-by-one-link.md).
 
 ## Cost
-At most two knocks a second while it is cut off, against 0.7.
+At most 2.4 knocks a second while it is cut off, against 0.7.
 
 ## Test
 `TestASiteThatIsCutOffHasTimeForALostKnockWithinTheBoundOnRepair`.

@@ -1,6 +1,6 @@
 # A district that got one link back was denied if another was already tied
 
-Status: open. The lasting denials are fixed, but one can still come just after the 30 s. 0.6.0 denies it with no other block too.
+Status: fixed. 0.6.0 denies it with no other block too.
 
 ## Found by
 A model checking its record of real agents against the promises.
@@ -16,14 +16,14 @@ If word of a tie begins or resumes at a gateway that was cut off after that tie'
 
 A real run then denied none of 194.
 
-## What is left
-After other changes to the core, one of three simulated fleets denied one request, sent 30.4 s after the link came back. There was no time to mend that. A first trace suggests that the link was found only after 22 s, and that the proof took 6 to 8 s more.
+One of three simulated fleets still denied a request sent 30.4 s after the link came back. Each lost peer was knocked on every 25 s, so the link was found after 23.6 s, and the proof takes 6 to 8 s more.
+A gateway that is cut off now knocks on each every 10 s, or up to 20 s if it has lost more than 24. Those three fleets then denied nobody. Nor did 30 others, with this change or without.
 
 ## Cost
-As for any district that gets one link back.
+As for any district that gets one link back. A gateway that is cut off sends at most 2.4 knocks a second, against 1.9.
 
 ## Tried in vain
 Nothing.
 
 ## Test
-`TestADistrictThatGetsOneLinkBackBesideAnotherTieIsNotDenied`. Its three cuts had 23 to 37 denials each. It is marked for requests of the 31st second only.
+`TestADistrictThatGetsOneLinkBackBesideAnotherTieIsNotDenied`. Its three cuts had 23 to 37 denials each.

@@ -17,8 +17,9 @@ const reserveKnock, isolatedReserveKnock = 10 * time.Second, 500 * time.Millisec
 // wholePass is the longest that such a gateway, or one that is cut off from its fleet, takes over its whole reserve, so that it is back within the bound on repair.
 const wholePass = time.Minute
 
-// cutOffKnock is the longest between two knocks on a lost peer by a gateway that is cut off. That leaves the bound on repair time for two to be lost.
-const cutOffKnock = 25 * time.Second
+// cutOffPass is how long a gateway that is cut off takes over a full table of lost peers. If only one link comes back,
+// that leaves the proof of a tie 10 s of the 30 s after which nobody may be denied. Half a table also has time for a lost knock.
+const cutOffPass = 20 * time.Second
 
 // putInReserve adds a peer, which waits for all the others.
 func (t *table) putInReserve(peer wire.Pointer) {
@@ -73,7 +74,8 @@ func (ks *Knocks) KnockOnReserve(share pacer.Share, cutOff func() bool) {
 // SeekFleet brings forward the knocks of a gateway that has lost more neighbors than it has, and is cut off.
 func (ks *Knocks) SeekFleet(cutOff func() bool) {
 	lost := ks.candidates.lost
-	overdue := func(k *candidate) bool { return k.state != spared && ks.self.Now-k.sentAt >= cutOffKnock }
+	every := max(minKnock, cutOffPass*base.Time(len(lost))/maxLost)
+	overdue := func(k *candidate) bool { return k.state != spared && ks.self.Now-k.sentAt >= every }
 	if len(lost) <= len(ks.table.Neighbors) || !slices.ContainsFunc(lost, overdue) || !cutOff() {
 		return
 	}

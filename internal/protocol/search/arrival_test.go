@@ -193,9 +193,7 @@ func TestADistrictThatGetsOneLinkBackBesideAnotherTieIsNotDenied(t *testing.T) {
 			world.RunFor(cutFor)
 			heal()
 			requests := d.askAcross(world, random, [2][]*sim.Node{tied, rest[12:]})
-			late := slices.IndexFunc(requests, func(r districtRequest) bool { return r.askedAt > calmAfter+time.Second })
-			knownbug.Sometimes(t, "n-second-district-back-by-one-link", denials(requests[:late]))
-			if err := denials(requests[late:]); err != nil {
+			if err := denials(requests); err != nil {
 				t.Error(err)
 			}
 		})
