@@ -24,6 +24,8 @@ const (
 	SameBlock = LongestRoundTrip
 	// GrownBlock is how long several later losses are held, in case a new proof dates the block by them.
 	GrownBlock = LongestVeto
+	// LongestProof is how long losses are held while word of several keeps coming from across. Over the slowest pair, a proof takes up to seven round trips.
+	LongestProof = 9 * LongestRoundTrip
 	// TieRemembered is how long its losses are kept after its word has lapsed, in case that resumes.
 	TieRemembered = 4 * LongestVeto
 	// ArrivalLasts is the lease of a gateway that has joined behind it. Each of two ways may keep a renewal for half of VetoEvery.

@@ -57,7 +57,14 @@ func (v *Vetoes) AwaitsBridge(id skipplus.ID) bool {
 		return false
 	}
 	l := v.find(id)
-	return l != nil && v.distant.words.cover(hold{v.Self.Now - l.missedAt, v.Self.Now})
+	if l == nil {
+		return false
+	}
+	held := func(grace base.Time) bool {
+		return v.distant.words.cover(hold{v.Self.Now - l.missedAt - grace, v.Self.Now})
+	}
+	// Each renewal comes late over a narrow link, and on the small side few can bring it.
+	return held(0) || v.Pacer.Slowed() && held(retellAfter) && (v.MissesMost() || v.CutOff())
 }
 
 // reviewDistant begins the wait, if this gateway misses several and one of them has a slow neighbor.
@@ -124,8 +131,8 @@ func (v *Vetoes) awaitSlowProof() {
 			v.awaitUntil(c.missedAt, c.livedAt+c.slowest+safety.VetoLasts)
 		case c.slowest >= slowEnd:
 			v.awaitUntil(c.missedAt, max(c.since, c.livedAt)+c.slowest+safety.VetoEvery)
-		case c.walled && c.unexplained && c.proves() && c.heardAt > c.since && !v.Tied():
-			v.awaitUntil(c.missedAt, min(c.heardAt+safety.VetoLasts, c.missedAt+safety.Bridge(safety.LongestRoundTrip)))
+		case c.walled && c.proves() && c.heardAt > c.since && !v.Tied():
+			v.awaitUntil(c.missedAt, c.heardAt+safety.VetoLasts)
 		}
 	}
 }
@@ -144,8 +151,22 @@ func (v *Vetoes) lossesSince(at base.Time) (count int, first base.Time) {
 // awaitUntil has the losses that began at one time held until another.
 func (v *Vetoes) awaitUntil(began, until base.Time) {
 	if now := v.Self.Now; until > began+safety.Verdict {
-		v.awaitBridge(wire.Tie{Awaited: true, Hops: 1, Lasts: wire.SpanOf(min(until, began+safety.GrownBlock) - now), AgeTenths: tenths(now - began)}, v.Self.ID, true)
+		v.awaitBridge(wire.Tie{Awaited: true, Hops: 1, Lasts: wire.SpanOf(min(until, began+v.longestWait(began)) - now), AgeTenths: tenths(now - began)}, v.Self.ID, true)
 	}
+}
+
+// longestWait caps that. It is longer if several have been heard of well after they fell silent, which no storm beside one blocked gateway explains.
+func (v *Vetoes) longestWait(began base.Time) base.Time {
+	living := 0
+	for i := range v.crossings {
+		if c := &v.crossings[i]; c.unanswered() && c.livedAt > began+safety.VetoLasts {
+			living++
+		}
+	}
+	if living < wallCrossings || v.seconded() {
+		return safety.GrownBlock
+	}
+	return safety.LongestProof
 }
 
 // awaitBridge takes in the word, and passes it on if it may and that is news.
@@ -154,7 +175,7 @@ func (v *Vetoes) awaitBridge(m wire.Tie, from skipplus.ID, passes bool) {
 	if m.Lasts == 0 {
 		return
 	}
-	h := hold{min(m.Age()+m.Lasts.Duration(), safety.GrownBlock), now + min(m.Lasts.Duration(), safety.GrownBlock)}
+	h := hold{min(m.Age()+m.Lasts.Duration(), safety.LongestProof), now + min(m.Lasts.Duration(), safety.GrownBlock)}
 	w.words.add(hold{h.takes, h.until + retellAfter}, now)
 	if passes && !w.passed.cover(hold{h.takes - leastGrace, h.until - retellAfter}) && m.Hops < maxHops {
 		m.Hops++
