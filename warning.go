@@ -121,9 +121,9 @@ func explainMachine(w base.Warning) Warning {
 		warning.Explanation = "Every user of this gateway's machine can read its private key, fleet key, API token or TLS key."
 		warning.NextStep = "Run 'chmod o= FILE' on the file that the log names. If others use the machine, replace the secret too."
 	case node.WarnBadFile:
-		warning.Explanation = "This gateway's key, token, callers or TLS file has an error, or cannot be read. " +
+		warning.Explanation = "This gateway's key, token, callers, TLS or inventory file has an error, or cannot be read. " +
 			"Of a callers file only the good lines count. Of the others, the old content is in use, and the agent may not start again."
-		warning.NextStep = "Correct the file that the log names. No restart is needed."
+		warning.NextStep = "Correct the file that the log names. No restart is needed, but an inventory needs a reload."
 	case node.WarnAddressGone:
 		warning.Explanation = "This gateway listens on " + w.Peer.Addr().String() + ", which its machine no longer has."
 		warning.NextStep = "Bring that address back, or restart with another. With only a port in the listen setting, a gateway follows such changes by itself."

@@ -125,10 +125,12 @@ func TestAnInventoryIsTheListAndIsReloadedWhenAsked(t *testing.T) {
 	s.write(t, "inventory.csv", "id\n0000000000000050\n#REF!\n")
 	must(t, s.Process.Signal(syscall.SIGHUP))
 	s.awaitLog(t, "the old inventory stays in use")
+	s.await(t, "GET /metrics", "", `fernmoor_warning{code="bad_file"} 1`)
 	s.write(t, "inventory.csv", "id\n0000000000000010\n0000000000000050\n")
 	must(t, s.Process.Signal(syscall.SIGHUP))
 	s.awaitDark(t, "1")
 	s.outageSays(t, "0/0", 0, `^0000000000000050 .*\n1 dark`)
+	s.await(t, "GET /metrics", "", `fernmoor_warning{code="bad_file"} 0`)
 }
 
 func TestTheRecordSaysOnlyWhatItWitnessed(t *testing.T) {

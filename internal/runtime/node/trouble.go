@@ -13,7 +13,7 @@ const (
 	WarnCrashLoop base.WarningCode = "crash_loop"
 	// WarnExposedSecret: every user of the machine can read a key or the token. It is raised through Config.Troubles.
 	WarnExposedSecret base.WarningCode = "exposed_secret"
-	// WarnBadFile: a key, token, callers or TLS file has an error, or cannot be read. It is raised through Config.Troubles.
+	// WarnBadFile: a key, token, callers, TLS or inventory file has an error, or cannot be read. It is raised through Config.Troubles.
 	WarnBadFile base.WarningCode = "bad_file"
 	// WarnAddressGone: the socket is bound to an IP address, given as Peer, that this machine no longer has.
 	WarnAddressGone base.WarningCode = "address_gone"

@@ -6,7 +6,7 @@ func (a *agent) reloadInventory() {
 		return
 	}
 	ids, err := a.inventory.Read()
-	if err != nil {
+	if a.secrets.badInventory.Store(err != nil); err != nil {
 		a.log.Error("cannot reload, so the old inventory stays in use", "error", err)
 		return
 	}

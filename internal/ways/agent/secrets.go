@@ -29,6 +29,8 @@ type secrets struct {
 	files []*secretFile
 	// troubled has those that are exposed or bad, as of the last look.
 	troubled atomic.Pointer[[]trouble]
+	// badInventory: the last reload of that failed, which has the same warning as a bad secret.
+	badInventory atomic.Bool
 }
 
 func loadSecrets(settings *config.Settings, gateways []config.Gateway, log *slog.Logger) (*secrets, error) {

@@ -28,6 +28,9 @@ func (s *secrets) noteTroubles() {
 
 // troublesOf returns the warnings about the whole agent's files, and about those of one row.
 func (s *secrets) troublesOf(row int) (warnings []base.Warning) {
+	if s.badInventory.Load() {
+		warnings = append(warnings, base.Warning{Code: node.WarnBadFile})
+	}
 	for _, t := range *s.troubled.Load() {
 		if (t.row == 0 || t.row == row) && !slices.Contains(warnings, t.Warning) {
 			warnings = append(warnings, t.Warning)
