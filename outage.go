@@ -69,25 +69,28 @@ func (g *Gateway) Picture(request PictureRequest) (Picture, error) {
 // Retire takes the gateways of a range that this one has as dark out of the outage and pictures of the whole fleet, unless they return.
 // It is for those that were removed on purpose, and returns how many they are. The change is logged and saved before it returns, and spreads within seconds.
 // A gateway that is stopping, or cannot tell within 5 s who is dark there now, changes nothing, and gives a [*RetryError].
-func (g *Gateway) Retire(r Range) (int, error) {
-	if err := directory.CheckRange(r); err != nil {
-		return 0, err
-	}
-	count, err := g.node().Retire(r)
-	if errors.Is(err, node.ErrUnwatched) {
-		return 0, &RetryError{Reason: err.Error(), After: retryAfter}
-	}
-	return count, watchError(err)
+func (g *Gateway) Retire(r Range) (int, error) { return g.RetireUnless(r, nil) }
+
+// RetireUnless is [Gateway.Retire] for a caller that may give up meanwhile. If abandoned is true just before the change, it makes none, and gives a [*RetryError].
+func (g *Gateway) RetireUnless(r Range, abandoned func() bool) (int, error) {
+	return decide(g.node().RetireUnless, r, abandoned)
 }
 
 // Unretire undoes [Gateway.Retire], and returns for how many. They are dark again, with the dates that they had.
 // A gateway that knows of none there, and has yet to fetch the fleet's retirements, returns a [*RetryError].
-func (g *Gateway) Unretire(r Range) (int, error) {
+func (g *Gateway) Unretire(r Range) (int, error) { return g.UnretireUnless(r, nil) }
+
+// UnretireUnless is like [Gateway.RetireUnless].
+func (g *Gateway) UnretireUnless(r Range, abandoned func() bool) (int, error) {
+	return decide(g.node().UnretireUnless, r, abandoned)
+}
+
+func decide(change func(Range, func() bool) (int, error), r Range, abandoned func() bool) (int, error) {
 	if err := directory.CheckRange(r); err != nil {
 		return 0, err
 	}
-	count, err := g.node().Unretire(r)
-	if errors.Is(err, node.ErrUnfetched) {
+	count, err := change(r, abandoned)
+	if errors.Is(err, node.ErrUnwatched) || errors.Is(err, node.ErrUnfetched) || errors.Is(err, node.ErrAbandoned) {
 		return 0, &RetryError{Reason: err.Error(), After: retryAfter}
 	}
 	return count, watchError(err)

@@ -171,3 +171,18 @@ func TestANodeThatWatchesNothingFindsARecordThatAppears(t *testing.T) {
 	putOneDark(t, dir)
 	await(t, "it is read", func() bool { return !n.memory.ledger.Empty() })
 }
+
+func TestAChangeIsNotMadeOnceItsCallerHasGoneDuringTheWaits(t *testing.T) {
+	t.Parallel()
+	n := startWithOneDark(t, t.TempDir())
+	// It goes only once the change has the disk's turn, which is the last of them.
+	gone := func() bool { return n.disk.busySince.Load() != 0 }
+	for _, change := range []func(skipplus.Range, func() bool) (int, error){n.RetireUnless, n.UnretireUnless} {
+		if count, err := change(skipplus.Only(2), gone); count != 0 || !errors.Is(err, ErrAbandoned) {
+			t.Errorf("with no caller, changed %d: %v", count, err)
+		}
+		if count, err := change(skipplus.Only(2), func() bool { return false }); count != 1 || err != nil {
+			t.Errorf("with one, changed %d: %v", count, err)
+		}
+	}
+}

@@ -25,20 +25,29 @@ var ErrUnwatched = errors.New("nothing is changed: the agent cannot yet tell whi
 // ErrUnfetched says that it is not yet known which gateways are retired.
 var ErrUnfetched = errors.New("nothing is changed: the agent has yet to fetch the fleet's retirements")
 
+// ErrAbandoned says that nobody waits for a change any longer. Made now, it would overrule later ones, and take in later deaths.
+var ErrAbandoned = errors.New("nothing is changed: the caller has given up")
+
 // Retire is [ledger.Ledger.Retire], logged, saved and spread. With [ErrStopping] or [ErrUnwatched] nothing was changed.
-func (n *Node) Retire(r skipplus.Range) (int, error) {
+func (n *Node) Retire(r skipplus.Range) (int, error) { return n.RetireUnless(r, nil) }
+
+// RetireUnless is Retire, but for [ErrAbandoned] if abandoned is true after all waits. That may be nil.
+func (n *Node) RetireUnless(r skipplus.Range, abandoned func() bool) (int, error) {
 	done, err := n.lookAgain(r)
 	defer done()
 	if err != nil {
 		return 0, err
 	}
-	return n.change("retired dark gateways", r, func() (int, error) { return n.memory.ledger.Retire(r, n.setClock()) })
+	return n.change("retired dark gateways", r, abandoned, func() (int, error) { return n.memory.ledger.Retire(r, n.setClock()) })
 }
 
 // Unretire is like Retire, for [ledger.Ledger.Unretire]. If it finds none, and the fleet may have some, it fails with [ErrUnfetched].
-func (n *Node) Unretire(r skipplus.Range) (int, error) {
+func (n *Node) Unretire(r skipplus.Range) (int, error) { return n.UnretireUnless(r, nil) }
+
+// UnretireUnless is like RetireUnless.
+func (n *Node) UnretireUnless(r skipplus.Range, abandoned func() bool) (int, error) {
 	heard := n.AwaitRetirements()
-	return n.change("undid the retirement of gateways", r, func() (count int, err error) {
+	return n.change("undid the retirement of gateways", r, abandoned, func() (count int, err error) {
 		if count = n.memory.ledger.Unretire(r, n.setClock()); count == 0 && !heard {
 			err = ErrUnfetched
 		}
@@ -47,7 +56,7 @@ func (n *Node) Unretire(r skipplus.Range) (int, error) {
 }
 
 // change succeeds only once the next start would find what it has done.
-func (n *Node) change(what string, r skipplus.Range, apply func() (int, error)) (int, error) {
+func (n *Node) change(what string, r skipplus.Range, abandoned func() bool, apply func() (int, error)) (int, error) {
 	running, behind := false, false
 	n.turn(func() {
 		running, behind = !n.closing, n.core.RetirementsBehind() || n.heritage.doubted() != nil
@@ -66,7 +75,9 @@ func (n *Node) change(what string, r skipplus.Range, apply func() (int, error)) 
 	logged := func() {
 		decide.Do(func() {
 			n.memory.ledger.SetBehind(behind)
-			if count, refusal = apply(); refusal == nil {
+			if abandoned != nil && abandoned() {
+				refusal = ErrAbandoned
+			} else if count, refusal = apply(); refusal == nil {
 				made = true
 				n.log.Warn(what, "from", r.From, "to", r.To, "count", count)
 			}

@@ -47,11 +47,16 @@ func (q query) bits(name string) (int, error) {
 }
 
 func (h *handler) retire(w http.ResponseWriter, r *http.Request) {
-	changeRange(w, r, h.Directory.Retire, func(count int) any { return answer.Retired{Count: count} })
+	changeRange(w, r, unlessHungUp(r.Context(), h.Directory.RetireUnless), func(count int) any { return answer.Retired{Count: count} })
 }
 
 func (h *handler) unretire(w http.ResponseWriter, r *http.Request) {
-	changeRange(w, r, h.Directory.Unretire, func(count int) any { return answer.Unretired{Count: count} })
+	changeRange(w, r, unlessHungUp(r.Context(), h.Directory.UnretireUnless), func(count int) any { return answer.Unretired{Count: count} })
+}
+
+// unlessHungUp has a change look for its caller again after its own waits, which can take seconds.
+func unlessHungUp(ctx context.Context, change func(fernmoor.Range, func() bool) (int, error)) func(fernmoor.Range) (int, error) {
+	return func(ids fernmoor.Range) (int, error) { return change(ids, func() bool { return door.HungUp(ctx) }) }
 }
 
 func changeRange(w http.ResponseWriter, r *http.Request, change func(fernmoor.Range) (int, error), body func(count int) any) {

@@ -32,8 +32,8 @@ type Directory interface {
 	History(ctx context.Context, request fernmoor.HistoryRequest) iter.Seq2[fernmoor.StoredEvent, error]
 	OutagePage(start fernmoor.ID, limit int, ranges ...fernmoor.Range) fernmoor.Outage
 	Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error)
-	Retire(r fernmoor.Range) (int, error)
-	Unretire(r fernmoor.Range) (int, error)
+	RetireUnless(r fernmoor.Range, abandoned func() bool) (int, error)
+	UnretireUnless(r fernmoor.Range, abandoned func() bool) (int, error)
 	RetiredPage(start fernmoor.ID, limit int, ranges ...fernmoor.Range) fernmoor.Retirements
 	StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error)
 	Health(ctx context.Context, r fernmoor.Range, progress func(answered int)) (fernmoor.Health, error)

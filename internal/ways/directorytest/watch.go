@@ -111,11 +111,11 @@ func (f *Fake) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error
 	return notes.Picture(request, now)
 }
 
-// Retire retires nobody.
-func (f *Fake) Retire(fernmoor.Range) (int, error) { return 0, nil }
+// RetireUnless retires nobody.
+func (f *Fake) RetireUnless(fernmoor.Range, func() bool) (int, error) { return 0, nil }
 
-// Unretire finds nobody retired.
-func (f *Fake) Unretire(fernmoor.Range) (int, error) { return 0, nil }
+// UnretireUnless finds nobody retired.
+func (f *Fake) UnretireUnless(fernmoor.Range, func() bool) (int, error) { return 0, nil }
 
 // RetiredPage lists nobody.
 func (f *Fake) RetiredPage(fernmoor.ID, int, ...fernmoor.Range) fernmoor.Retirements {

@@ -179,7 +179,7 @@ type retiring struct {
 	retired *atomic.Bool
 }
 
-func (r retiring) Retire(fernmoor.Range) (int, error) {
+func (r retiring) RetireUnless(fernmoor.Range, func() bool) (int, error) {
 	r.retired.Store(r.count > 0)
 	return r.count, r.err
 }
