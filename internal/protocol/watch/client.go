@@ -91,7 +91,9 @@ func (w *Watcher) tell(m *member, event Event) {
 }
 
 // tellUp follows the answer to a question that was first asked at a time. All watches hear of a change, and new ones in any case.
-func (w *Watcher) tellUp(m *member, askedAt base.Time, changed bool) {
+func (w *Watcher) tellUp(m *member, askedAt base.Time, changed, senior bool) {
+	up := m.event(Up)
+	up.Senior = senior
 	before := m.provedAt
 	m.provedAt = max(before, askedAt)
 	for _, c := range w.clients {
@@ -100,7 +102,7 @@ func (w *Watcher) tellUp(m *member, askedAt base.Time, changed bool) {
 		case c.since > m.provedAt:
 			w.scheduleAll(memberList{m})
 		case changed || c.since > before:
-			c.emit(m.event(Up))
+			c.emit(up)
 		}
 		if !c.synced {
 			w.wake()

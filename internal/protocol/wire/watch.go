@@ -33,6 +33,8 @@ type Update struct {
 	Spread Span
 	// Narrow: its link is narrow or full, so a burst can silence it for seconds.
 	Narrow bool
+	// Senior: it joined so long ago that every watch within reach has seen it.
+	Senior bool
 	// Capacity is the power of two that gives how many it can call for a RollCall in 3 s. It is zero if it takes none.
 	Capacity uint8
 	// Others are more subscribers, to whom the receiver is to pass it on.
@@ -62,7 +64,7 @@ func (m *Update) fields(c *codec) {
 	c.id(&m.From)
 	answers := m.Nonce != 0
 	c.flagsBelow(&m.Capacity, &answers, &m.Full, &m.Narrow)
-	m.Surroundings.fields(c)
+	m.Surroundings.fields(c, &m.Senior)
 	integer(c, &m.Spread, 1)
 	for i := range count(c, &m.Others) {
 		c.address(&m.Others[i].Address)
@@ -104,13 +106,14 @@ type Departure struct {
 	Power bool
 }
 
-func (m *Surroundings) fields(c *codec) {
+// fields also moves a flag for which the Update's own byte has no room.
+func (m *Surroundings) fields(c *codec, senior *bool) {
 	previous := beforeFirst
 	for side := range m.Sides {
 		a := &m.Sides[side]
 		present, departed := a.Address.IsValid(), a.Departed.Boot != 0
 		a.Departed.Power = a.Departed.Power && departed
-		c.flags(&present, &a.Doubted, &a.Vouched, &departed, &a.Departed.Power)
+		c.flags(&present, &a.Doubted, &a.Vouched, &departed, &a.Departed.Power, senior)
 		if present {
 			c.pointerAfter(&a.Pointer, &previous)
 		} else {

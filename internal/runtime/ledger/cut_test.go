@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // alarm has the gateway take itself for cut off for some seconds, as it loses a neighbor.
@@ -111,6 +112,31 @@ func TestAReturnFromACutOfScatteredGatewaysIsNotWitnessed(t *testing.T) {
 		entries, _ := b.TakeEntries(Told{}, false, b.now)
 		if e := entries[3]; e.Witnessed == cut || (len(entries) == 7 && entries[6].IDs == skipplus.Only(4)) != cut {
 			t.Errorf("it fell silent %d s before the others, and the entries end with %+v", before, entries[3:])
+		}
+	}
+}
+
+func TestReturnsFromACutThatNearlyAllRestartedInAreNotWitnessed(t *testing.T) {
+	for name, c := range map[string]struct{ survivor, senior, witnessed bool }{
+		"one kept running":    {survivor: true},
+		"it has run for long": {senior: true},
+		"nothing shows a cut": {witnessed: true},
+	} {
+		b := newBench(t, 1, 2, 3, 4)
+		b.Chronicle([]skipplus.Range{all})
+		b.run(60)
+		b.note(watch.Down, 2, 3)
+		cut := b.now
+		b.run(100)
+		b.watch.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: 2}, Run: 2, Senior: c.senior}, b.now)
+		if !c.survivor {
+			b.runs[3]++
+		}
+		b.note(watch.Up, 3)
+		b.run(1)
+		entries, _ := b.TakeEntries(Told{}, false, b.now)
+		if e := entries[2]; e.Kind != KindUp || e.Witnessed != c.witnessed || e.After.IsZero() != c.witnessed || e.After.After(cut) {
+			t.Errorf("%s: the return is %+v", name, e.Date)
 		}
 	}
 }

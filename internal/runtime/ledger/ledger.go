@@ -166,8 +166,10 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	if m.phase == dark || m.phase == retired {
 		l.passOver(m.ID, m.aliveAt)
 	}
+	// A run that began out of sight did so at any time since the last was known to go on.
+	missed, earlierRunAt := event.Senior && m.run != event.Run && m.run != 0 && w.witnesses(m.ID), m.aliveAt
 	if returned {
-		m.phase, m.at, m.aliveAt, m.witnessed = up, now, m.spokeAfter(now), w.witnesses(m.ID)
+		m.phase, m.at, m.aliveAt, m.witnessed = up, now, m.spokeAfter(now), w.witnesses(m.ID) && !missed
 		m.cause, m.recheckedAt, m.unsettledUntil = noCause, 0, 0
 	}
 	if undoes {
@@ -177,10 +179,13 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	if event.Twin.IsValid() {
 		m.twin = new(event.Twin)
 	}
-	if l.touch(m); isNews {
-		moved := *m // A move is dated by itself, while the picture says since when the gateway is up.
-		moved.at, moved.witnessed = now, w.witnesses(m.ID)
-		l.enter(KindUp, &moved, now)
+	if l.touch(m); isNews && l.chronicles(m.ID) {
+		// A move is dated by itself, while the picture says since when the gateway is up.
+		e := l.entryOf(KindUp, m, now)
+		if e.Date = (Date{Time: l.clock.time(now), Witnessed: w.witnesses(m.ID)}); missed {
+			e.Date = l.clock.between(earlierRunAt, now)
+		}
+		l.chronicle.add(e, now)
 	}
 }
 

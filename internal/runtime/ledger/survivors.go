@@ -64,7 +64,7 @@ type revival struct {
 	gap
 }
 
-// takeRevivedBeyondCuts returns those that fell silent together with two or more survivors of a long silence. They may share a carrier, whatever their ids.
+// takeRevivedBeyondCuts returns those that fell silent together with a survivor of a long silence. They may share a carrier, whatever their ids.
 func (l *Ledger) takeRevivedBeyondCuts() map[skipplus.ID]gap {
 	var starts []instant
 	for _, silence := range l.survivors {
@@ -76,7 +76,7 @@ func (l *Ledger) takeRevivedBeyondCuts() map[skipplus.ID]gap {
 	taken := map[skipplus.ID]gap{}
 	l.revived = slices.DeleteFunc(l.revived, func(r revival) bool {
 		i, _ := slices.BinarySearch(starts, r.from.add(-deathShowsWithin))
-		together := i+1 < len(starts) && starts[i+1] <= r.from.add(deathShowsWithin)
+		together := i < len(starts) && starts[i] <= r.from.add(deathShowsWithin)
 		if together {
 			taken[r.id] = r.gap
 		}
