@@ -1,13 +1,11 @@
 package ledger
 
 import (
-	"errors"
 	"iter"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
@@ -63,13 +61,11 @@ func TestOneThatJoinsAsTheAgentStartsIsNotDark(t *testing.T) {
 }
 
 func TestOneThatJoinsSlowlyAsTheAgentStartsIsNotDark(t *testing.T) {
-	var shown error
-	if dark := darkOnceJoinHasTaken(t, 20); dark == "2 before 20" {
-		shown = errors.New("an id of the first roster is dark, though it may still be joining")
-	} else if dark != "" {
-		t.Errorf("got %q", dark)
+	for seconds, want := range map[int]string{20: "", 29: "", 30: "2 before 30"} {
+		if dark := darkOnceJoinHasTaken(t, seconds); dark != want {
+			t.Errorf("after %d s, got %q", seconds, dark)
+		}
 	}
-	knownbug.Always(t, "r004-joiner-at-an-agents-start", shown)
 }
 
 func TestARetirementWaitsForAnIDThatIsAboutToCountAsDark(t *testing.T) {
@@ -78,7 +74,11 @@ func TestARetirementWaitsForAnIDThatIsAboutToCountAsDark(t *testing.T) {
 	if b.search(1, 2); !b.Outdated(skipplus.Only(2), b.now) || b.Outdated(skipplus.Only(1), b.now) {
 		t.Error("only the unseen id must be waited for")
 	}
-	b.run(5)
+	if b.run(7); len(b.Doubted(b.now)) > 0 {
+		t.Error("it is looked up while a joiner could still be denied")
+	}
+	b.run(1)
+	b.NoteDenial(b.Doubted(b.now)[0])
 	if b.Await(listing(1, 2), true, b.now); b.Outdated(skipplus.Only(2), b.now) {
 		t.Error("it is still waited for")
 	}

@@ -53,7 +53,7 @@ func (l *Ledger) Outdated(r skipplus.Range, t time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	soon := instantOf(t).add(joinShowsWithin)
-	return slices.ContainsFunc(l.newcomers, func(n newcomer) bool { return n.dueAt <= soon && r.Contains(n.id) })
+	return slices.ContainsFunc(l.newcomers, func(n newcomer) bool { return (n.dueAt <= soon || n.askAt != 0) && r.Contains(n.id) })
 }
 
 // Unretire counts the retired gateways of a range as dark again, with the dates that they had, and returns how many they are.
@@ -159,7 +159,7 @@ func (l *Ledger) follow(m *member, e register.Entry, now instant) {
 func (l *Ledger) awaitReturn(m *member, e register.Entry, now instant) {
 	heardAt, heard := l.returning[m.ID]
 	// The watch may have yet to see a run that has just begun. By a wrong clock, none has.
-	justBegun := l.clock.time(now).Sub(time.UnixMilli(register.DateOf(e))).Abs() < returnShowsWithin && now.since(m.darkBy()) > returnShowsWithin
+	justBegun := l.clock.time(now).Sub(time.UnixMilli(register.DateOf(e))).Abs() < returnShowsWithin
 	switch {
 	case l.vouchedSince(skipplus.Only(m.ID)) == nil:
 		m.phase, l.chronicle.astray = dark, true

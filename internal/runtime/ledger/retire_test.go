@@ -76,3 +76,24 @@ func TestACursorLearnsOfAnUndoingThatTheInventoryHides(t *testing.T) {
 		t.Error("a follower keeps it as retired")
 	}
 }
+
+func TestOneThatRestartsJustAfterItsDeathAndRetirementIsNeverDarkAgain(t *testing.T) {
+	for seen, want := range map[bool]string{true: "", false: "1 100 to 106"} {
+		b := newBench(t, 1)
+		b.run(100)
+		b.note(watch.Down, 1)
+		_, _ = b.Retire(all, b.now) // The list shows a failure.
+		made := b.Decisions()[0]
+		b.run(1)
+		table, _ := register.Table{}.With(slices.Values([]register.Entry{register.Return(1, register.Reversed(made.Version), b.now.UnixMilli())}))
+		if b.Follow(table, b.now); b.dark() != "" {
+			t.Errorf("at its neighbors' word, got %q", b.dark())
+		}
+		if b.runs[1]++; seen {
+			b.note(watch.Up, 1)
+		}
+		if b.run(10); b.dark() != want {
+			t.Errorf("it is seen: %t, and got %q", seen, b.dark())
+		}
+	}
+}

@@ -11,8 +11,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// joinShowsWithin is how soon after a roster a watch mostly sees a new gateway. A first list waits no longer for the ids that it began with.
-const joinShowsWithin = 5 * time.Second
+// joinShowsWithin is how soon after a roster has a new gateway lookups stop denying it, on the worst links. Any longer, and a first list would miss the command's usual timeout.
+const joinShowsWithin = 8 * time.Second
 
 // Roster yields, in order, the ids of a range that the fleet expects.
 type Roster func(skipplus.Range) iter.Seq[skipplus.ID]
@@ -20,8 +20,8 @@ type Roster func(skipplus.Range) iter.Seq[skipplus.ID]
 // newcomer is an id that the roster has learned since its range was searched, and that no watch has seen.
 type newcomer struct {
 	id skipplus.ID
-	// dueAt is when it counts as dark.
-	dueAt instant
+	// dueAt is when it counts as dark. From askAt on, unless that is zero, a lookup's denial is enough.
+	dueAt, askAt instant
 }
 
 // notedRoster is the roster as it was at a tick.
@@ -64,7 +64,7 @@ func (w *Watch) Search(roster Roster, t time.Time) {
 		earlier, knownAt = l.rosters[0].roster, min(knownAt, l.rosters[0].at)
 	}
 	missing := l.unseen(earlier, unionOf(due), now)
-	if now.since(knownAt) >= joinShowsWithin || len(l.inventory) > 0 {
+	if now.since(knownAt) >= NoticeWithin || len(l.inventory) > 0 {
 		l.expect(missing, now)
 	}
 	if len(l.unseen(roster, unionOf(due), now)) > 0 {
@@ -72,8 +72,30 @@ func (w *Watch) Search(roster Roster, t time.Time) {
 	}
 	for _, id := range missing {
 		if i, found := l.searchNewcomers(id); found {
-			l.newcomers[i].dueAt = min(l.newcomers[i].dueAt, knownAt.add(joinShowsWithin))
+			n := &l.newcomers[i]
+			n.dueAt, n.askAt = min(n.dueAt, knownAt.add(NoticeWithin)), knownAt.add(joinShowsWithin)
 		}
+	}
+}
+
+// Doubted returns the unseen ids that the watching began with, once a lookup can tell the dark from those that are still joining. A roster does not say which are new.
+func (l *Ledger) Doubted(t time.Time) (ids []skipplus.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range l.newcomers {
+		if n.askAt != 0 && n.askAt <= instantOf(t) {
+			ids = append(ids, n.id)
+		}
+	}
+	return ids
+}
+
+// NoteDenial takes in that a lookup has denied one of those. It counts at the next [Ledger.Await].
+func (l *Ledger) NoteDenial(id skipplus.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i, found := l.searchNewcomers(id); found && l.newcomers[i].askAt != 0 {
+		l.newcomers[i] = newcomer{id: id}
 	}
 }
 
@@ -96,7 +118,7 @@ func (l *Ledger) await(roster Roster, trusted bool, now instant) {
 	var waiting []newcomer
 	var overdue []skipplus.ID
 	for _, id := range l.unseen(roster, l.rangesWhere(func(s *span) bool { return s.searched }), now) {
-		n := newcomer{id, now.add(NoticeWithin)}
+		n := newcomer{id: id, dueAt: now.add(NoticeWithin)}
 		if i, found := l.searchNewcomers(id); found {
 			n = l.newcomers[i]
 		}

@@ -29,6 +29,8 @@ type memory struct {
 	scribe  scribe
 	saving  atomic.Bool
 	reading sync.Mutex
+	// asking: the ledger's doubted ids are being looked up.
+	asking atomic.Bool
 	// recalling: the stored record has yet to be read, so no list of the dark is complete.
 	recalling atomic.Bool
 	// standing are the ranges that the settings keep watched.
@@ -190,6 +192,7 @@ func (n *Node) tend() {
 		n.testifyToRuns()
 	}
 	n.logSetAside()
+	n.askAfterDoubted()
 	empty := m.ledger.Empty()
 	n.turn(func() {
 		// With no watch open, dates must still follow the clock.
