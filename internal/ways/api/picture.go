@@ -56,7 +56,19 @@ func (h *handler) unretire(w http.ResponseWriter, r *http.Request) {
 
 // unlessHungUp has a change look for its caller again after its own waits, which can take seconds.
 func unlessHungUp(ctx context.Context, change func(fernmoor.Range, func() bool) (int, error)) func(fernmoor.Range) (int, error) {
-	return func(ids fernmoor.Range) (int, error) { return change(ids, func() bool { return door.HungUp(ctx) }) }
+	return func(ids fernmoor.Range) (int, error) {
+		gone := false
+		look := func() bool {
+			gone = door.SeemsGone(ctx)
+			return gone
+		}
+		count, err := change(ids, look)
+		// Making sure takes too long to be done in the disk's turn.
+		if gone && !door.HungUp(ctx) {
+			return change(ids, look)
+		}
+		return count, err
+	}
 }
 
 func changeRange(w http.ResponseWriter, r *http.Request, change func(fernmoor.Range) (int, error), body func(count int) any) {

@@ -22,6 +22,16 @@ func HungUp(ctx context.Context) bool {
 	return (ctx.Err() != nil || e.caller.guest.HungUp()) && !e.stillReads()
 }
 
+// SeemsGone is HungUp for a handler that cannot wait. Of a client that has shut only its sending side it is true, unless HungUp has found that out.
+func SeemsGone(ctx context.Context) bool {
+	e, served := ctx.Value(exchangeKey{}).(*exchange)
+	if served && e.sentAhead > 0 {
+		_, open := e.caller.guest.receipt()
+		return !open
+	}
+	return ctx.Err() != nil || served && e.caller.guest.HungUp()
+}
+
 // stillReads tells a client that has shut only its sending side from one that has closed. They differ only in that the latter resets what it is sent.
 func (e *exchange) stillReads() bool {
 	c := e.caller
