@@ -71,9 +71,6 @@ func (m *member) sound(now base.Time) bool {
 // Audit drops the subscriptions that have run out, and restores their order.
 func (p *Publisher) Audit() {
 	now := p.Self.Now
-	if !p.Self.Joined || p.joiningAt > now {
-		p.joiningAt = now
-	}
 	p.subscribers = slices.DeleteFunc(p.subscribers, func(s subscriber) bool { return s.until <= now || s.until > now+math.MaxUint16*time.Second })
 	slices.SortFunc(p.subscribers, compareSubscribers)
 	p.subscribers = slices.CompactFunc(p.subscribers, func(a, b subscriber) bool { return a.to == b.to })

@@ -38,8 +38,6 @@ type Publisher struct {
 	*Parts
 	run     uint32
 	profile []byte
-	// joiningAt is the last audit before the join was acknowledged, or else the start.
-	joiningAt base.Time
 	// subscribers is sorted by address. pending: some may be due an update.
 	subscribers []subscriber
 	pending     bool
@@ -71,7 +69,7 @@ func compareSubscribers(a, b subscriber) int { return a.to.Compare(b.to) }
 
 // NewPublisher returns the publisher of a gateway that has just started.
 func NewPublisher(parts *Parts, profile []byte) Publisher {
-	return Publisher{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, joiningAt: parts.Self.Now, repeatAt: base.Never}
+	return Publisher{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, repeatAt: base.Never}
 }
 
 // Run returns the number by which watchers tell this run from others.
@@ -225,7 +223,7 @@ func (p *Publisher) spread() wire.Span {
 
 func (p *Publisher) update(question *wire.Subscribe) wire.Update {
 	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: p.spread(), Narrow: narrowLink(p.Pacer), Capacity: capacity(p.Pacer), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
-	m.Senior = p.Self.Joined && p.Self.Now-p.joiningAt > seniorAfter
+	m.Senior = p.Self.Joined && p.Tenure.Place.Since() < p.Self.Now-seniorAfter
 	if question.Run != p.run {
 		m.Profile = p.profile
 	}
