@@ -45,6 +45,8 @@ type Witnessed struct {
 	// Timeline, unless zero, is the one that began at Began. Only a driver whose clock has run on since may give it to the next run, in that run's time.
 	Timeline uint32
 	Began    base.Time
+	// Past is that timeline's, and outlasts it.
+	Past wire.Past
 }
 
 // sighting also has that time by this run's own clock.
@@ -81,9 +83,12 @@ func (r *Retirements) Recall(earlier Witnessed) {
 	}
 	t := &r.timeline
 	if earlier.Timeline != 0 && earlier.Began <= r.Self.Now && (!t.exists() || t.name != earlier.Timeline && earlier.Began < t.began) {
+		t.setPast(earlier.Past)
 		r.takeUp(earlier.Timeline, earlier.Began)
 	} else if t.exists() {
 		r.restoreAges()
+	} else {
+		t.setPast(earlier.ended())
 	}
 	for _, s := range r.sightings {
 		if r.Self.Joined && s.check == s.hash() {
@@ -102,7 +107,7 @@ func (r *Retirements) Witnessed() (w Witnessed) {
 			w.Sightings = append(w.Sightings, s.Sighting)
 		}
 	}
-	if r.timeline.exists() {
+	if w.Past = r.timeline.soundPast(); r.timeline.exists() {
 		w.Timeline, w.Began = r.timeline.name, r.timeline.began
 	}
 	return w

@@ -47,6 +47,9 @@ type timeline struct {
 	origin
 	// former is the one that this has replaced. What was decided behind a cut may be dated on it.
 	former origin
+	// past came with the timeline, from whoever began it. Before there is one, it is what this gateway's disk would bring. pastCheck tells it from junk.
+	past      wire.Past
+	pastCheck uint32
 	// leapt is by how much this run's clock has been found to have stood still, last at leaptAt.
 	leapt, leaptAt base.Time
 
@@ -86,19 +89,11 @@ func (r *Retirements) timeOf(m Moment) (at base.Time, known bool) {
 	return 0, false
 }
 
-// Since returns the age of a moment on the fleet's timeline, and zero for any other.
-func (r *Retirements) Since(m Moment) time.Duration {
-	if t := &r.timeline; t.exists() && t.name == m.Timeline {
-		return r.Self.Now - t.timeOf(m)
-	}
-	return 0
-}
-
 // seniority is coarse, so that two which began at about the same time are ordered alike everywhere, by their names.
 func seniority(reading base.Time) int { return bits.Len64(uint64(reading / time.Second)) }
 
 func (t *timeline) message(now base.Time) *wire.Timeline {
-	return &wire.Timeline{Name: t.name, Reading: uint64((now - t.began) / wire.AgeUnit)}
+	return &wire.Timeline{Name: t.name, Reading: uint64((now - t.began) / wire.AgeUnit), Past: t.soundPast()}
 }
 
 func (r *Retirements) onTimeline(from skipplus.ID, m *wire.Timeline) {
@@ -110,7 +105,9 @@ func (r *Retirements) onTimeline(from skipplus.ID, m *wire.Timeline) {
 	switch same := m.Name == t.name && t.exists(); {
 	case same && (theirs-ours).Abs() <= safety.LongestRoundTrip:
 		t.set(t.name, now-max(theirs, ours))
+		t.hearPast(m)
 	case !t.exists(), same && theirs > ours, !same && cmp.Or(seniority(theirs)-seniority(ours), cmp.Compare(m.Name, t.name)) > 0:
+		t.hearPast(m)
 		r.takeUp(m.Name, now-theirs)
 	default:
 		t.behind = from

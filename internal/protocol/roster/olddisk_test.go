@@ -43,7 +43,7 @@ func namedAfterAnOldDiskReturns(t *testing.T) bool {
 	return count > 0
 }
 
-// The eight were the fleet's first, and its rosters have let that id expire. It has had a blackout since.
+// The eight were the fleet's first, and its rosters have let that id expire. The disk has no timeline, as under release 0.5.0.
 func TestADiskFromTheFleetsEarlyDaysBringsNoExpiredIDBack(t *testing.T) {
 	var shown error
 	if namedAfterAnOldDiskReturns(t) {
@@ -59,13 +59,19 @@ func TestTheOnlyDiskThatKnowsOfASitesDeadBringsThemToTheFleet(t *testing.T) {
 	}
 }
 
-// Here the fleet has kept its timeline, which shows whether the disk was in it, and when.
+// Here the fleet has timelines, which show whether the disk was in it, and when.
 func TestADiskThatLeftThisFleetWeeksAgoBringsNoExpiredIDBack(t *testing.T) {
 	const week = 7 * 24 * time.Hour
 	for name, c := range map[string]struct {
 		off         time.Duration
 		site, named bool
-	}{"long ago": {off: 3 * week}, "lately": {off: week, named: true}, "never": {off: 3 * week, site: true, named: true}} {
+		blackouts   int
+	}{
+		"long ago": {off: 3 * week}, "lately": {off: week, named: true}, "never": {off: 3 * week, site: true, named: true},
+		"long before two blackouts": {off: 3 * week, blackouts: 2},
+		"just before a blackout":    {off: week, blackouts: 1, named: true},
+		"never, with a blackout":    {off: 3 * week, blackouts: 1, site: true, named: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			world := sim.NewWorld(sim.Settings{Seed: 1})
@@ -94,6 +100,9 @@ func TestADiskThatLeftThisFleetWeeksAgoBringsNoExpiredIDBack(t *testing.T) {
 			seed = cmp.Or(seed, early[2])
 			start(9000, 24, seed)
 			letWeeksPass(world, c.off)
+			for range c.blackouts {
+				blackOut(world)
+			}
 			off.Start(seed.Address())
 			world.RunFor(2 * time.Minute)
 			if count := silentAt(world, dead.ID()); c.named && count != len(world.Up()) || !c.named && count != 0 {
@@ -120,6 +129,19 @@ func letWeeksPass(world *sim.World, weeks time.Duration) {
 	for _, n := range running {
 		n.SetRoster(ids)
 		n.SetGeneration(60)
+		n.Start(running[0].Address(), running[len(running)-1].Address())
+	}
+	world.RunFor(2 * time.Minute)
+}
+
+func blackOut(world *sim.World) {
+	running := world.Up()
+	for _, n := range running {
+		n.StaysOn = false
+		n.Save()
+		n.PowerCut()
+	}
+	for _, n := range running {
 		n.Start(running[0].Address(), running[len(running)-1].Address())
 	}
 	world.RunFor(2 * time.Minute)

@@ -101,11 +101,19 @@ type Timeline struct {
 	Name uint32
 	// Reading is in units of AgeUnit.
 	Reading uint64
+	Past    Past
 }
+
+// Past has the ends of the timelines that blackouts have cut off before one began, the latest first. The rest is zero.
+type Past [4]struct{ Timeline, Seconds uint32 }
 
 func (m *Timeline) fields(c *codec) {
 	integer(c, &m.Name, 4)
 	c.varying(&m.Reading)
+	for i := range m.Past {
+		integer(c, &m.Past[i].Timeline, 4)
+		integer(c, &m.Past[i].Seconds, 4)
+	}
 }
 
 // varying moves a number in as few bytes as it takes.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -41,15 +42,15 @@ func (f *Folder) LoadSightings(clock MachineClock) (w register.Witnessed) {
 	case stored != string(formatSightings(w, MachineClock{Boot: boot})):
 		return register.Witnessed{}
 	case boot == 0 || boot != clock.Boot:
-		return register.Witnessed{Sightings: w.Sightings}
+		return register.Witnessed{Sightings: w.Sightings, Past: f.loadPast(w.Timeline)}
 	}
-	w.Began -= clock.Origin
+	w.Began, w.Past = w.Began-clock.Origin, f.loadPast(w.Timeline)
 	return w
 }
 
 // SaveSightings replaces them, atomically and durably.
 func (f *Folder) SaveSightings(w register.Witnessed, clock MachineClock) error {
-	return f.replace(sightingsName, formatSightings(w, clock))
+	return errors.Join(f.replace(sightingsName, formatSightings(w, clock)), f.savePast(w.Timeline, w.Past))
 }
 
 func formatSightings(w register.Witnessed, clock MachineClock) []byte {

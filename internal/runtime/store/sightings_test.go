@@ -33,3 +33,17 @@ func TestSightingsAreReadWholeOrNotAtAll(t *testing.T) {
 		}
 	}
 }
+
+func TestATimelinesPastOutlastsAPowerCutButNotAnotherTimeline(t *testing.T) {
+	folder := openFolder(t, t.TempDir())
+	with := register.Witnessed{Timeline: 9}
+	with.Past[0], with.Past[1] = register.Moment{Timeline: 7, Seconds: 100}, register.Moment{Timeline: 0xfffffff5, Seconds: 1 << 30}
+	for _, saved := range []register.Witnessed{with, {Timeline: 11}} {
+		must(t, folder.SaveSightings(saved, MachineClock{Boot: 1}))
+		for _, boot := range []uint32{1, 2} {
+			if got := folder.LoadSightings(MachineClock{Boot: boot}); got.Past != saved.Past {
+				t.Errorf("in boot %d, got %+v for %+v", boot, got, saved)
+			}
+		}
+	}
+}

@@ -104,7 +104,7 @@ func (f *Folder) removeUnfinishedSaves() {
 		stem := strings.TrimRight(entry.Name(), "0123456789")
 		begins := func(prefix string) bool { return strings.HasPrefix(stem, prefix) }
 		if slices.ContainsFunc([]string{permit.FilePrefix, "." + outageName + ".", "." + historyName, "." + interimPrefix, "." + RetirementsName + "-", "." + clearedName + "-"}, begins) ||
-			slices.Contains([]string{"." + peersName, "." + fleetName, "." + tieName, "." + linkName, "." + lineageName, "." + outageName, "." + rosterName, "." + sightingsName}, stem) {
+			slices.Contains([]string{"." + peersName, "." + fleetName, "." + tieName, "." + linkName, "." + lineageName, "." + outageName, "." + rosterName, "." + sightingsName, "." + pastName}, stem) {
 			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
 		}
 	}

@@ -1,0 +1,63 @@
+package register
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// A timeline names those that came before it, so that a disk from before a blackout is still known to be the fleet's. That dates no decision.
+
+func checkOf(past wire.Past) (check uint32) {
+	for _, end := range past {
+		check = hashOf(Entry{Key: skipplus.ID(check), Version: uint64(end.Timeline)<<32 | uint64(end.Seconds)})
+	}
+	return check
+}
+
+func (t *timeline) setPast(past wire.Past) { t.past, t.pastCheck = past, checkOf(past) }
+
+func (t *timeline) soundPast() wire.Past {
+	if t.pastCheck != checkOf(t.past) {
+		return wire.Past{}
+	}
+	return t.past
+}
+
+// hearPast comes before a timeline is taken up. Not all who pass one on know its past.
+func (t *timeline) hearPast(m *wire.Timeline) {
+	if m.Name != t.name || m.Past != (wire.Past{}) {
+		t.setPast(m.Past)
+	}
+}
+
+// ended returns the past of a timeline that follows this run's.
+func (w Witnessed) ended() (past wire.Past) {
+	if count := len(w.Sightings); count > 0 {
+		past[0] = w.Sightings[count-1].Moment
+		copy(past[1:], w.Past[:])
+	}
+	if past[0].Timeline == past[1].Timeline { // That run had yet to see anybody.
+		return w.Past
+	}
+	return past
+}
+
+// Since returns for how long the fleet has run since a moment, and zero if that is on none of its timelines.
+func (r *Retirements) Since(m Moment) time.Duration {
+	t := &r.timeline
+	if !t.exists() || m.Timeline == 0 {
+		return 0
+	}
+	age := r.Self.Now - t.timeOf(m)
+	if t.name == m.Timeline {
+		return age
+	}
+	for _, end := range t.soundPast() {
+		if age += time.Duration(end.Seconds) * time.Second; end.Timeline == m.Timeline {
+			return age
+		}
+	}
+	return 0
+}
