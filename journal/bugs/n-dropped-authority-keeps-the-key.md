@@ -24,12 +24,12 @@ A run that answers with an untrusted certificate goes unheard for 10 minutes. Th
 
 ## Cost
 
-A change of key every 25 s or so during step 5, or every 20 minutes among 60,000. Each takes some 65,000 hashes on one gateway, over 3 s.
+A change of key every 25 s or so during step 5, or two every 20 minutes among 60,000. Each takes some 65,000 hashes on one gateway, over 3 s.
 During that step, ranges that hold the id of a gateway which missed step 4 can be refused just after its return. In six simulated runs, 3 of 294 were after the first 30 s, against 165 without the second rule.
 
-No change is asked for by a gateway of 0.6.0, or one that has lost its data folder in that step. Nor can one be made once the id is near zero: by arithmetic that befalls 1 in 2,000 fleets of 60,000, and a thief with a changed program can plant such a key during the step. Any revocation then changes the key, as the manual says.
+No change is asked for by a gateway of 0.6.0, or one that has lost its data folder in that step. Nor can one be made once the id is near zero: by arithmetic that befalls 1 in 1,000 fleets of 60,000, and a thief with a changed program can plant such a key during the step. Any revocation then changes the key, as the manual says.
 
-A model testing the first fix found a gap. A gateway that restarted while a key spread, and joined under the one before, took the spreading key for the change that it owed. So only its own key, or the second of others', now ends the duty. That costs one more change.
+A model testing the first fix found a gap. A gateway that restarted while a key spread, and joined under the one before, took the spreading key for the change that it owed. So only its own key, or the second of others', now ends the duty. That costs one more change. Its wait began anew at the first, which made it 40 minutes among 60,000. Now it runs on, so the second follows within seconds.
 
 ## Tried in vain
 
@@ -37,4 +37,4 @@ On paper only: shutting old certificates out as soon as one gateway has dropped 
 
 ## Test
 
-`TestAGatewayOfADroppedAuthorityLosesTheKey`, `TestAKeyThatSpreadAtTheLastRestartIsReplacedToo` and `TestAGatewayThatMissedItsEnrollmentTroublesNoOther` in lab/run/sim. `TestADroppedAuthorityIsRememberedWhileTheKeyStays` in runtime/node.
+`TestAGatewayOfADroppedAuthorityLosesTheKey`, `TestAKeyThatSpreadAtTheLastRestartIsReplacedToo` and `TestAGatewayThatMissedItsEnrollmentTroublesNoOther` in lab/run/sim. `TestADroppedAuthorityIsRememberedWhileTheKeyStays` in runtime/node. `TestAnothersKeyDoesNotPutOffTheChangeThatALargeFleetIsOwed` in protocol/keyring.

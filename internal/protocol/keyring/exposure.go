@@ -38,14 +38,15 @@ func (k *Keyring) replaceExposed() base.Time {
 	case k.ring.next.ID != 0:
 		return base.Never
 	case best.ID != e.key && best.ID != e.made && !e.last:
-		e.key, e.since, e.last = best.ID, now, true
+		e.key, e.last = best.ID, true
 	case best.ID != e.key:
 		*e = exposure{}
 		k.changed()
 		return base.Never
 	}
 	e.since, e.drawnAt = min(e.since, now), min(e.drawnAt, now)
-	dueAt := e.since + max(replaceAfter, base.Time(k.Overlay.FleetSize())*replaceAfterEach) + k.turn()/2
+	// The turns begin anew at each change, or all who fell due while it spread would make a key at once.
+	dueAt := max(e.since+base.Time(k.Overlay.FleetSize())*replaceAfterEach, max(e.since, k.changedAt)+replaceAfter) + k.turn()/2
 	if dueAt = max(dueAt, e.drawnAt+k.Self.Round); now < dueAt {
 		return dueAt
 	}
