@@ -271,8 +271,8 @@ Some came from the fixes above, and were in no release.
 |---|---|
 | [A retired gateway stays retired if no disk has its last run](r001-run-that-no-disk-has.md) | impossible |
 | [A leap of the timeline could undo a retirement](r002-leap-undoes-a-retirement.md) | fixed |
-| [A gateway that joins as an agent begins to watch can be listed as dark](r004-joiner-at-an-agents-start.md) | open |
-| [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | open |
+| [A gateway that joined as an agent began to watch could be listed as dark](r004-joiner-at-an-agents-start.md) | fixed |
+| [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | impossible |
 | [A blackout could forget a gateway that had joined in the last 30 s](r006-newcomer-within-30-s.md) | fixed |
 | [A gateway that returned and died beyond a cut kept its old date](r008-return-beyond-a-cut.md) | fixed |
 | [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | impossible |
@@ -418,7 +418,7 @@ Some came from the fixes above, and were in no release.
 | [Outage lists, batches and retirements went by one agent of several](n-merged-lists-pass-over-an-agent.md) | fixed |
 | [An agent of several gateways that could not send reported the fleet as down](n-mute-site-reports-all-down.md) | fixed |
 | [A new watch of a dark feeder was synced without a gateway that had returned](n-new-watch-of-a-dark-feeder-asks-nobody.md) | fixed |
-| [A backup of 0.6.0 that is restored onto a machine from a bench gets the bench's retirements](n-old-backup-over-a-benchs-folder.md) | open |
+| [A backup of 0.6.0 that was restored onto a machine from a bench got the bench's retirements](n-old-backup-over-a-benchs-folder.md) | fixed |
 | [With certificates, an old watch called clean stops silent](n-old-watch-calls-goodbyes-silent.md) | fixed |
 | [One gateway that died just after a fade held all later deaths for 5 s](n-old-word-holds-later-deaths.md) | fixed |
 | [One lost knock took a heal past its bound](n-one-lost-knock-delays-a-heal.md) | fixed |
@@ -449,7 +449,7 @@ Some came from the fixes above, and were in no release.
 | [After a rollout beside a tie, a dead gateway is refused](n-rollout-beside-a-tie-refuses-the-dead.md) | open |
 | [After a cut of scattered gateways, a false length was given as exact](n-scattered-cut-gives-an-exact-outage.md) | fixed |
 | [An outage in a second quick cut was in neither the history nor a gap](n-second-cut-leaves-no-gap.md) | fixed |
-| [A district that got one link back was denied if another was already tied](n-second-district-back-by-one-link.md) | open |
+| [A district that got one link back was denied if another was already tied](n-second-district-back-by-one-link.md) | fixed |
 | [A site of several machines kept an IP version that its router had stopped passing](n-site-keeps-a-dead-ip-version.md) | fixed |
 | [A block between a few gateways held every other feeder for 15 s](n-small-block-holds-other-feeders.md) | fixed |
 | [A small site that got one link back was denied now and then, minutes later](n-small-site-back-by-one-link.md) | fixed |
@@ -469,3 +469,13 @@ Some came from the fixes above, and were in no release.
 | [A small new fleet stays marked once a founder with a wrong seed has gone](n-whole-fleet-is-marked.md) | impossible |
 | [Word of a tie went round for 80 s after the heal](n-word-of-a-tie-outlives-the-heal.md) | fixed |
 | [One waiting proof with a wrong number kept a gateway from being proved](n-wrong-number-uses-up-a-certificate.md) | fixed |
+| [A failed reload of the inventory raised no warning](n-failed-inventory-reload-has-no-warning.md) | fixed |
+| [The forwarder kept an old password for good](n-forwarder-keeps-an-old-password.md) | fixed |
+| [A watch with `down_after` panicked in a storm](n-held-down-panics-beside-a-suspect.md) | fixed |
+| [`outage --history` never crossed a link that keeps breaking](n-history-command-does-not-resume.md) | fixed |
+| [A merged outage list omitted a gateway that was unretired beyond a cut](n-merged-list-omits-the-unretired.md) | fixed |
+| [The page's "More" replaced a long list of the retired](n-more-replaces-the-retired.md) | fixed |
+| [If nearly all behind a cut restarted, their outages were exact, and as long as the cut](n-nearly-all-restart-behind-a-cut.md) | fixed |
+| [A gateway that restarted just after its retirement was dark for a moment](n-restart-just-after-a-retirement.md) | fixed |
+| [After a broken stream, a retired gateway's goodbye was called silent](n-retired-goodbye-passes-for-silence.md) | fixed |
+| [A retirement that was given up while it waited was still made](n-retirement-abandoned-during-its-wait.md) | fixed |
