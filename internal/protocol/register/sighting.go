@@ -82,12 +82,13 @@ func (r *Retirements) Recall(earlier Witnessed) {
 		}
 	}
 	t := &r.timeline
-	if earlier.Timeline != 0 && earlier.Began <= r.Self.Now && (!t.exists() || t.name != earlier.Timeline && earlier.Began < t.began) {
+	switch {
+	case earlier.Timeline != 0 && earlier.Began <= r.Self.Now && (!t.exists() || t.name != earlier.Timeline && earlier.Began < t.began):
 		t.setPast(earlier.Past)
 		r.takeUp(earlier.Timeline, earlier.Began)
-	} else if t.exists() {
+	case t.exists():
 		r.restoreAges()
-	} else {
+	default:
 		t.setPast(earlier.ended())
 	}
 	for _, s := range r.sightings {
