@@ -160,10 +160,12 @@ func (l *Ledger) awaitReturn(m *member, e register.Entry, now instant) {
 	heardAt, heard := l.returning[m.ID]
 	// The watch may have yet to see a run that has just begun. By a wrong clock, none has.
 	justBegun := l.clock.time(now).Sub(time.UnixMilli(register.DateOf(e))).Abs() < returnShowsWithin
+	// A list that has only just been made would have had it.
+	justListed := (!m.witnessed || m.recheckedAt != 0) && now.since(m.darkBy()) <= returnShowsWithin
 	switch {
 	case l.vouchedSince(skipplus.Only(m.ID)) == nil:
 		m.phase, l.chronicle.astray = dark, true
-	case !heard && justBegun:
+	case !heard && justBegun && !justListed:
 		l.returning[m.ID] = now
 		return
 	case heard && now.since(heardAt) < returnShowsWithin:
