@@ -65,9 +65,12 @@ type Decoder struct {
 	reused [kinds]Message
 }
 
-// Next decodes the first message of a payload that is not empty, and returns the rest.
+// Next decodes the first message of a payload, and returns the rest.
 // The message is valid until the next call. It is nil if this build does not know its kind.
 func (d *Decoder) Next(payload []byte) (Message, []byte, error) {
+	if len(payload) == 0 {
+		return nil, nil, ErrMalformed
+	}
 	kind, payload := payload[0], payload[1:]
 	length, lengthBytes := binary.Uvarint(payload)
 	if lengthBytes <= 0 || length > uint64(len(payload)-lengthBytes) {
