@@ -69,7 +69,7 @@ A range crosses by *ferry*, once for all who ask: the near way asks the far one,
 For a minute after a way has said that it is full, it is sent no query to pass on, and no repair for a stranger or a suspect. It still carries answers, the edges that work or prove the tie, and the repair of those who join.
 
 Until there can be proof, several losses at once are held: for 1.5 s and two round trips of a slow gateway beside them, for 5 s after any word from across or once a relay serves two separate pairs, one through a second relay, for 3 s after each round of a detour that is still being proved, and for 15 s beside a tie.
-A gateway with a round trip of half a second or more may be one end of a pair. While it is silent too, they are held for four of those, up to 7.5 s in all. From 1.5 s on, those who doubt it plead with those who still hold it. While word comes of it or through it, they are held for up to 15 s. A side that is cut off waits six round trips of a distant neighbor.
+A gateway with a round trip of half a second or more may be one end of a pair. While it is silent too, they are held for four of those, up to 7.5 s in all. From 1.5 s on, those who doubt it plead with those who still hold it. While word comes of it or through it, they are held for up to 15 s, or 27 s if it is of several. So they are while a bridge testifies to a wall. A side that is cut off waits six round trips of a distant neighbor. These holds ride on Syncs, and a narrow gateway that misses most keeps them 3 s longer.
 
 A gateway that finds its place after the block began is an *arrival*, which the far side has not lost. It sends a veto on its own id to the ways every 1.5 s, and they lodge it on every side. In a fleet of over 1,024, one on the large side does so for a minute only.
 

@@ -47,11 +47,22 @@ Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had 
 
 **Slow bridges, and links that narrow as the wall begins.** [False walls](../false-walls.md#weak-bridges) has each traced cause and its fix.
 
+**A narrow bridge among poor links.** The bridge testified to a wall before the first denials. But only a gateway with no poor link in the matter held its losses for that, and narrow links passed the hold on to few.
+
+| `narrow-bridge-among-poor-links` | Replays of 40 that deny |
+|---|---|
+| Before | 24 |
+| Any proved crossing of a wall holds the losses, for up to 15 s | 15 |
+| and the hold rides on Syncs | 5 |
+| **and a narrow gateway that misses most keeps it 3 s longer** | 1 |
+
+Those seeds guided the work, and no others were played. At 1,000 gateways, `storm`, `cuts` and `mixed-storm` then gave up 0, 2 and 64 requests, against 0, 1 and 66 on 0.6.0, with no false denial or violation.
+
 **What is left.** [The large searches](../large-searches.md) have the counts, and four more causes that are mended.
 
 | Case | Denies | What was seen |
 |---|---|---|
-| `narrow-bridge-among-poor-links` | 1 replay of 60 | No veto from the bridge had been lodged when the first verdict came, 5 s into the block |
+| `narrow-bridge-among-poor-links` | 1 replay of 40 | On a draft, the hold reached a narrow gateway of the small side 0.7 s after its denial |
 | `bridge-has-no-neighbor-behind-the-wall`, with a round trip of 2.9 s | 11 of 120, 12 of 105, and last 2 of 36 | In one, the small side denied 7.6 s into the block, with no sign of it. In the other, a range that took 19 s left out a gateway of the origin's own side. Both were marked. No fix was tried |
 | A bridge with a round trip of 1.4 or 2 s, and gateways that are not its neighbors | 14 of 20 walls on real agents, and 21 of 24 simulated. The large side's are unmarked | [The cures that were tried](../large-searches.md#a-slow-bridges-strangers) hold the dead for 10 s. That page has the argument |
 

@@ -52,12 +52,12 @@ A gateway that is asked for a proof which it lacks fetches it for the next deman
 `TestRangesCrossTheOnePairOfALoadedDistrict` has the part that is fixed. `TestRangesCrossABusyBridge` in lab/judge/chaos is marked to fail.
 
 ## Three more forms
-A model testing the ferry found these on real agents. The build before it has them too. None is traced, and there was no time for an attempt.
+A model testing the ferry found these on real agents. The build before it has them too. No fix was tried.
 
 - With two tied districts, about a sixth of the lookups that cross both ties are refused while the blocks last (5 of 5 runs).
 - If the district's end of the pair runs 0.6.0, some lookups out of it are refused throughout (one of two seeds).
-- A gateway that crashes and returns at a new address is refused for 34 to 55 s (one of two seeds). By reading, `Place.Contested` waits with no limit for consent from across the tie.
+- A gateway that crashes and returns at a new address is refused for 34 to 55 s (one of two seeds). In 10 of 12 simulated fleets it is refused, for up to 32 s. In two traces it found its place after 14 to 16 s, and was acknowledged 15 s after the last word of its old address, when `Place.Contested` lapses. A shorter wait might let a twin take an acknowledged id.
 
-`TestLookupsCrossTheTiesOfTwoDistricts` is marked for the first. The other two have no test.
+`TestLookupsCrossTheTiesOfTwoDistricts` is marked for the first. `TestAGatewayThatMovesBesideATieIsSoonFound` is for the third. The second has no test: an end that only ignores word of ties and inquests had no refusal in 18 simulated districts.
 
 That model also read that a search could wait for the ways for good, if the tie lapsed just then. 89802bcb had mended that.

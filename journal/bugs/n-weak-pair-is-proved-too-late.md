@@ -1,6 +1,6 @@
 # As a block begins, gateways behind a slow or narrow pair are denied for seconds
 
-Status: open. What is left is a round trip of nearly 3 s, and a bridge among many poor links.
+Status: open. What is left is a pair or bridge among many poor links.
 
 ## Found by
 The model that mended [the lasting denials](r129-tied-district-is-denied.md), in the simulator and with the strict checker.
@@ -30,8 +30,16 @@ Two more causes were traced and mended.
 - An end at 2 s is doubted after 5 s, and a call to it took another 2.3 s, which passed the hold's 7.5 s. Its neighbor had heard it long before. So those who doubt it now plead with those who still hold it, and the word comes at once.
 - A district on links of 64 kbit/s, blocked one way, was denied from 5.4 to 8.6 s, in 1 fleet of 12. The wait for first word had ended, and the proof's six rounds had not. Each round that brings word now holds the losses for 3 s more. An earlier report of 7 fleets in 14 had other links, and its script was not kept.
 
+At a round trip of 2.85 s, 3 fleets of 24 denied. The tie's word reached the large side after 17 to 20 s, and no wait lasted over 15 s. It now lasts up to 27 s, while two of the lost have been heard of well after they fell silent. None of 40 fleets then denied. The dead near such a block wait as long.
+
 ## What is left
-At a round trip of 2.85 s, 1 fleet of 12 denied. The tie's word reached the large side after 15.5 s, with 2.2 s left to hold, and no wait lasts over 15 s. A longer one would also hold every storm beside a single blocked gateway on a slow link.
+Three seeds of the fault search, replayed six times each with those fixes. No further fix was tried.
+
+| Seed | Replays that deny | What one trace shows |
+|---|---|---|
+| 77410038025 | 6 | The first testimony comes 6 s into the block, as the denials begin |
+| 77410048001 | 5, up to 53 s into the block | The tie is proved after 6 s, but its word lapses at half the fleet about 30 s in |
+| 77410038045 | 1 | Not traced |
 
 ## Test
-`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins` is marked at 2.85 s, and plain below. `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied`.
+`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins` and `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied`. The first two seeds are marked in `TestTheHardestCasesKeepThePromises`, as `weak-tie-*`.

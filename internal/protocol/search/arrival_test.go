@@ -217,3 +217,36 @@ func TestLookupsCrossTheTiesOfTwoDistricts(t *testing.T) {
 	}
 	knownbug.Always(t, "n-busy-bridge-refuses-ranges", refusal)
 }
+
+// move has a gateway of the district crash, and return at once at a new address. Both sides go on asking about it.
+func (d blockedDistrict) move(t *testing.T, seed uint64) (requests []districtRequest) {
+	t.Helper()
+	world, random := sim.NewWorld(sim.Settings{Seed: seed}), rand.New(rand.NewPCG(seed, 0))
+	sides, ends := d.block(t, world, random)
+	world.RunFor(calmAfter)
+	near := allBut(sides[0], ends...)
+	mover := near[random.IntN(len(near))]
+	mover.PowerCut()
+	mover.Readdress(world.Address(d.fleet))
+	mover.Start(ends[0].Address())
+	origins := allBut(world.Nodes(), mover)
+	for began := world.Now(); world.Now() < began+d.lasts; world.RunFor(3 * d.gap) {
+		r := districtRequest{Call: sim.LookupCall(mover.ID()), origin: origins[random.IntN(len(origins))], askedAt: world.Now() - began}
+		if mover.Status().Joined {
+			r.living = 1
+		}
+		r.Timeout, requests = 10*time.Second, append(requests, r)
+		r.origin.Ask(0, r.Call)
+	}
+	world.RunFor(11 * time.Second)
+	return requests
+}
+
+func TestAGatewayThatMovesBesideATieIsSoonFound(t *testing.T) {
+	t.Parallel()
+	requests := districtOf36(40*time.Second, blockedDistrict{}).move(t, 0)
+	if err := denials(requests); err != nil {
+		t.Error(err)
+	}
+	knownbug.Always(t, "n-busy-bridge-refuses-ranges", anyThat(requests, "were refused", districtRequest.refused))
+}

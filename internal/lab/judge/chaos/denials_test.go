@@ -115,7 +115,9 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 	}{
 		"rare/all-who-lodge-die-as-the-way-fades":       {"k03-one-slow-way-left", 10, 4},
 		"rare/fade-then-one-lossy-way":                  {"k03-one-slow-way-left", 100, 2},
-		"rare/narrow-bridge-among-poor-links":           {"k36-bridge-denies-healthy-gateways", 4, 3},
+		"rare/narrow-bridge-among-poor-links":           {"k36-bridge-denies-healthy-gateways", 12, 3},
+		"rare/weak-tie-is-proved-too-late":              {"n-weak-pair-is-proved-too-late", 1, 1},
+		"rare/weak-tie-denies-long-into-its-block":      {"n-weak-pair-is-proved-too-late", 1, 1},
 		"rare/only-tie-is-deaf-and-loses-its-disk":      {"k04-fleets-whose-only-tie-is-blocked", 20, 6},
 		"rare/pair-merged-by-a-restart":                 {"n-pair-merged-by-a-restart", 8, 3},
 		"rare/tie-joins-slowly":                         {"n-pair-merged-by-a-restart", 20, 8},
