@@ -23,6 +23,22 @@ In two, the trial took its 4.3 s and no word came. The bridge sends 24 datagrams
 Nobody lodges a veto where lag explains the silence, since vetoes would make more lag.
 
 **Since then.** A starved bridge lodges a veto at once for a neighbor that it hears while three prompt gateways accuse it, and the blocked gateway keeps asking for one. Of 44 runs, 11 deny in place of 16, with 647 denials in place of 1,490.
-Some of what is left lasts for 20 s, and was not traced.
+
+**What is left, traced.** It is far more common than the table above says where the blocked gateway is the one that lags.
+
+| Cause | In [the patch](n-lagging-bridge-wards.patch) |
+|---|---|
+| An idle bridge sees little of its own lag, so no verdict waits for it | At the first accusation it lodges a veto until its next turn |
+| A turn that begins with its timers has no budget left when the mayday is read, so the veto is dropped | The veto is kept, and goes first in the next turn |
+| One that lags goes on echoing through a relay that the block has cut | A direct try drops the relay |
+| A blocked gateway that lags sends no mayday | It does once it hears only a few |
+| Its detours send up to 26 pleas a turn, which leaves no echo | It sends two for each |
+
+| Simulated runs that deny | Now | With the patch |
+|---|---|---|
+| The bridge lags, of 320 | 56 | 2 |
+| The blocked gateway lags | 54 of 64 | 2 of 160 |
+
+Those figures are from before the patch's part for [narrow ways](k03-one-slow-way-left.md), and that form passed the tests of the core. Later forms broke some, and time ran out. So the patch is unfinished, and has not lost on its merits. Its cost in storms was not measured.
 
 **Test.** `TestABridgeThatLagsGetsNobodyDenied` is expected to fail.

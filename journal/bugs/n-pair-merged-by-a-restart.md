@@ -56,4 +56,7 @@ Holding before the roster has grown left 8 and 1, but gave a fleet that is never
 
 300 more merges and heals, from seed 103000000, had two denials, each within 0.25 s of its tie's start.
 
+**One lost datagram.** `both-fleets-list-one-gateway` denies in 22 replays of 1,000. In the six that we read, the tie's first knock or the seed's word to the origin never came.
+With [a patch](n-pair-merged-greets-twice.patch) that sends both twice in a small fleet, none of the 1,000 denies. It was not landed for lack of time, and has not been through the other tests on its own.
+
 **Test.** `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` passes. `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.
