@@ -479,3 +479,5 @@ Some came from the fixes above, and were in no release.
 | [A gateway that restarted just after its retirement was dark for a moment](n-restart-just-after-a-retirement.md) | fixed |
 | [After a broken stream, a retired gateway's goodbye was called silent](n-retired-goodbye-passes-for-silence.md) | fixed |
 | [A retirement that was given up while it waited was still made](n-retirement-abandoned-during-its-wait.md) | fixed |
+| [A relayed datagram with no messages crashed a way across a tie](n-empty-relay-crashes-a-way.md) | fixed |
+| [After a heal, `silent_ms` counted the whole cut](n-silence-counted-through-a-cut.md) | fixed |
