@@ -52,14 +52,27 @@ Models that tested the builds from a172c572 to 849c6f53 left these. None has a s
 
 | Lead | Seen |
 |---|---|
-| A client's watch says `silent` of a gateway that stopped cleanly and was retired while its stream was broken | Twice |
-| A gateway that restarts 1 s after its retirement is dark for a moment, with `after` at the retirement | Once |
-| A dark gateway's `time` keeps moving for 30 s after a heal | Once |
-| If nearly all behind a cut restart, their outages are given as exact, and as long as the cut | Once |
 | One or two denials follow the acknowledgements when a whole tied district restarts, on full cores | Twice |
 | A watch of the whole fleet is `stale` 100 s after a partial heal | Three times |
 | With seven tied sites, 19% of requests are refused. The cap of eight ways is a suspect | Once |
-| The forwarder does not read a changed password file again | Once |
-| An abandoned retirement may still be made during the 5 s waits that follow the check of its caller | By reading |
-| The page's "More" breaks beyond 4,096 retirements, and `outage --history` does not resume | By reading |
-| A failed reload of the inventory raises no warning | By reading |
+
+## Found last
+Models found these on a1ac54e8 and just after. There was no time to try a fix, or to write a test.
+
+| Bug | The finder's part | Seen | Cause, by reading |
+|---|---|---|---|
+| The listed twin's crash has the survivor denied, and its clean stop is stored as an outage | The record of requests; clients | 8 of 8; 3 of 3 | Neighbors hold one address for an id, and the watch does not ask the other. The survivor had yielded, so it was not ready |
+| `revoke ID` at a restarting agent with only credentials ends the fleet key | The operator's tools | 2 of 2 | `filers` is empty after a start. Revoking both of its two did the same, once |
+| A merged list omits what a third center has unretired | The clients' fixes | 1 of 2 | One agent's account is kept whole. It should take the latest `UnretiredAt` of all |
+| With 4 of 20 stopped, a center marks its answers | Clients | 5 of 5 | It counts 11 of the 16 |
+| `partition` at 1,000 with an RSA chain breaks P9 once, and a gateway keeps temporary pointers | Certificates, simulated | 1 of 1, on seed 1, though an earlier build passed | Not traced |
+
+These are leads only:
+
+- Of 6,249 fresh searches on a1ac54e8, 7 denied. Their seeds are 774100 followed by 05023, 43058, 54048, 38025, 48001, 49063 and 38045.
+- After two changes of the authority that revoked 10 of 24, the rest stayed marked `partitioned`.
+- A gateway that stopped cleanly twice while a client's stream was broken was called `silent`, once.
+- Under 8% loss, one cut of 9 s was missing from a history, with no gap.
+- `audit` took a comment below a CSV header for a bad row, once.
+- `TestAWatchFollowsAFeederBehindOnePair` syncs in 1 to 32 s over 12 seeds, against its limit of 30. `TestThePublisherRecoversFromAnyState` also passes by its seed.
+- One saved case of [a stale watch](r068-watch-stays-stale.md) fails 31 of 40 replays.
