@@ -51,6 +51,27 @@ func alarmsOfAPlainModel(events []directory.Event, delay time.Duration) map[alar
 	return alarms
 }
 
+func alarmsOfAWatch(t *testing.T, events []directory.Event, delay time.Duration) map[alarm]int {
+	t.Helper()
+	got, taken := map[alarm]int{}, 0
+	counted := func(yield func(directory.Event, error) bool) {
+		for _, event := range events {
+			if taken++; !yield(event, nil) {
+				return
+			}
+		}
+	}
+	for event, err := range directory.DownAfter(delay, counted) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if event.Kind == directory.EventDown {
+			got[alarm{event.Gateway.ID, event.Time.Unix(), taken}]++
+		}
+	}
+	return got
+}
+
 // The watches run side by side, and those of one seed share what they hold.
 func TestWatchesOfRandomEventsRaiseTheAlarmsOfAPlainModel(t *testing.T) {
 	for seed := range uint64(5) {
@@ -58,22 +79,7 @@ func TestWatchesOfRandomEventsRaiseTheAlarmsOfAPlainModel(t *testing.T) {
 		for _, delay := range []time.Duration{time.Second, 5 * time.Second, 15 * time.Second, time.Minute} {
 			t.Run(fmt.Sprint(seed, delay), func(t *testing.T) {
 				t.Parallel()
-				got, taken := map[alarm]int{}, 0
-				counted := func(yield func(directory.Event, error) bool) {
-					for _, event := range events {
-						if taken++; !yield(event, nil) {
-							return
-						}
-					}
-				}
-				for event, err := range directory.DownAfter(delay, counted) {
-					if err != nil {
-						t.Fatal(err)
-					}
-					if event.Kind == directory.EventDown {
-						got[alarm{event.Gateway.ID, event.Time.Unix(), taken}]++
-					}
-				}
+				got := alarmsOfAWatch(t, events, delay)
 				if want := alarmsOfAPlainModel(events, delay); len(want) == 0 || !maps.Equal(got, want) {
 					t.Errorf("the %d alarms are not the model's %d", len(got), len(want))
 				}
