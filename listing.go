@@ -31,7 +31,7 @@ type listing struct {
 	told map[ID]told
 
 	inbox *node.Inbox
-	// A word has no profile on a narrow link, or if a gateway of release 0.5.0 gave it or passed it on. Those members are looked up, the lowest first.
+	// A word has no profile on a narrow link. Those members are looked up, the lowest first.
 	undescribed []ID
 	describing  map[uint64]ID
 	// window is how many are looked up at once.

@@ -48,7 +48,7 @@ func TestAStreamNamesTheSurvivorsAndThenTheDead(t *testing.T) {
 }
 
 func TestAFeederWithProfilesIsWholeOrARetry(t *testing.T) {
-	// On a narrow link, profiles are looked up, as they are beside release 0.5.0.
+	// On a narrow link, profiles are looked up.
 	for _, kbit := range []int{0, 256} {
 		t.Run(fmt.Sprint(kbit), func(t *testing.T) {
 			g, dead := trippedFeeder(t, node.Config{LinkKbit: kbit})

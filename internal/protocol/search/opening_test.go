@@ -24,14 +24,14 @@ func (f *fleet) timeFeeder() time.Duration {
 }
 
 func TestOpenersThatCallTheirFeederSaveAHop(t *testing.T) {
-	older := newFleet(t)
-	older.lost = func(_, _ skipplus.ID, m wire.Message) bool {
+	idle := newFleet(t)
+	idle.lost = func(_, _ skipplus.ID, m wire.Message) bool {
 		if q, query := m.(*wire.Query); query {
-			q.Calls = skipplus.Range{} // as release 0.5.0 reads it
+			q.Calls = skipplus.Range{}
 		}
 		return false
 	}
-	if with, without := newFleet(t).timeFeeder(), older.timeFeeder(); with > without-hop {
+	if with, without := newFleet(t).timeFeeder(), idle.timeFeeder(); with > without-hop {
 		t.Errorf("it took %v, against %v if they call nobody", with, without)
 	}
 }

@@ -97,7 +97,7 @@ type Answer struct {
 	// Silent lists, in id order, the gateways asked about that are known to have
 	// stopped answering lately. It may lack some. It is empty with Found.
 	Silent []wire.Pointer
-	// SilentFor, with NotFound, is how long that id has been silent at the least. It is zero for an unknown id, or if its denier runs release 0.5.0.
+	// SilentFor, with NotFound, is how long that id has been silent at the least. It is zero for an unknown id.
 	SilentFor time.Duration
 	// Conflict has two entries for each gateway of the answer whose id another uses too: itself, then the other.
 	Conflict []wire.Pointer
