@@ -452,6 +452,7 @@ Some came from the fixes above, and were in no release.
 | [A district that got one link back was denied if another was already tied](n-second-district-back-by-one-link.md) | fixed |
 | [A site of several machines kept an IP version that its router had stopped passing](n-site-keeps-a-dead-ip-version.md) | fixed |
 | [A block between a few gateways held every other feeder for 15 s](n-small-block-holds-other-feeders.md) | fixed |
+| [The checker blamed an origin for the time in which it had no processor](n-stalled-origin-passes-for-late.md) | fixed |
 | [A small site that got one link back was denied now and then, minutes later](n-small-site-back-by-one-link.md) | fixed |
 | [A small site that restarted behind a pair was denied](n-small-site-returns-behind-a-pair.md) | fixed |
 | [An unseen death's span can begin just after it](n-span-begins-after-a-late-up.md) | fixed |

@@ -35,9 +35,9 @@ func (j *requestJudge) wrongf(promise string, r *record.Request, a *record.Attem
 	j.requestBrokef(r.Request, promise, kind, a.Answered, "sent at %v, %s", a.Sent, fmt.Sprintf(format, args...))
 }
 
-// judgeDeadlineOf is P1's "every request ends by its deadline".
+// judgeDeadlineOf is P1's "every request ends by its deadline, less any time for which the agent was kept from running".
 func (j *requestJudge) judgeDeadlineOf(r *record.Request, a *record.Attempt, f *finding, slack time.Duration) {
-	deadline := a.Sent + a.Timeout + slack + timeoutRounding
+	deadline := a.Sent + a.Timeout + max(slack, a.Stalled) + timeoutRounding
 	if a.Outcome != record.NoAnswer && a.Answered <= deadline {
 		return
 	}

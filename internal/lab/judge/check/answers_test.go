@@ -58,6 +58,11 @@ func TestP1NeverAWrongGateway(t *testing.T) {
 	})
 }
 
+func stalled(reply record.Reply, wait time.Duration) record.Reply {
+	reply.Stalled = wait
+	return reply
+}
+
 func TestP1EveryRequestEnds(t *testing.T) {
 	runStories(t, []story{
 		{"late", "P1", func(h *history) { h.ask(lookupOf(sec, 0, 5), 3100*ms, h.found(5, 3)) }},
@@ -65,6 +70,8 @@ func TestP1EveryRequestEnds(t *testing.T) {
 			h.header.DeadlineSlack = 200 * ms
 			h.ask(lookupOf(sec, 0, 5), 3100*ms, h.found(5, 3))
 		}},
+		{"late by its wait for the processor", "", func(h *history) { h.ask(lookupOf(sec, 0, 5), 5*sec, stalled(h.found(5, 3), 2*sec)) }},
+		{"later than that wait explains", "P1", func(h *history) { h.ask(lookupOf(sec, 0, 5), 5*sec, stalled(h.found(5, 3), 1990*ms)) }},
 		{"a running origin is silent", "P1", func(h *history) { h.lookup(sec, 0, 5, noAnswer, h.found(5, 3)) }},
 		{"a dead origin is silent", "", func(h *history) { h.crash(); h.lookup(11*sec, 5, 0, noAnswer) }},
 		{"never recorded", "P1", func(h *history) { h.requests = append(h.requests, lookupOf(sec, 0, 5)) }},

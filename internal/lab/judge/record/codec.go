@@ -116,7 +116,9 @@ func (r Request) encode(e *encoder) {
 	for _, a := range r.Attempts {
 		e.time(a.Sent)
 		e.time(a.Answered)
-		e.ints(int(a.Timeout.Milliseconds()), WithMark(a.Outcome, a.Partitioned), a.Hops)
+		e.ints(int(a.Timeout.Milliseconds()))
+		e.outcome(a.Reply)
+		e.ints(a.Hops)
 		e.id(a.From, r.Range.From)
 		e.pointers(a.Gateways, a.From)
 		if e.flag(a.More); a.More {
@@ -224,7 +226,7 @@ func (d *decoder) request(at time.Duration, origin skipplus.ID, streamed bool) (
 	for i := range r.Attempts {
 		a := &r.Attempts[i]
 		a.Sent, a.Answered, a.Timeout = d.time(), d.time(), time.Duration(d.int())*time.Millisecond
-		a.Outcome, a.Partitioned = CutMark[Outcome](d.int())
+		d.outcome(&a.Reply)
 		a.Hops, a.From = d.int(), d.id(r.Range.From)
 		a.Gateways = d.pointers(a.From)
 		if a.More = d.flag(); a.More {

@@ -133,6 +133,8 @@ type Reply struct {
 	Next skipplus.ID
 	// Partitioned is the mark of an origin that is cut off.
 	Partitioned bool
+	// Stalled is how long past the timeout the origin was waiting for the processor. Only the simulator knows that.
+	Stalled time.Duration
 }
 
 // Attempt is one call to the origin's API.

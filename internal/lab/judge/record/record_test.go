@@ -32,7 +32,7 @@ func oneOfEach() []record.Event {
 			Request: scenario.Request{Row: 9, At: ms, Origin: 8, IsRange: true, Range: skipplus.Range{From: 2, To: 90}, Tag: "crew"},
 			Attempts: []record.Attempt{
 				{Sent: ms, Answered: 2 * ms, Timeout: 3 * ms, From: 2, Reply: record.Reply{Outcome: record.Complete, Gateways: peers, More: true, Next: 50, Partitioned: true}},
-				{Sent: 3 * ms, Answered: 4 * ms, Timeout: ms, From: 50, Reply: record.Reply{Outcome: record.Retry, Hops: 4}},
+				{Sent: 3 * ms, Answered: 4 * ms, Timeout: ms, From: 50, Reply: record.Reply{Outcome: record.Retry, Hops: 4, Stalled: 2 * ms}},
 			},
 		},
 	}

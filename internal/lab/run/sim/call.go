@@ -36,6 +36,8 @@ type Call struct {
 	Answer       search.Answer
 	// Aborted says that the origin was off, lost power, or missed the deadline.
 	Aborted bool
+	// Stalled is how long past its deadline the origin was waiting for the turn in which it answered.
+	Stalled time.Duration
 	// Finished is set along with the call of Done.
 	Finished bool
 
@@ -130,7 +132,7 @@ func (n *Node) expire(call *Call) {
 func (w *World) abortOverdueCalls() {
 	for _, n := range w.nodes {
 		for _, call := range n.openCalls() {
-			if w.now > call.Began+call.Timeout+answerGrace {
+			if w.now > call.Began+call.Timeout+answerGrace && !n.awaitsTurnFor(call) {
 				n.now = w.now
 				n.abort(call)
 			}

@@ -61,7 +61,7 @@ func (d driver) Answer(answer search.Answer) {
 		d.abort(call)
 	}
 	if !call.ended {
-		call.Answer = answer
+		call.Answer, call.Stalled = answer, d.stallOf(call)
 		d.end(call)
 	}
 }

@@ -101,10 +101,24 @@ func (w *World) Steal(group []*Node, share float64) (unsteal func()) {
 func (n *Node) waitsForCPU() bool { return n.process.machine != nil && n.process.machine.speed > 0 }
 
 // missedTurnFor reports whether the process has had a turn since a call's deadline, or has slept past that.
-// The record has no turns, so its checker must allow every answer the longest stall. Such an answer therefore counts as none.
+// The checker allows every answer on a machine P8's longest stall. Such an answer therefore counts as none.
 func (n *Node) missedTurnFor(call *Call) bool {
 	p, lateAt := &n.process, call.dueAt+time.Millisecond
 	return n.waitsForCPU() && (p.workedAt > lateAt || !p.preempted && p.waitingSince != never && p.waitingSince > lateAt)
+}
+
+// awaitsTurnFor reports whether only the lack of a turn has kept the process from ending a call.
+func (n *Node) awaitsTurnFor(call *Call) bool {
+	begun := call.dueAt != 0
+	return n.waitsForCPU() && n.process.waitingSince != never && (!begun || !n.missedTurnFor(call))
+}
+
+// stallOf returns by how much the wait for this turn has made a call late. A crowd of requests can make that longer than P8's longest stall.
+func (n *Node) stallOf(call *Call) time.Duration {
+	if !n.awaitsTurnFor(call) {
+		return 0
+	}
+	return max(n.now-call.Began-call.Timeout, 0)
 }
 
 // wantTurn queues the process, unless it is queued.

@@ -87,7 +87,7 @@ func (p *Player) reply(call *Call) record.Reply {
 		return record.Reply{Outcome: record.NoAnswer}
 	}
 	answer := &call.Answer
-	reply := record.Reply{Hops: answer.Hops, More: answer.More, Next: answer.Next, Partitioned: answer.Partitioned}
+	reply := record.Reply{Hops: answer.Hops, More: answer.More, Next: answer.Next, Partitioned: answer.Partitioned, Stalled: call.Stalled}
 	for _, member := range answer.Members {
 		reply.Gateways = append(reply.Gateways, p.recorded(member))
 	}
