@@ -1,6 +1,6 @@
 # A snapshot that is resumed twice reuses nonces, and replays count again
 
-Status: open. Both are narrowed. This release opens the datagrams that end the reuse, and the next one sends them: see [nonces](../nonces.md).
+Status: open. Replays are narrowed. No nonce is reused since revision 2: see [nonces](../nonces.md).
 
 ## Found by
 A model that read the manual's own list of what security leaves out.
@@ -44,4 +44,4 @@ A hypervisor's generation id could tell a copy that it is one, but only after th
 
 ## Test
 `TestANodeThatHasMissedTimeSealsWithNewNonces`, `TestCopiesThatAreRenewedShareNoNonceOrChallenge`, `TestARenewedGatewayKeepsItsPlace`, `TestADatagramCountsOnlyOnceFromOneSource`, `TestReplaysDoNotKeepADeadGatewayFromBeingDenied`.
-Expected to fail: `TestASnapshotThatIsResumedWithItsClocksSealsWithNewNonces` and `TestForgottenReplaysDoNotKeepADeadGatewayFromBeingDenied`.
+Expected to fail: `TestForgottenReplaysDoNotKeepADeadGatewayFromBeingDenied`.

@@ -11,8 +11,8 @@ const (
 	Version = 4
 	// Revision counts the releases that have added kinds or fields to this version.
 	// Every datagram states it, so a gateway knows what a peer understands as soon as it hears from it.
-	// Release 0.5.0 states 0, and 0.6.0 states 1.
-	Revision = 1
+	// Releases 0.6.0 and 0.6.1 state 1, and 0.7.0 states 2.
+	Revision = 2
 
 	versionBits = 3
 	versionMask = 1<<versionBits - 1

@@ -2,10 +2,8 @@
 //
 //	revision and version(1) network(1) check(2) sender(8) boot(6) counter(4) messages... tag(16)
 //
-// The messages are sealed with XChaCha20-Poly1305. Its nonce is sender, boot
-// and counter, and the cipher derives a subkey from the first two, so every run
-// of every gateway has a key of its own while receivers keep no state for it.
-// A later revision seals with AES-SIV instead, and this one can open that.
+// The messages are sealed with AES-SIV, which stays safe if a header repeats. Revision 1
+// sealed with XChaCha20-Poly1305, with sender, boot and counter as its nonce, and still opens.
 // The check needs no key, and tells why a datagram does not open. A routine
 // probe between neighbors has a brief header instead, which leaves out what they know.
 // Integers are big-endian. docs/wire-format.md lists the messages.

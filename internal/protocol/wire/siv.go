@@ -9,8 +9,7 @@ import (
 )
 
 // sivSince is the first revision that seals with AES-SIV (RFC 5297), whose nonce is derived from the header and the messages.
-// Two copies of a resumed snapshot then share none, unless they send the very same datagram. This release only opens such
-// datagrams, since 0.5.0 cannot. Raising Revision turns it on, so do that only in a release that need not run beside 0.5.0.
+// Two copies of a resumed snapshot then share none, unless they send the very same datagram.
 // See journal/nonces.md.
 const sivSince = 2
 

@@ -16,10 +16,10 @@ func sealerOf(revision byte) *Sealer {
 	return s
 }
 
-func TestCopiesOfASnapshotShareNoKeyStreamFromTheNextRevisionOn(t *testing.T) {
+func TestCopiesOfASnapshotShareNoKeyStream(t *testing.T) {
 	header, one, other := Header{Sender: 2, Boot: 3, Counter: 4}, bytes.Repeat([]byte{1}, 40), bytes.Repeat([]byte{1}, 40)
 	other[39] = 2
-	for revision, shared := range map[byte]bool{sivSince - 1: true, sivSince: false} {
+	for revision, shared := range map[byte]bool{sivSince - 1: true, Revision: false} {
 		streamOf := func(payload []byte) []byte {
 			stream := sealerOf(revision).Seal(nil, header, payload)[headerBytes:][:len(payload)]
 			subtle.XORBytes(stream, stream, payload)
@@ -31,7 +31,7 @@ func TestCopiesOfASnapshotShareNoKeyStreamFromTheNextRevisionOn(t *testing.T) {
 	}
 }
 
-func TestTheNextRevisionsDatagramsOpenOnlyAsSealed(t *testing.T) {
+func TestDatagramsOpenOnlyAsSealed(t *testing.T) {
 	header, payload, opener := Header{Sender: 2, Boot: 3, Counter: 4, Revision: sivSince}, []byte("payload"), NewSealer("fernmoor", []Key{{2}, {1}})
 	full, brief := sealerOf(sivSince).Seal(nil, header, payload), sealerOf(sivSince).SealBrief(nil, header, payload)
 	if got, want := hex.EncodeToString(full), "14e102b8000000000000000200000000000300000004c743b1da2ca14d8c167fa9e2fc61e8c8355a8c94dc255c"; got != want || len(full) != SealBytes+len(payload) {

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -19,6 +19,7 @@ type tap struct {
 
 	t    *testing.T
 	node *Node
+	key  wire.Key
 }
 
 func newTap(t *testing.T) tap {
@@ -26,12 +27,13 @@ func newTap(t *testing.T) tap {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n, err := Start(Config{ID: 1, Listen: "127.0.0.1:0", Keys: []wire.Key{freshEntropy()}, Seeds: []string{conn.LocalAddr().String()}})
+	key := wire.Key(freshEntropy())
+	n, err := Start(Config{ID: 1, Listen: "127.0.0.1:0", Keys: []wire.Key{key}, Seeds: []string{conn.LocalAddr().String()}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = errors.Join(n.Kill(), conn.Close()) })
-	return tap{conn, t, n}
+	return tap{conn, t, n, key}
 }
 
 // next returns a datagram of the node, and its boot number. Other tests' nodes may still knock on this port.
@@ -81,13 +83,21 @@ func TestANodeThatHasMissedTimeSealsWithNewNonces(t *testing.T) {
 	}
 }
 
+// Nothing shows such a resumption, so each copy goes on with the same boot number and counter.
 func TestASnapshotThatIsResumedWithItsClocksSealsWithNewNonces(t *testing.T) {
 	t.Parallel()
-	var err error
-	if !newTap(t).renews(func(*Node) {}) {
-		err = errors.New("nothing shows the resumption, so each copy goes on with the same boot number and counter")
+	p := newTap(t)
+	sealer := wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{p.key})
+	datagram, _ := p.next()
+	header, payload, err := sealer.Open(nil, datagram)
+	if err != nil {
+		t.Fatal(err)
 	}
-	knownbug.Always(t, "k26-nonces-of-a-resumed-snapshot", err)
+	ofCopy := sealer.Seal(nil, header, append(payload, 0))
+	const sealedAt = wire.SealBytes - tagBytes
+	if bytes.HasPrefix(ofCopy[sealedAt:], datagram[sealedAt:][:len(payload)]) {
+		t.Error("a copy that says more under the same header uses the same key stream")
+	}
 }
 
 func TestADatagramCountsOnlyOnceFromOneSource(t *testing.T) {
