@@ -1,8 +1,8 @@
 GATEWAYS ?= 1000
 SEED ?= 1
-# The oldest release that may share a fleet with this one is 0.5.0. For 0.6.0, give RELEASED=81d6e32f to rollout or old-manual.
-RELEASED := 006bf82
-BASE ?= 81d6e32f
+# The last release, which is the only one that may share a fleet with this build.
+RELEASED := b19cef47
+BASE ?= $(RELEASED)
 BASE_COMMIT := $(shell git rev-parse --short=12 $(BASE) 2>/dev/null)
 SCORES ?= out/scores
 PREVIOUS := out/releases/$(RELEASED)
@@ -51,12 +51,12 @@ out/releases/%/fernmoor:
 	git archive $* | tar -x -C $(@D)
 	cd $(@D) && go build -buildvcs=false -o fernmoor ./cmd/fernmoor
 
-rollout: build $(PREVIOUS)/fernmoor ## Upgrade 200 processes from 0.5.0 under load, roll a later build out and back, and return to 0.5.0
+rollout: build $(PREVIOUS)/fernmoor ## Upgrade 200 processes from the last release under load, roll a later build out and back, and return to the release
 	rm -rf out/rollout && mkdir -p out/rollout
 	scripts/build-next.sh out/rollout/next
 	bin/fernlab rollout --previous $(PREVIOUS)/fernmoor --next out/rollout/next --seed $(SEED) --out out/rollout
 
-old-manual: build $(PREVIOUS)/fernmoor ## Run the programs and commands in the manual of 0.5.0 against this build
+old-manual: build $(PREVIOUS)/fernmoor ## Run the programs and commands in the manual of the last release against this build
 	scripts/old-manual.sh $(PREVIOUS)
 
 failover: build ## A client with two agents follows 200 processes through a storm, a cut and restarts

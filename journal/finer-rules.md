@@ -77,8 +77,6 @@ A *spoke* reaches three neighbors at most, beside a tie that another has told of
 
 Word of another gateway says how long it was queued. Word from before the first direct try proves nothing.
 
-Beside release 0.5.0, which knows no vetoes, a bridge also tells of a *wall*. That holds up all denials within three hops or more, until 10 s after the last word of it.
-
 The origin may be such a bridge, and know nobody behind the wall. So it makes a *last call* of its own to the last address of each id that it is about to deny, up to eight in a range.
 It learns those while the trials run, so that adds a round trip only where the verdict is older than the request.
 
@@ -102,7 +100,7 @@ If the fleets fail to merge, as where datagrams pass one way only, answers that 
 ## The roster
 
 - A new id rises to the *editor*, the gateway with the lowest bits, which sends a *bulletin* of all new ids down a tree about once a second. Each hop is confirmed, or goes another way.
-  The newcomer's neighbors gossip its id if it has not come back down within a few seconds, or if one of theirs runs release 0.5.0. Its first join waits until the id has spread: about 5 s in all.
+  The newcomer's neighbors gossip its id if it has not come back down within a few seconds. Its first join waits until the id has spread: about 5 s in all.
 - Neighbors compare digests, and pull what they lack, unless one is only a few bulletins behind. A roster is *trusted* only once it has caught up with a trusted one, whatever its disk held. After a black start, those that have stopped growing are, and those from disks first. A trickle of newcomers does not count as growth.
 - A new fleet builds its roster once it is founded. Each gateway knows who runs beside it, and asks the farthest of those for what lies beyond, until it has reached both ends of the line.
 - When fleets merge, a roster that finds many ids missing gossips one of them as a *sign*. Every roster that lacks it loses its trust until the signs stop.
@@ -129,7 +127,7 @@ A client's retry calls the members whose addresses its last attempt learned. If 
 For a *stream*, the origin passes on each word as it comes, and a collector or neighbor sends the living ahead of its result. A gateway is `down` on the same terms on which a complete range would leave it out.
 A member's word carries its profile if asked, whoever passes it on.
 
-On a narrow link, and for gateways of release 0.5.0, each profile costs a lookup. 64 kbit/s carry about 50 of the longest profiles in 3 s.
+On a narrow link, each profile costs a lookup. 64 kbit/s carry about 50 of the longest profiles in 3 s.
 
 ## Watches
 

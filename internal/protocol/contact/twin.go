@@ -10,7 +10,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -118,13 +117,6 @@ func (tw *Twin) Rivaled(n *overlay.Neighbor) bool {
 		return slices.ContainsFunc(tw.candidates.active, func(k *candidate) bool { return other(k) && k.acknowledged })
 	}
 	return n.RivaledUntil > tw.self.Now && n.RivaledUntil <= tw.self.Now+safety.Patience || slices.ContainsFunc(tw.candidates.active, other)
-}
-
-// MayMeanRival reports whether a gateway's word of an id may be of another address than the one held here.
-// Word that a gateway runs where it has moved to must not put off the verdict on where it was.
-func (tw *Twin) MayMeanRival(from *session.Sender, id skipplus.ID) bool {
-	n, teller := tw.table.Neighbors.Find(id), tw.table.Neighbors.At(from.Pointer)
-	return n != nil && tw.Rivaled(n) && (teller == nil || !slices.Contains(tw.table.ViewOf(teller), n.Pointer))
 }
 
 // OnTwin takes in word of this id at another address.

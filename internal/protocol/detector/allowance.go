@@ -43,7 +43,7 @@ func inUnits(period base.Time) uint8 { return uint8(min(period/wire.SlackUnit, m
 func (o *Own) SteadyWays() bool { return o.Steady && !slices.ContainsFunc(o.table.Neighbors, unsteady) }
 
 // unsteady reports whether ARP may lengthen a neighbor's fades. One that does not hold this gateway yet has not said, and is no way to it.
-func unsteady(n *overlay.Neighbor) bool { return !n.Steady() && (n.Mutual() || n.Older()) }
+func unsteady(n *overlay.Neighbor) bool { return !n.Steady() && n.Mutual() }
 
 // Slowest tells a neighbor how long to wait for word through the slowest of the others, which may be the only one to reach this gateway.
 func (o *Own) Slowest(told *overlay.Neighbor) uint8 {

@@ -29,9 +29,6 @@ func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 	if a := (accusation{n.ID, accuser}); !slices.Contains(h.accusations, a) {
 		h.accusations = append(h.accusations[max(len(h.accusations)+1-maxAccusations, 0):], a)
 	}
-	if h.Ways().indirect(n) {
-		h.pacer.Post(pacer.Chores, accuser, &wire.Suspect{Indirect: []skipplus.ID{n.ID}}) // its next echo may be long in coming
-	}
 	if h.self.Now-n.EchoedAt() < peer.CallGap {
 		h.answerAccusers(n)
 		return
@@ -71,10 +68,7 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 // OnSought takes in a third gateway's word that it hears both this one and another.
 func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() && !m.Stray && (!h.oneWay(n) || m.Answering && h.inReach(from.Pointer)) {
-		known := n.FoundBehindBlock()
-		if n.HeardBy(h.self.Now, h.self.Lag, from.Address); !known && n.FoundBehindBlock() {
-			h.spreadWord(n)
-		}
+		n.HeardBy(h.self.Now, h.self.Lag, from.Address)
 	}
 	if m.Answering {
 		return
@@ -101,14 +95,6 @@ func (h *Helpers) inReach(helper wire.Pointer) bool {
 		return !n.Doubted()
 	}
 	return len(h.table.Hints.WithID(helper.ID)) > 0 && !h.table.IsShunned(helper)
-}
-
-// spreadWord tells a few of a suspect's other neighbors that it runs behind a block. Where one slow gateway is the only way to it,
-// some accusers get no word in time, and nothing else goes between far neighbors.
-func (h *Helpers) spreadWord(n *overlay.Neighbor) {
-	if h.health() < queued && !h.pacer.Lossy() && h.table.BesideOlder() {
-		h.tellWitnesses(n, &peer.Conditions{}, false, &wire.Suspect{Indirect: []skipplus.ID{n.ID}})
-	}
 }
 
 // OnAccused takes in a Sync from a neighbor that suspects this gateway, or has heard that another does.

@@ -13,10 +13,8 @@ import (
 func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	d.reprieveFor(n, m)
 	starved := n.Shortage().Starves() || n.HeardAt() == 0 // a new neighbor may have for long
-	lagged, took, slowest, steady := n.Lagging(), asWitness(n), n.Slowest(), !unsteady(n)
-	if n.Synced(d.self.Now, m); n.Slowest() > slowest*5/4 {
-		n.SlowestNewsAt = d.self.Now
-	}
+	lagged, took, steady := n.Lagging(), asWitness(n), !unsteady(n)
+	n.Synced(d.self.Now, m)
 	if m.Neighbor {
 		n.Slowed = m.Slowed
 	}

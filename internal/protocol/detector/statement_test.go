@@ -9,8 +9,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
-	"fernmoor.example/fernmoor/internal/protocol/session"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -54,19 +52,6 @@ func TestAHelperThatHoldsASuspectVouchesForItItself(t *testing.T) {
 	o.run(time.Second)
 	if told := o.receivers(with("Sought", "Answering")); !slices.Equal(told, []netip.AddrPort{accuser.Address}) {
 		t.Errorf("it vouched to %v", told)
-	}
-}
-
-func TestNeighborsAreToldWhoIsReachedOnlyThroughARelay(t *testing.T) {
-	o := newObserver(t)
-	blocked, relay := o.Table.Neighbors[3], o.Table.Neighbors[5]
-	before := o.Detector.Suspicions(o.Table.Neighbors[0]).Indirect
-	for range 10 {
-		o.Port.Unwrap(o.sender(relay.Pointer), &wire.Relay{From: blocked.Pointer}, func(session.Sender) {})
-		o.run(300 * ms)
-	}
-	if after := o.Detector.Suspicions(o.Table.Neighbors[0]).Indirect; len(before) > 0 || !slices.Equal(after, []skipplus.ID{blocked.ID}) {
-		t.Errorf("it names %d before, and %d after", before, after)
 	}
 }
 

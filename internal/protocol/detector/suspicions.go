@@ -12,15 +12,12 @@ import (
 
 // Suspicions returns what a Sync to a neighbor is sent with: the alarm, and whom this gateway cannot reach.
 func (d *Detector) Suspicions(told *overlay.Neighbor) wire.Suspect {
-	m, older := d.Alarms(), d.table.BesideOlder()
+	m := d.Alarms()
 	if told.Doubted() {
 		m.IDs = d.witnessedBy(told)
 		return m
 	}
 	for _, n := range d.table.Neighbors {
-		if older && d.Ways().indirect(n) && len(m.Indirect) < maxIndirect {
-			m.Indirect = append(m.Indirect, n.ID)
-		}
 		switch {
 		case !n.Doubted() || n.Helper().IsValid() || len(m.IDs)+len(m.Unsure) == maxSuspects:
 		case n.PresumedDead() && told.ViewCurrent() && !d.table.Hints.Holds(told.Slot, n.ID):
@@ -52,24 +49,15 @@ func (d *Detector) witnessedBy(witness *overlay.Neighbor) (ids []skipplus.ID) {
 
 // Put adds suspicions to the datagram, if there are any.
 func (d *Detector) Put(m wire.Suspect) {
-	if m.Reach > 0 || m.Wall > 0 || len(m.IDs)+len(m.Unsure)+len(m.Swamped)+len(m.Indirect) > 0 {
+	if m.Reach > 0 || len(m.IDs)+len(m.Unsure)+len(m.Swamped) > 0 {
 		d.port.Put(&m)
 	}
 }
 
 // OnSuspect takes another gateway's suspects as a reason to probe.
 func (d *Detector) OnSuspect(from *session.Sender, m *wire.Suspect) {
-	if m.Wall > 0 {
-		d.Helpers.Wall.hear(m.Wall)
-	}
 	for _, id := range m.Swamped {
 		d.table.Spare(id, 0)
-	}
-	for _, id := range m.Indirect {
-		if n := d.table.Neighbors.Find(id); n != nil && n.Probing() {
-			c := d.conditions()
-			c.Trial(&n.Watch).SaidToRun()
-		}
 	}
 	d.Alarm.weighRumors(m)
 	for _, id := range m.IDs {
@@ -133,11 +121,10 @@ func (d *Detector) Disprove(pointer wire.Pointer) {
 	}
 }
 
-// Alarms returns what a Sync to a stranger is sent with: the alarm and word of a wall, while there is either.
+// Alarms returns what a Sync to a stranger is sent with: the alarm, while there is one.
 func (d *Detector) Alarms() (m wire.Suspect) {
 	if d.self.Now < d.Alarm.spreadUntil {
 		m.Reach = d.Alarm.reach
 	}
-	m.Wall = d.Helpers.Wall.word()
 	return m
 }

@@ -25,7 +25,7 @@ const (
 	maxFalseAlarms                          = 5
 	maxSuspects, maxSwamped, maxAccusations = 24, 4, 32
 
-	maxIndirect, maxStrangers = 4, 24
+	maxStrangers = 24
 
 	// fewWitnesses are told of a suspect that others tell of too, and of its verdict.
 	fewWitnesses = 4

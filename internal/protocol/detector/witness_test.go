@@ -1,14 +1,10 @@
 package detector_test
 
 import (
-	"net/netip"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -58,23 +54,5 @@ func TestAllNeighborsAreToldOnceNoWitnessIsSlow(t *testing.T) {
 		if n.ToldSlowest != 0 {
 			t.Errorf("%v was last told %d", n.ID, n.ToldSlowest)
 		}
-	}
-}
-
-func TestAnAccuserThatHearsOfItsSuspectTellsAFewOfTheOthers(t *testing.T) {
-	o := newObserver(t)
-	suspect, helper := o.silence(o.Table.Neighbors[0])[0], o.Table.Neighbors[1]
-	o.run(1500 * ms)
-	o.sent = nil
-	for range 2 {
-		o.Detector.Helpers.OnSought(o.sender(helper.Pointer), &wire.Sought{By: suspect.Pointer, Answering: true})
-		o.run(100 * ms)
-	}
-	told := o.receivers(func(message string) bool { return strings.Contains(message, "Indirect") })
-	strangers := slices.DeleteFunc(told, func(to netip.AddrPort) bool {
-		return slices.ContainsFunc(o.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Address == to })
-	})
-	if len(strangers) != 4 {
-		t.Errorf("it told %v", strangers)
 	}
 }

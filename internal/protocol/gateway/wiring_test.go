@@ -138,9 +138,6 @@ func TestTenureFollowsTheTable(t *testing.T) {
 			w.own.table.Remove(n, overlay.Displaced)
 		}, tenure.Vetoed},
 		"a neighbor is erased": {func(w *wired, n *overlay.Neighbor) { w.own.table.Remove(n, overlay.Erased) }, tenure.Outside},
-		"word that it is behind a block": {func(w *wired, n *overlay.Neighbor) {
-			w.own.dispatchRepair(repairtest.From(n.ID), nil, &wire.Suspect{Indirect: []skipplus.ID{absentID}})
-		}, tenure.Vetoed},
 		"another's word that it hears it": {func(w *wired, n *overlay.Neighbor) {
 			w.own.dispatchRepair(repairtest.From(n.ID), nil, &wire.Sought{By: coretest.Peer(absentID), Answering: true})
 		}, tenure.Vetoed},

@@ -29,8 +29,6 @@ const (
 	maxDoubts = 64
 	// fanOut is how many neighbors are told, besides the two adjacent ones, who see to it that nobody is missed.
 	fanOut = 6
-	// sinceRevision is the first wire revision that knows the word.
-	sinceRevision = 1
 )
 
 // Parts are the layers that a merge works with.
@@ -178,7 +176,8 @@ func (m *Merge) renew(d *doubt, lasts base.Time, from netip.AddrPort) {
 	for _, i := range m.Self.Random.Perm(len(neighbors)) {
 		n := neighbors[i]
 		adjacent := n == m.Table.Adjacent(base.Left) || n == m.Table.Adjacent(base.Right)
-		if n.Address == from || n.Revision < sinceRevision && n.Boot != 0 || !d.listed(n.ID) || !adjacent && (told >= fanOut || n.Doubted()) {
+		needless := told >= fanOut || n.Doubted()
+		if n.Address == from || !d.listed(n.ID) || (needless && !adjacent) {
 			continue
 		}
 		if m.tell(n, d); !adjacent {

@@ -4,8 +4,6 @@ import "fernmoor.example/fernmoor/internal/protocol/base"
 
 // LinkNotes are the word of poor links that has passed between this gateway and a neighbor. Package detector keeps them.
 type LinkNotes struct {
-	// SlowestNewsAt is when its word of its slowest neighbor was last news.
-	SlowestNewsAt base.Time
 	// Remeasured is the last slow round trip that was measured again.
 	Remeasured base.Time
 	// ToldSlowest is the Slowest of the last Sync that it was sent.

@@ -48,7 +48,8 @@ type schedule struct{ now, joiners, fallback, routine base.Time }
 
 // gathers reports whether so many views list each gateway that changes may wait.
 func (t *Table) gathers() bool {
-	return t.self.Listed > manyListed && (len(t.Neighbors) > fewNeighbors || !t.self.Joined) && !t.BesideOlder()
+	sparse := len(t.Neighbors) <= fewNeighbors && t.self.Joined
+	return t.self.Listed > manyListed && !sparse
 }
 
 // schedule notes a change. The first after a calm does not wait, so neither does a lone joiner.

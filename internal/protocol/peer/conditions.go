@@ -23,7 +23,4 @@ type Conditions struct {
 	Jams   int
 	// Detour is the round trip of the slowest gateway that may be the only way to a suspect, or zero while there are many ways.
 	Detour base.Time
-	// StaySilent: the fleet is large, and all its suspects have been silent for longer than a fade. One last answered again at ReturnedAt.
-	StaySilent bool
-	ReturnedAt base.Time
 }

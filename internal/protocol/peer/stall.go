@@ -20,7 +20,7 @@ const (
 // Shortage is what a gateway says of its processor: how long its work waits, and how long it may go without a turn.
 type Shortage struct{ Lag, Stall base.Time }
 
-// ShortageOf reads that from a Sync's fields. Release 0.5.0 states only its lag.
+// ShortageOf reads that from a Sync's fields.
 func ShortageOf(lag, stall uint8) Shortage {
 	if stall == 0 && lag > 0 {
 		return Shortage{period(lag), safety.NextStall(period(lag), 0)}

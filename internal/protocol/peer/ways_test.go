@@ -64,20 +64,6 @@ func TestAGatewayThatOnlyOneStillAnswersWaitsASecondFade(t *testing.T) {
 	}
 }
 
-func TestWordAtSecondHandBeginsTheTrialAnewWhilePatienceLasts(t *testing.T) {
-	for lastWord, from := range map[base.Time]base.Time{4 * time.Second: 9 * time.Second, time.Minute: safety.Patience} {
-		trial := field(always, never)
-		trial.each = func(w *Watch, c *Conditions) {
-			if at := c.Now - began; at > 0 && at <= lastWord && at%time.Second == 0 {
-				c.Trial(w).SaidToRun()
-			}
-		}
-		if got, at := trial.run(); got < Dead || at < from || at > from+6*time.Second {
-			t.Errorf("with word until %v: state %d after %v", lastWord, got, at)
-		}
-	}
-}
-
 func TestAPeerThatIsHeardAndLosesTriesIsKeptAsLongAsAFloodedOne(t *testing.T) {
 	trial := field(always, never)
 	trial.each = func(w *Watch, c *Conditions) {

@@ -66,15 +66,6 @@ func TestABulletinGoesRoundASilentDelegate(t *testing.T) {
 	}
 }
 
-func TestANeighborOfTheReleaseBeforeGetsABulletinsIDsAsGossip(t *testing.T) {
-	m := settledFleet(t, 2, saved(0, 70)).members[0]
-	m.Neighbor(2).Revision = 0
-	m.OnBulletin(repairtest.From(9), bulletinOf(99))
-	if len(repairtest.Only[*wire.Enlist](m.sentWithin(time.Second))) == 0 {
-		t.Error("it sent none")
-	}
-}
-
 func TestRostersThatAreAMomentApartDoNotPull(t *testing.T) {
 	f := settledFleet(t, 2, saved(0, 70))
 	ahead, behind := f.members[0], f.members[1]

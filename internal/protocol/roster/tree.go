@@ -20,8 +20,6 @@ const (
 	// slowCopies is about how many neighbors send a gateway on a slow link a copy, since a tree among such gateways takes too long.
 	slowCopies = 4
 	maxErrands = 128
-	// bulletinsSince is the first revision of the wire format that has them.
-	bulletinsSince = 1
 )
 
 // errand is a bulletin that has yet to be confirmed.
@@ -65,19 +63,11 @@ func (r *Roster) publish(ids []skipplus.ID, to skipplus.Range) {
 	if len(renewed) == 0 {
 		return
 	}
-	if r.mixed() {
-		r.announce(renewed, false)
-	}
 	for _, n := range r.table.Neighbors {
 		if r.slow(n) && r.self.Random.IntN(len(r.table.Neighbors)) < slowCopies {
 			r.pacer.Post(pacer.Notices, n.Address, &wire.Bulletin{IDs: ids})
 		}
 	}
-}
-
-// mixed reports whether a neighbor runs a release that knows no bulletins, and so needs all news as gossip.
-func (r *Roster) mixed() bool {
-	return slices.ContainsFunc(r.table.Neighbors, func(n *overlay.Neighbor) bool { return n.Confirmed() && n.Revision < bulletinsSince })
 }
 
 func (r *Roster) slow(n *overlay.Neighbor) bool {
@@ -86,7 +76,7 @@ func (r *Roster) slow(n *overlay.Neighbor) bool {
 
 // heeds reports whether a neighbor can be expected to pass a bulletin on.
 func (r *Roster) heeds(n *overlay.Neighbor) bool {
-	return n.Confirmed() && n.Revision >= bulletinsSince && !n.Missing(r.self.Now) && !r.since(n.UnheededAt, base.ShunFor)
+	return n.Confirmed() && !n.Missing(r.self.Now) && !r.since(n.UnheededAt, base.ShunFor)
 }
 
 // quick reports whether it would do so at once.

@@ -67,3 +67,6 @@ func Reprieve(roundTrip time.Duration) time.Duration {
 func Stranger(detour time.Duration) time.Duration {
 	return max(Detour(detour), LongestRoundTrip+Fade/2)
 }
+
+// SecondOpinion is how long an origin asks by other ways before it takes the denial of a gateway that is cut off, and marks its answer.
+const SecondOpinion = 2 * time.Second

@@ -57,7 +57,7 @@ func (a *asker) hearDenied(ids ...skipplus.ID) {
 
 // hearRosterOf has the neighbor at a place in the table name the ids of a range.
 func (a *asker) hearRosterOf(place int, ids skipplus.Range, expected ...skipplus.ID) {
-	a.hear(a.Table.Neighbors[place].ID, wire.Report{Finding: wire.Expected, Range: ids, Roster: expected, Heeds: true})
+	a.hear(a.Table.Neighbors[place].ID, wire.Report{Finding: wire.Expected, Range: ids, Roster: expected})
 }
 
 func (a *asker) mustWait() {

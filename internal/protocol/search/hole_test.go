@@ -66,7 +66,7 @@ func TestOneRosterClosesNoHoleHoweverFewTheNeighbors(t *testing.T) {
 		origin, empty := f.gateways[20], skipplus.Range{From: 331, To: 339}
 		origin.Table.Neighbors = origin.Table.Neighbors[:neighbors]
 		if neighbors <= 2 {
-			origin.hear(10, f.listAlone(empty), wire.Report{Finding: wire.Expected, Range: empty, Heeds: true})
+			origin.hear(10, f.listAlone(empty), wire.Report{Finding: wire.Expected, Range: empty})
 			if len(origin.answers) != 1 {
 				t.Fatalf("with %d neighbors, its own trusted roster is not the second", neighbors)
 			}
@@ -76,12 +76,12 @@ func TestOneRosterClosesNoHoleHoweverFewTheNeighbors(t *testing.T) {
 		}
 		ticket := f.listAlone(empty)
 		for range 2 {
-			origin.hear(10, ticket, wire.Report{Finding: wire.Expected, Range: empty, Heeds: true})
+			origin.hear(10, ticket, wire.Report{Finding: wire.Expected, Range: empty})
 		}
 		if len(origin.answers) > 0 {
 			t.Fatalf("with %d neighbors, it got %+v", neighbors, origin.answers)
 		}
-		if origin.hear(30, ticket, wire.Report{Finding: wire.Expected, Range: empty, Heeds: true}); len(origin.answers) != 1 {
+		if origin.hear(30, ticket, wire.Report{Finding: wire.Expected, Range: empty}); len(origin.answers) != 1 {
 			t.Errorf("with %d neighbors, two rosters are not enough", neighbors)
 		}
 	}

@@ -158,7 +158,7 @@ func (p *Port) confines(address netip.AddrPort) bool {
 // A relay that hears it has judged that for itself, and may know the link to be routed.
 func (p *Port) Confined(from *Sender) bool {
 	if !from.Via.IsValid() && p.onSharedLink(from.Address) && p.Translated() {
-		return from.Revision > 0 // A caller that a port forward puts on the link must state its own address, which 0.5.0 does not.
+		return true // a caller that a port forward puts on the link must state its own address
 	}
 	return (!from.Via.IsValid() || base.Local(from.Address)) && p.confines(from.Address)
 }

@@ -121,20 +121,6 @@ func TestThoseWhoPleadAreToldBeforeACrowdOfAccusers(t *testing.T) {
 	}
 }
 
-func TestABridgeBesideTheLastReleaseTellsOfAWallUnasked(t *testing.T) {
-	r := newRig()
-	r.testifies(safety.LongestFade, func() {
-		for i := range 3 {
-			r.OnAccused(right[i], coretest.Peer(left[i]))
-			r.HeardFrom(repairtest.From(right[i]))
-		}
-		r.Neighbor(left[0]).Revision = 0
-	})
-	if !r.Stack.Detector.Helpers.Wall.Stands() || !r.Bridging() {
-		t.Errorf("bridging %v", r.Bridging())
-	}
-}
-
 func TestNoVerdictIsAdoptedAgainstFreshWord(t *testing.T) {
 	r := newRig()
 	r.OnAccused(right[0], coretest.Peer(left[0]))

@@ -35,7 +35,7 @@ func (v *Vetoes) owes(c *complaint) bool {
 	case c.answeredAt == base.Never:
 		return false
 	}
-	return v.weak() && (sound(n) || c.repeated() || v.SeesBlock()) || c.repeated() && v.Table.BesideOlder()
+	return v.weak() && (sound(n) || c.repeated() || v.SeesBlock())
 }
 
 // urgency puts those who plead before the rest, since they lodge the vetoes.
@@ -151,9 +151,6 @@ func (v *Vetoes) testimonyFor(to netip.AddrPort) wire.Message {
 		if l := &v.leases[i]; l.missedAt != base.LongAgo && v.Table.Neighbors.Find(l.id) == nil && v.excuses(max(l.missedAt, l.sentAt)) {
 			m.Heard = append(m.Heard, wire.Named{ID: l.id, Ago: wire.SpanOf(safety.LongestVeto)})
 		}
-	}
-	if older, is := v.wordFor(to, &wire.Veto{Named: m.Heard}).(*wire.Suspect); is {
-		return older
 	}
 	return m
 }

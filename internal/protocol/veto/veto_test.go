@@ -99,16 +99,6 @@ func TestAVetoEndsWhereItsGatewayIsHeard(t *testing.T) {
 	}
 }
 
-func TestTheLastReleaseIsToldInItsOwnWords(t *testing.T) {
-	r := newRig()
-	r.Neighbor(right[0]).Revision = 0
-	r.OnVouched(stranger)
-	words := repairtest.Only[*wire.Suspect](r.Take())
-	if len(words) != 1 || words[0].To != right[0] || !slices.Equal(words[0].Message.Indirect, []skipplus.ID{stranger}) {
-		t.Errorf("it was sent %+v", words)
-	}
-}
-
 func TestAMaydayIsLodgedAtOnce(t *testing.T) {
 	r, caller := newRig(), right[0]
 	r.OnVeto(repairtest.From(caller), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: caller}}}, nil)

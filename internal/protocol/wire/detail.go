@@ -7,7 +7,7 @@ import (
 
 // Detail is what a member of a range adds to its word when it is asked to. It stays with that word, whoever passes it on.
 type Detail struct {
-	// Given is false if the member was not asked, or is of release 0.5.0.
+	// Given is false if the member was not asked.
 	Given   bool
 	Profile []byte
 }

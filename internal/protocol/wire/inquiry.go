@@ -49,13 +49,13 @@ type Traits struct {
 	// Keys are the fingerprints of those it accepts, the sealing key first.
 	Keys     []uint32
 	Troubles []Trouble
-	// Signers are the tags of the authorities whose revocations it takes. There are none without a certificate, or in release 0.6.0.
+	// Signers are the tags of the authorities whose revocations it takes. There are none without a certificate.
 	Signers []uint32
 }
 
 // Heritage helps another gateway to tell whether its data folder is of this fleet.
 type Heritage struct {
-	// Tags name the keys and authorities that this one has had in it. There are none without a data folder, or in release 0.6.0.
+	// Tags name the keys and authorities that this one has had in it. There are none without a data folder.
 	Tags []uint32
 	// Unsure says that it may be seeing only a small part of the fleet.
 	Unsure bool
@@ -120,7 +120,7 @@ type Findings struct {
 	Groups []Group
 	// Unanswered were listed, and Silent were not.
 	Unanswered, Silent []skipplus.ID
-	// Unstable have answered that they are repairing. A collector of release 0.6.0 names none.
+	// Unstable have answered that they are repairing.
 	Unstable []skipplus.ID
 }
 

@@ -20,11 +20,11 @@ const (
 	Handout
 	// Refusal does so with the revocation of the asker's certificate, or with nothing if that is not trusted.
 	Refusal
-	// Referral does so with the address of another to ask, or asks for the certificate. Release 0.6.0 drops it.
+	// Referral does so with the address of another to ask, or asks for the certificate.
 	Referral
 	// Hail has the Fleet of a knock that went unanswered, perhaps since its receiver could not read it.
 	Hail
-	// LastStep says that some gateway no longer trusts the authority that has been replaced. Release 0.6.0 drops these two as well.
+	// LastStep says that some gateway no longer trusts the authority that has been replaced.
 	LastStep
 	keyingSteps
 )

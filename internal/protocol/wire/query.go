@@ -112,12 +112,11 @@ type Query struct {
 	// Trace asks for the Path.
 	Trace bool
 	Path  []skipplus.ID
-	// Detailed asks for each member's Detail, and Early for the living of a List ahead of its Result. A hop of release 0.5.0 drops both.
+	// Detailed asks for each member's Detail, and Early for the living of a List ahead of its Result.
 	Detailed, Early bool
-	// Calls, unless zero, asks the subject of an Open to call the members of that stretch for the origin. A hop of release 0.5.0 drops it.
+	// Calls, unless zero, asks the subject of an Open to call the members of that stretch for the origin.
 	Calls skipplus.Range
-	// Leg is dropped by a hop of release 0.6.0, which does the whole search for such a List.
-	Leg Leg
+	Leg   Leg
 }
 
 func (m *Query) fields(c *codec) {
@@ -149,7 +148,7 @@ func (m *Query) fields(c *codec) {
 	integer(c, &m.Passed, 4)
 	c.ids(&m.Path)
 	if !m.handsOver() {
-		optional(c, ageLast, &m.Age, 1, 0) // a hop of release 0.5.0 drops it, and so asks for newer word
+		optional(c, ageLast, &m.Age, 1, 0)
 	}
 	c.id(&m.Calls.From)
 	c.id(&m.Calls.To)

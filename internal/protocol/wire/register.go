@@ -44,7 +44,7 @@ type Digest struct {
 	Weight uint64
 	// Bulk: it has just learned more than news could carry.
 	Bulk bool
-	// Urgent: its register is. Release 0.6.0 never says so.
+	// Urgent: its register is.
 	Urgent bool
 	News   []AgedEntry
 }

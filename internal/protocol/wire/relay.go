@@ -18,13 +18,13 @@ type Relay struct {
 	From    Pointer
 	Boot    uint64
 	Counter uint32
-	// Revision is zero after a relay of revision 0, whatever the origin's. It has room for up to 15.
+	// Revision has room for up to 15.
 	Revision uint8
 	// Repair: the messages must not wait behind lookups.
 	Repair bool
 	// Blocked: the direct way to the receiver has failed a test, and it has been heard since.
 	Blocked bool
-	// Busy: the messages have waited for the relay's budget. 0.5.0 never says so.
+	// Busy: the messages have waited for the relay's budget.
 	Busy     bool
 	Messages []byte
 	Queued
@@ -32,7 +32,7 @@ type Relay struct {
 
 // Queued is part of word of a gateway that another passes on.
 type Queued struct {
-	// Waited is how long that one's queue has kept it. Releases up to 0.6.0 do not say.
+	// Waited is how long that one's queue has kept it.
 	Waited Span
 }
 
@@ -108,7 +108,7 @@ func (m *Dial) fields(c *codec) { c.flags(&m.Back) }
 type Verdict struct {
 	ID   skipplus.ID
 	Boot uint64
-	// Waited is how long the witnesses had to bring word of it. Release 0.5.0 does not say.
+	// Waited is how long the witnesses had to bring word of it.
 	Waited Span
 }
 

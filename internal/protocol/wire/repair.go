@@ -97,7 +97,7 @@ const (
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial, &m.Fragile)
 	asks, echoes, slow, lags := m.Nonce != 0, m.Echo != 0, m.Slack|m.Lag|m.Loss|m.Cost != 0, m.Slowest > 0 && m.Neighbor
-	// Three bits mean one thing to a stranger, and another to a neighbor. Release 0.5.0 clears and ignores those on being steady.
+	// Three bits mean one thing to a stranger, and another to a neighbor.
 	first, second, third := &m.Steady, &m.Knock, &m.Relayed
 	if m.Neighbor {
 		first, second, third = &m.Suspected, &m.Steady, &m.SteadyWays
@@ -159,11 +159,6 @@ type Suspect struct {
 	IDs, Unsure []skipplus.ID
 	// Swamped do answer, but on links far slower than the sender's, which are busy.
 	Swamped []skipplus.ID
-	// Indirect and Wall are sent only beside release 0.5.0, which knows no Veto.
-	// Indirect run, but have reached the sender only through another gateway.
-	Indirect []skipplus.ID
-	// Wall, unless zero, is how many hops the receiver lies from a gateway that is overloaded with relaying across a block.
-	Wall uint8
 }
 
 func (m *Suspect) fields(c *codec) {
@@ -171,8 +166,7 @@ func (m *Suspect) fields(c *codec) {
 	c.ids(&m.IDs)
 	c.ids(&m.Unsure)
 	c.ids(&m.Swamped)
-	c.ids(&m.Indirect)
-	integer(c, &m.Wall, 1)
+	// Revision 1 reads a list of ids and a byte here, so a new field must come after two zeros.
 }
 
 // Handoff moves pointers toward their place on the line. With a Nonce, the

@@ -5,29 +5,9 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
-	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/tenure"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
-
-func TestTenureDoesNotGrowByVerdictsWhileTheLastReleaseTellsOfAWall(t *testing.T) {
-	r := tenured(t, near, edge)
-	hearOfWall := func() { r.Detector.OnSuspect(repairtest.From(near), &wire.Suspect{Wall: 1}) }
-	hearOfWall()
-	r.Neighbor(edge).Apply(peer.Lingered)
-	r.Lose(edge, overlay.Silent)
-	for range 3 * long / safety.WallEvery {
-		hearOfWall()
-		r.Pass(safety.WallEvery)
-	}
-	r.MustJudge("behind a wall", edge, tenure.Vetoed)
-	r.MustJudge("behind a wall", beyond, tenure.Outside)
-	r.MustJudge("before it", inside, tenure.Absent)
-	r.Pass(safety.WallLasts)
-	r.MustJudge("once the word has lapsed", edge, tenure.Absent)
-	r.MustJudge("once the word has lapsed", beyond, tenure.Absent)
-}
 
 func TestAViewThatIsDroppedVetoesEvenOneThatHasJustHadItsVerdict(t *testing.T) {
 	r := tenured(t, lower, near, inside)
