@@ -103,7 +103,7 @@ func (v *Vetoes) refresh(n *overlay.Neighbor) {
 // testify sends the testimony that is due, as far as the gate has room. It waits behind nothing, since the accusations may fill the link.
 func (v *Vetoes) testify() {
 	for ; len(v.untold) > 0 && v.Pacer.MaySend(v.Self.Now, pacer.Echoes); v.untold = v.untold[1:] {
-		v.sendDirectly(v.untold[0], v.testimonyFor(v.untold[0]))
+		v.sendDirectly(v.untold[0], v.ownTestimony())
 	}
 	for ; len(v.callers) > 0 && v.Pacer.MaySend(v.Self.Now, pacer.Echoes); v.callers = v.callers[1:] {
 		v.sendDirectly(v.callers[0], &wire.Testimony{})
@@ -133,8 +133,8 @@ func (v *Vetoes) belied(c *complaint) bool {
 	return n != nil && c.answeredAt != base.Never && v.Self.Now-heardAt(n) < safety.VetoEvery+v.Pacer.RoundTrip()+heardAt(n)-c.answeredAt
 }
 
-// testimonyFor dates each neighbor's last word back by this gateway's round trip, which that and the testimony spend on its link.
-func (v *Vetoes) testimonyFor(to netip.AddrPort) wire.Message {
+// ownTestimony dates each neighbor's last word back by this gateway's round trip, which that and the testimony spend on its link.
+func (v *Vetoes) ownTestimony() *wire.Testimony {
 	m := &wire.Testimony{Weak: v.swamped(), Unpaced: v.unpaced(), Proved: v.hasty || v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
 	m.Walled = v.pairs(v.belied) >= splitPairs
 	for _, n := range v.Table.Neighbors {
