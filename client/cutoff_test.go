@@ -66,3 +66,36 @@ func TestWhatWasUnretiredBeyondACutIsDark(t *testing.T) {
 		})
 	}
 }
+
+// The large side has gateway 2 as dark throughout, one small side has retired it, and the other has it in service later.
+func TestAListFromThreeSidesGoesByTheLatestWordOfAny(t *testing.T) {
+	for _, field := range []string{"unretired_at", "after"} {
+		for later, want := range map[time.Duration]int{time.Minute: 1, -time.Minute: 0} {
+			synctest.Test(t, func(t *testing.T) {
+				a, b := cutInTwo(t)
+				c := newSite(t, 6)
+				c.Silent, c.Partitioned = b.Silent, true
+				ago := func(d time.Duration) string { return time.Now().Add(-d).Format(time.RFC3339) }
+				const retiredAgo = 10 * time.Minute
+				a.answering("/v1/watch/outage", fmt.Sprintf(
+					`{"since":%q,"complete":true,"dark":[{"gateway":{"id":"2","boot":7},"reason":"left"}]}`, ago(time.Hour)))
+				b.answeringAll(map[string]string{
+					"/v1/watch/outage":    fmt.Sprintf(`{"since":%q,"partitioned":true,"dark":[]}`, ago(time.Hour)),
+					"/v1/picture/retired": fmt.Sprintf(`{"retired":[{"gateway":{"id":"2"},"retired_at":%q}]}`, ago(retiredAgo)),
+				})
+				c.answeringAll(map[string]string{
+					"/v1/watch/outage": fmt.Sprintf(
+						`{"since":%q,"partitioned":true,"dark":[{"gateway":{"id":"2","boot":7},"reason":"silent",%q:%q}]}`,
+						ago(time.Hour), field, ago(retiredAgo-later)),
+					"/v1/picture/retired": `{"retired":[]}`,
+				})
+				for _, order := range [][]*site{{a, b, c}, {c, b, a}, {b, c, a}} {
+					outage, err := clientOf(t, order...).Outage(t.Context())
+					if err != nil || !outage.Complete || len(outage.Dark) != want {
+						t.Errorf("%s %s later: got %+v, %v", field, later, outage, err)
+					}
+				}
+			})
+		}
+	}
+}

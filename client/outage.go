@@ -189,10 +189,26 @@ func unretired(ctx context.Context, dark []directory.Dark, records []record, cut
 		}
 		dark = slices.DeleteFunc(dark, func(d directory.Dark) bool {
 			at, found := search(d.Gateway.ID, retired, idOfDark)
-			return found && !later(ranUntil(d), d.UnretiredAt).After(retired[at].RetiredAt) && (!cutOff || retired[at].RetiredAt.After(r.cutBy))
+			if !found {
+				return false
+			}
+			retiredAt := retired[at].RetiredAt
+			if cutOff && !retiredAt.After(r.cutBy) {
+				return false
+			}
+			return !lastInService(d, records).After(retiredAt)
 		})
 	}
 	return dark, true
+}
+
+// lastInService returns when any agent last saw a gateway run, or its retirement end. Each side of a cut knows only its own part.
+func lastInService(d directory.Dark, records []record) time.Time {
+	last := later(ranUntil(d), d.UnretiredAt)
+	for _, account := range accountsOf(d.Gateway.ID, records) {
+		last = later(last, later(ranUntil(account), account.UnretiredAt))
+	}
+	return last
 }
 
 func ranUntil(d directory.Dark) time.Time {
@@ -236,10 +252,14 @@ func widenOutdated(d, better directory.Dark) directory.Dark {
 func dateDeaths(dark []directory.Dark, records []record, cut bool) {
 	for i := range dark {
 		accounts := accountsOf(dark[i].Gateway.ID, records)
+		var unretiredAt time.Time
 		for _, account := range accounts {
 			dark[i] = betterAccount(dark[i], account)
+			unretiredAt = later(unretiredAt, account.UnretiredAt)
 		}
-		if latest := slices.MaxFunc(accounts, func(a, b directory.Dark) int { return a.Time.Compare(b.Time) }); cut {
+		dark[i].UnretiredAt = unretiredAt
+		if cut {
+			latest := slices.MaxFunc(accounts, func(a, b directory.Dark) int { return a.Time.Compare(b.Time) })
 			dark[i] = widenAcrossCut(dark[i], latest)
 		}
 	}
