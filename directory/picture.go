@@ -73,6 +73,8 @@ type Feeder struct {
 	Twins int `json:"twins,omitempty"`
 	// Latest is when the last of its dark gateways went.
 	Latest Date `json:"latest,omitzero"`
+	// First is when the last of them was first seen dark, if Latest spans a gap in the watching since then.
+	First Date `json:"first,omitzero"`
 }
 
 // PictureMember is one member of a picture. Its date is when it entered its state.

@@ -94,20 +94,23 @@ func (l *Ledger) trust(ids skipplus.Range, now instant) Trust {
 		if !Covers(r, ids) {
 			continue
 		}
-		if t.Searched = t.Searched || s.searched; s.until > latest.until {
+		t.Searched = t.Searched || s.searched
+		if s.until > latest.until {
 			latest = s
 		}
 	}
 	t.Searched = t.Searched && !l.awaits(ids) && !l.lagging
-	earlier := latest.until
-	if s := l.vouchedSince(ids); s != nil {
-		latest, earlier, t.Since = s, 0, l.clock.time(s.since)
-		if len(s.gaps) > 0 {
-			earlier = s.gaps[len(s.gaps)-1].from
-		}
+	earlier, vouching := latest.until, l.vouchedSince(ids)
+	gaps := l.unwatched(ids, cmp.Or(vouching, latest))
+	if vouching != nil {
+		earlier, t.Since = 0, l.clock.time(vouching.since)
+	}
+	if vouching != nil && len(gaps) > 0 {
+		last := gaps[len(gaps)-1]
+		earlier, t.Since = last.from, l.clock.time(min(vouching.since, last.to))
 	}
 	t.Earlier = l.clock.time(earlier)
-	for _, g := range latest.gaps {
+	for _, g := range gaps {
 		if date := l.clock.between(g.from, g.to); !date.Time.IsZero() {
 			t.Gaps = append(t.Gaps, Gap{From: date.After, To: date.Time})
 		}

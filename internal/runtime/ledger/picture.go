@@ -95,26 +95,41 @@ func (m *member) name() string { return profile.Decode(m.profile.Bytes()).Name }
 
 func (l *Ledger) feederOf(id skipplus.ID, members []*member) Feeder {
 	feeder := Feeder{ID: id}
-	// The last went no sooner than the latest of the earlier bounds, and no later than the latest of the later ones.
-	var after, by instant
+	var latest, first lastDeath
 	for _, m := range members {
 		if m.twin != nil {
 			feeder.Twins++
 		}
-		if m.countIn(&feeder.Counts); m.phase != dark {
+		m.countIn(&feeder.Counts)
+		if m.phase != dark {
 			continue
 		}
-		earliest := m.aliveAt
-		if m.witnessed && m.recheckedAt == 0 {
-			earliest = m.at
-		}
-		after, by = max(after, earliest), max(by, m.darkBy())
+		latest.add(m.aliveAt, m.darkBy(), m.witnessed && m.recheckedAt == 0)
+		first.add(m.aliveAt, m.at, m.witnessed)
 	}
-	if feeder.Latest = l.clock.between(after, by); by != 0 && after == by {
-		feeder.Latest = Date{Time: feeder.Latest.Time, Witnessed: true}
+	feeder.Latest, feeder.Name = latest.date(l.clock), nameOf(members)
+	// A wrong clock may have put it after the other.
+	if seen := first.date(l.clock); first.by != latest.by && !seen.Time.After(feeder.Latest.Time) {
+		feeder.First = seen
 	}
-	feeder.Name = nameOf(members)
 	return feeder
+}
+
+// lastDeath dates the last of some deaths: no sooner than the latest of their earlier bounds, and no later than the latest of the later ones.
+type lastDeath struct{ after, by instant }
+
+func (d *lastDeath) add(after, by instant, witnessed bool) {
+	if witnessed {
+		after = by
+	}
+	d.after, d.by = max(d.after, after), max(d.by, by)
+}
+
+func (d *lastDeath) date(c clock) Date {
+	if d.by != 0 && d.after == d.by {
+		return Date{Time: c.time(d.by), Witnessed: true}
+	}
+	return c.between(d.after, d.by)
 }
 
 func nameOf(members []*member) string {

@@ -123,6 +123,51 @@ func (l *Ledger) vouchedSince(ids skipplus.Range) (oldest *span) {
 	return oldest
 }
 
+// unwatched returns a span's gaps, less the times in which another span has watched all of some ids.
+func (l *Ledger) unwatched(ids skipplus.Range, own *span) []gap {
+	gaps := own.gaps
+	for r, s := range l.spans {
+		if s != own && Covers(r, ids) {
+			for _, watched := range inOrder(s.stretches()) {
+				gaps = without(gaps, watched)
+			}
+		}
+	}
+	var capped span
+	for _, g := range gaps {
+		capped.addGap(g)
+	}
+	return capped.gaps
+}
+
+// inOrder drops the stretches before the last boot whose clock was behind. They would seem to cover the gap of that boot.
+func inOrder(stretches []gap) []gap {
+	for i := len(stretches) - 1; i > 0; i-- {
+		if stretches[i].from < stretches[i-1].to {
+			return stretches[i:]
+		}
+	}
+	return stretches
+}
+
+// without returns what a stretch of watching leaves of some gaps. One that a wrong clock has turned round stays whole.
+func without(gaps []gap, watched gap) (rest []gap) {
+	for _, g := range gaps {
+		overlaps := watched.from < g.to && g.from < watched.to
+		if !overlaps || g.from > g.to {
+			rest = append(rest, g)
+			continue
+		}
+		if g.from < watched.from {
+			rest = append(rest, gap{g.from, watched.from})
+		}
+		if watched.to < g.to {
+			rest = append(rest, gap{watched.to, g.to})
+		}
+	}
+	return rest
+}
+
 // Covers reports whether a range holds all of another.
 func Covers(outer, inner skipplus.Range) bool {
 	return outer.From <= inner.From && inner.To <= outer.To

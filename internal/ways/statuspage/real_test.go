@@ -162,7 +162,8 @@ func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
 	g.must(g.feeders[3][1].Close())
 	g.startAgent()
 	firstSeen := strings.Replace(witnessed, "The last went", "Went silent", 1) + ". It may have run unseen since"
-	for _, want := range []string{"4 gateways dark", "Not watched from", "It went between", "The last went between", firstSeen} {
+	feederRow := witnessed + ", or ran unseen until as late as"
+	for _, want := range []string{"4 gateways dark", "Not watched from", "It went between", feederRow, firstSeen} {
 		p.sees("real-restart", "result", want)
 	}
 	p.await(`window.synced === 9`)

@@ -154,6 +154,12 @@ function districts(feeders, follower) {
 // After a gap in the watching all dates end together, and only their beginnings tell which is later.
 const latestFirst = (a, b) => Date.parse(b.time) - Date.parse(a.time) || new Date(b.after ?? 0) - new Date(a.after ?? 0);
 
+// first is what was seen before a gap in the watching.
+function wentWords({ dark, first, latest }) {
+  const went = `${dark > 1 ? "The last went" : "It went"} ${dateOf(first ?? latest)}`;
+  return first ? `${went}, or ran unseen until as late as ${clock(latest.time)}` : went;
+}
+
 function feederList(heading, feeders, layout, expanded) {
   if (!feeders.length) return [];
   const latest = feeders.sort((a, b) => latestFirst(a.latest, b.latest));
@@ -161,7 +167,7 @@ function feederList(heading, feeders, layout, expanded) {
     html("li", {}, pictureLink(feeder.id, layout.feeder, layout, {},
       html("span", {}, html("span", { class: "mono" }, feederName(feeder.id, layout)), " ", apart(feeder.name ?? "")),
       html("span", { class: "some" }, darkOf(feeder)),
-      html("small", {}, `${feeder.dark > 1 ? "The last went" : "It went"} ${dateOf(feeder.latest)}`))));
+      html("small", {}, wentWords(feeder)))));
   const toggle = html("button", { type: "button", class: "plain", "data-expand": heading }, expanded.has(heading) ? "Show the latest only" : `Show all ${figure(latest.length)}`);
   return [html("h3", {}, `${heading} (${figure(latest.length)})`), html("ul", { class: "feeders" }, ...rows), ...latest.length > latestShown ? [toggle] : []];
 }
