@@ -1,6 +1,6 @@
-# A rollback takes long profiles from stored events
+# Damage or a rollback took long profiles from stored events
 
-Status: impossible. It is fixed for damage, and for a rollback unless the events' profiles have over about 100 bytes on average. It came from [the limit of 100 MB](r117-history-passes-100-mb.md).
+Status: fixed. It came from [the limit of 100 MB](r117-history-passes-100-mb.md).
 
 ## Found by
 A model testing that fix, and one testing the connectors.
@@ -9,20 +9,21 @@ A model testing that fix, and one testing the connectors.
 After a rollback to 0.6.0, events with a profile of over 88 bytes had no name, ports or tags. One flipped bit did the same to all of a gateway's later events.
 
 ## Cause
-Such a profile was stored once, however short the others were.
+Such a profile was stored once, and later events had only its hash, as a key.
 
 ## Fix
-Every event is stored with its profile while the events average under 341 bytes, which is their share of the limit. Only as many get a key as it takes to keep to that.
-Where the line that a key stands for is gone, the gateway's profile in the outage record is taken, if it has that key. That also mends what a trim under 0.6.0 has taken. It fails only if the gateway has changed its profile since.
-
-The rest has no fix. Release 0.6.0 reads a profile only from the event's own line, with two characters for each byte. For the promised 262,144 events, profiles of 250 bytes alone then take 131 MB, and the promise is 100 MB.
+Every event is stored whole. Keys that 0.6.1 wrote are still read, and the next trimming writes those events whole. Until then, one whose line with the profile is damaged gets it from the outage record, unless the gateway has changed it since.
 
 ## Cost
-None.
+The history's limit rises from 100 MB to 200 MB where profiles average over about 100 bytes. The longest event, with an IPv6 address, takes about 700 bytes. A file of shorter profiles is trimmed at 95 MB, as before.
+So the test of the old limit on real agents, with names of 250 bytes, now fails, as it did before keys.
 
 ## Tried in vain
-Storing all events whole, and packing the file only once it has 95 MB ([patch](../history-packed-when-full.patch)). That keeps to 100 MB in the store's test, and spares every smaller history.
-But the real test of the limit multiplies a small file's bytes for each event by 262,144, and so failed with 167 MB.
+Keys only beyond an event's share of 100 MB, which 0.6.1 did. With only long profiles, most events still had one.
+
+Storing all events whole, and packing the file only once it has 95 MB ([patch](../history-packed-when-full.patch)). A full file has the bug again.
+
+On paper: a denser line. A profile of 256 bytes that cannot be packed, the other fields and a key for 0.6.1 take over 400 bytes, and 100 MB allow 381.
 
 ## Test
-In runtime/store, `TestEachEventHasItsOwnProfileWhileThereIsRoom` and `TestOneDamagedLineTakesNoProfileFromOthers` pass, and `TestEachEventHasItsOwnProfileThoughAllAreLong` is marked.
+In runtime/store, `TestEachEventHasItsOwnProfileThoughAllAreLong`, `TestOneDamagedLineTakesNoProfileFromOthers` and `TestAHistoryWithKeysOpensWholeAndIsWrittenWholeAtItsTrimming`.

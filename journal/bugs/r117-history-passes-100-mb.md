@@ -1,6 +1,6 @@
 # The history took 251 MB with long names
 
-Status: fixed.
+Status: fixed. The keys that this page describes [lost names](n-long-profiles-lost-from-the-history.md), and are gone. The limit is now 200 MB with long profiles.
 
 ## Found by
 

@@ -48,9 +48,10 @@ func TestTheLongestProfilesFitTheLimitAndOutlastTrims(t *testing.T) {
 	for run := range uint32(12) {
 		c.now = c.now.Add(trimPause)
 		for _, id := range firstIDs(fleet) {
-			c.watch.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: id}, Run: 1 + run, Profile: alike.Of(profileOf(id))}, c.now)
+			gateway := wire.Pointer{ID: id, Address: netip.MustParseAddrPort("[2001:1db8:1111:2222:3333:4444:5555:6666]:17470")}
+			c.watch.Note(watch.Event{Kind: watch.Up, Gateway: gateway, Run: 1<<31 + run, Profile: alike.Of(profileOf(id))}, c.now)
 		}
-		if size := c.store().known.Size(); size > 1_000_000 {
+		if size := c.store().known.Size(); size > 2_000_000 {
 			t.Fatalf("it takes %d bytes", size)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -20,7 +19,7 @@ import (
 // The history is the outage record's third format: numbered entries that are only ever added. The outage file is its checkpoint.
 //
 //	fernmoor history 3 TRIMMED_NUMBER TRIMMED_TAG HEAD_END CRC
-//	NUMBER TAG ENTRY... [PROFILE_KEY] CRC
+//	NUMBER TAG ENTRY... CRC
 //	lapsed [FROM TO SINCE]... CRC
 //	until TIME CRC
 //
@@ -34,7 +33,7 @@ const (
 
 	// KeptEntries is how many of the newest are always kept. The file is trimmed to that when it has half as many again.
 	KeptEntries = 1 << 18
-	// mostBytes have it trimmed sooner, as long as that drops one entry in leastTrim.
+	// mostBytes have it trimmed sooner, as long as that drops one entry in leastTrim. With the longest profiles it then has twice as many.
 	mostBytes, leastTrim = 95_000_000, 16
 	// untilEvery spares the flash. After a crash, the gap begins up to that much early.
 	untilEvery = 10 * time.Minute
@@ -48,6 +47,20 @@ var errHistoryChanged = errors.New("something else has changed the history's fil
 type Event struct {
 	Cursor Cursor
 	ledger.Entry
+}
+
+// line holds all of the event, so damage to any other takes nothing from it. It reuses a buffer.
+func (e Event) line(buffer []byte) []byte {
+	return endLine(e.Append(fmt.Appendf(buffer[:0], "%d %08x", e.Cursor.Number, e.Cursor.Tag)))
+}
+
+// eventsTo returns a function that writes the events of a new file. The writer must keep its errors for later.
+func eventsTo(out io.Writer) func(Event) {
+	var text []byte
+	return func(e Event) {
+		text = e.line(text)
+		_, _ = out.Write(text)
+	}
 }
 
 // History stores a ledger's entries. Only one of its methods may run at a time.
@@ -165,13 +178,15 @@ func (h *History) flush(lapses []ledger.Lapse, until time.Time) error {
 	if err := h.create(); err != nil {
 		return err
 	}
-	starts, events := make([]int64, len(h.unsaved)), newEventWriter(h.profiles, h.used)
+	starts := make([]int64, len(h.unsaved))
 	err := h.add(func(write func([]byte) (start int64)) {
 		if h.torn {
 			write([]byte{'\n'})
 		}
+		var text []byte
 		for i, e := range h.unsaved {
-			starts[i] = events.write(Event{Cursor{h.last.Number + 1 + uint64(i), h.tag}, e}, write)
+			text = Event{Cursor{h.last.Number + 1 + uint64(i), h.tag}, e}.line(text)
+			starts[i] = write(text)
 		}
 		if changed {
 			write(formatLapses(lapses))
@@ -188,8 +203,7 @@ func (h *History) flush(lapses []ledger.Lapse, until time.Time) error {
 		h.until = h.unsaved[i].Noted
 	}
 	h.until = cmp.Or(until, h.until)
-	maps.Copy(h.profiles, events.added)
-	h.unsaved, h.torn, h.lapses, h.used = nil, false, lapses, events.usage
+	h.unsaved, h.torn, h.lapses = nil, false, lapses
 	return nil
 }
 

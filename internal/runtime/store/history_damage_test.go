@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"os"
 	"regexp"
@@ -12,8 +11,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/alike"
-	"fernmoor.example/fernmoor/internal/base/knownbug"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -34,17 +31,13 @@ func TestDamageToTheNewestEventsLeavesAGap(t *testing.T) {
 	}
 }
 
-// linesWithNoProfile stores and trims the events of ten gateways, of which so many have the longest profile.
-// Release 0.6.0 reads each line by itself.
-func linesWithNoProfile(t *testing.T, long skipplus.ID) (count int) {
+// Each line is read by itself, as after damage to any other.
+func TestEachEventHasItsOwnProfileThoughAllAreLong(t *testing.T) {
 	c := startChronicler(t, t.TempDir(), noon)
 	c.kept = 200
 	for run := range uint32(70) {
 		for _, id := range firstIDs(10) {
-			profile := []byte("short")
-			if id < long {
-				profile = bytes.Repeat([]byte{byte(id)}, wire.MaxProfileBytes)
-			}
+			profile := bytes.Repeat([]byte{byte(id)}, wire.MaxProfileBytes)
 			c.watch.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: id}, Run: 1 + run, Profile: alike.Of(profile)}, c.now)
 		}
 		if c.now = c.now.Add(trimPause); run%10 == 0 {
@@ -56,25 +49,11 @@ func linesWithNoProfile(t *testing.T, long skipplus.ID) (count int) {
 		t.Fatalf("it is trimmed up to %d: %v", c.headEnd, err)
 	}
 	for text := range bytes.Lines(stored) {
-		if e, _ := parseEvent(soundFields(text)); e.Kind == ledger.KindUp && len(e.Profile) == 0 {
-			count++
+		e, _ := parseEvent(soundFields(text))
+		if e.Kind == ledger.KindUp && len(e.Profile) != wire.MaxProfileBytes {
+			t.Fatalf("it is missing from %s", text)
 		}
 	}
-	return count
-}
-
-func TestEachEventHasItsOwnProfileWhileThereIsRoom(t *testing.T) {
-	if count := linesWithNoProfile(t, 3); count > 0 {
-		t.Errorf("%d have none", count)
-	}
-}
-
-func TestEachEventHasItsOwnProfileThoughAllAreLong(t *testing.T) {
-	var shown error
-	if count := linesWithNoProfile(t, 10); count > 0 {
-		shown = fmt.Errorf("%d have none", count)
-	}
-	knownbug.Always(t, "n-long-profiles-lost-from-the-history", shown)
 }
 
 func TestTheGapForADamagedGapCoversAsMuch(t *testing.T) {
@@ -91,32 +70,6 @@ func TestTheGapForADamagedGapCoversAsMuch(t *testing.T) {
 		return e.Kind == ledger.KindGap && e.After.Before(unwatched) && e.Time.After(unwatched)
 	}) {
 		t.Errorf("no gap covers that hour: %s", told(events))
-	}
-}
-
-func TestOneDamagedLineTakesNoProfileFromOthers(t *testing.T) {
-	dir, profile := t.TempDir(), bytes.Repeat([]byte{0xab}, wire.MaxProfileBytes)
-	c := startChronicler(t, dir, noon)
-	for run := range uint32(400) {
-		c.watch.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: skipplus.ID(run / 4)}, Run: 1 + run, Profile: alike.Of(profile)}, c.now)
-		if run%4 == 3 {
-			profile = bytes.Repeat([]byte{byte(run / 4)}, wire.MaxProfileBytes)
-		}
-	}
-	c.store().crash()
-	stored, err := os.ReadFile(c.path)
-	must(t, err)
-	must(t, os.WriteFile(c.path, bytes.ReplaceAll(stored, []byte(" 6060606060"), []byte(" 6160606060")), 0o600))
-	left := 0
-	for _, e := range startChronicler(t, dir, c.now).events(Cursor{}) {
-		if e.IDs == skipplus.Only(0x61) {
-			if left++; len(e.Profile) != wire.MaxProfileBytes {
-				t.Errorf("event %v has %d bytes of its profile", e.Cursor, len(e.Profile))
-			}
-		}
-	}
-	if left == 0 || left == 4 {
-		t.Errorf("%d of that gateway's events are left", left)
 	}
 }
 

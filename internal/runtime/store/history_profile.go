@@ -4,19 +4,17 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"strconv"
 
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
-// Each entry is stored with its profile, as long as the entries keep to their share of the disk. Beyond that, one whose long profile the file has already gets only its key.
+// This file reads what release 0.6.1 wrote. In place of a long profile that its file had already, it could store a key.
+// A trimming writes such entries whole.
 const (
-	// shortProfile is the longest that never gives way. Release 0.6.0 reads no key, so it is as long as mostBytes allow.
+	// shortProfile is the longest that never got a key.
 	shortProfile = 88
-	// An entry may take bytesEach on average, and all together spareBytes more.
-	bytesEach, spareBytes = mostBytes / (KeptEntries + KeptEntries/leastTrim), 32 << 10
 	// keyField follows the cursor's two, and the entry's.
 	keyField = 2 + ledger.EntryFields
 	// lineBytes is more than an entry's line has.
@@ -37,59 +35,12 @@ func (p profiles) note(profile []byte, start int64) {
 	}
 }
 
-// eventWriter knows which profiles a file had, and which it has added.
-type eventWriter struct {
-	had, added profiles
-	usage
-	text []byte
-}
-
-// usage is how a file's entries stand to their share.
-type usage struct {
-	// excess is by how many bytes they pass it.
-	excess int64
-	// keyed: some have only the key of their profile.
-	keyed bool
-}
-
-func (u *usage) add(bytes int64, keyed bool) {
-	u.excess, u.keyed = u.excess+bytes-bytesEach, u.keyed || keyed
-}
-
-func newEventWriter(had profiles, used usage) *eventWriter {
-	return &eventWriter{had: had, added: profiles{}, usage: used}
-}
-
-func (w *eventWriter) write(e Event, write func([]byte) (start int64)) (start int64) {
-	reference := ""
-	if len(e.Profile) > shortProfile && w.excess > spareBytes {
-		key := keyOf(e.Profile)
-		_, had := w.had[key]
-		if _, added := w.added[key]; had || added {
-			e.Profile, reference = nil, " "+strconv.FormatUint(key, 16)
-		}
-	}
-	w.text = endLine(append(e.Append(fmt.Appendf(w.text[:0], "%d %08x", e.Cursor.Number, e.Cursor.Tag)), reference...))
-	start = write(w.text)
-	w.added.note(e.Profile, start)
-	w.add(int64(len(w.text)), reference != "")
-	return start
-}
-
-// eventsTo returns a function that writes the events of a new file. The writer must keep its errors for later.
-func eventsTo(out io.Writer) func(Event) {
-	w := newEventWriter(nil, usage{})
-	return func(e Event) {
-		w.write(e, func(text []byte) int64 {
-			_, _ = out.Write(text)
-			return 0
-		})
-	}
-}
+func hasKey(fields []string) bool { return len(fields) > keyField }
 
 // wholeEvent is parseEvent with the profile that a key stands for. If damage has taken that, the ledger mostly has it too.
-func (h *History) wholeEvent(file io.ReaderAt, fields []string) (e Event, sound bool) {
-	if e, sound = parseEvent(fields); !sound || len(fields) <= keyField {
+func (h *History) wholeEvent(file io.ReaderAt, fields []string) (Event, bool) {
+	e, sound := parseEvent(fields)
+	if !sound || !hasKey(fields) || len(e.Profile) > 0 {
 		return e, sound
 	}
 	key, _ := strconv.ParseUint(fields[keyField], 16, 64) // A malformed one is not found.

@@ -25,9 +25,9 @@ type index struct {
 	// The entries come after trimmed, and end with last.
 	trimmed, last Cursor
 	// headEnd is the number of the last entry that has been trimmed, or stands in for such.
-	headEnd  uint64
+	headEnd uint64
+	// profiles is nil unless some entries have only the key of theirs.
 	profiles profiles
-	used     usage
 	// lapses are the ranges that were not being recorded at its end.
 	lapses []ledger.Lapse
 	marks  []mark
@@ -47,7 +47,7 @@ type mark struct {
 }
 
 func newIndex() index {
-	return index{told: ledger.Told{}, profiles: profiles{}, lapses: neverRecorded()}
+	return index{told: ledger.Told{}, lapses: neverRecorded()}
 }
 
 func (x *index) note(c Cursor, offset int64) {
@@ -67,6 +67,7 @@ var errLaterHistory = errors.New("the history's file is of a later release")
 // read passes over what is damaged or out of order, which then shows as missing numbers.
 func (x *index) read(content io.Reader) (failure error) {
 	damaged := false // since the last event, where no missing number would show it
+	long := profiles{}
 	err := readLines(content, 0, func(l line) bool {
 		x.torn = l.fields == nil
 		damaged = damaged || x.torn
@@ -74,9 +75,11 @@ func (x *index) read(content io.Reader) (failure error) {
 		case sound && e.Cursor.Number > x.last.Number:
 			x.inferLapses(&e)
 			x.note(e.Cursor, l.start)
-			x.profiles.note(e.Profile, l.start)
+			long.note(e.Profile, l.start)
+			if hasKey(l.fields) {
+				x.profiles = long
+			}
 			x.told.Add(&e.Entry)
-			x.used.add(l.end-l.start, len(l.fields) > keyField)
 			x.until, damaged = e.Noted, false
 		case len(l.fields) == 2 && l.fields[0] == untilWord:
 			if x.until = parseTime(l.fields[1]); damaged {

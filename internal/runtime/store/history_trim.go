@@ -90,7 +90,7 @@ func (h *History) trimBy(replace func(lines func(io.Writer) error) error) error 
 		return err
 	})
 	// Keys may stand for profiles in the part that would go.
-	if isFull(err) && !h.used.keyed {
+	if isFull(err) && h.profiles == nil {
 		err = h.trimInPlace(first, err)
 	}
 	if err != nil {

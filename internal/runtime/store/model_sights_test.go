@@ -15,7 +15,7 @@ const (
 	// The mover's port counts its moves.
 	moverPlace, firstPort = 4, 7000
 	// A history may take promisedBytes for each event, and fixedBytes more.
-	promisedBytes, fixedBytes = 100_000_000 / store.KeptEntries, 40 << 10
+	promisedBytes, fixedBytes = 200_000_000 / store.KeptEntries, 40 << 10
 )
 
 func (m *model) interlude() {
