@@ -131,13 +131,22 @@ func (r *roll) tellDown(m *member, event directory.Event) {
 	if ran := r.lastRan(m); event.Time.IsZero() || len(r.views) > 1 && event.Time.Before(ran.Add(mayLag)) {
 		event.Time, event.After = time.Time{}, ran
 	}
-	// A goodbye tells nothing of another run.
-	if event.Reason = "silent"; m.goodbye != nil && (m.goodbye.Gateway.Boot == m.told.Gateway.Boot || m.told.Gateway.Boot == 0) {
+	event.Reason = "silent"
+	if m.saidGoodbye() {
 		event.Reason, event.Time, event.After = m.goodbye.Reason, m.goodbye.Time, m.goodbye.After
 	}
 	event.Kind, event.Gateway, m.told, m.goodbye = directory.EventDown, m.told.Gateway, nil, nil
 	delete(r.doubts, event.Gateway.ID)
 	r.tell(event)
+}
+
+// saidGoodbye is for the run that the caller knows, or one that surely came after it. A goodbye tells nothing of any other.
+func (m *member) saidGoodbye() bool {
+	if m.goodbye == nil {
+		return false
+	}
+	known, left := m.told.Gateway.Boot, m.goodbye.Gateway.Boot
+	return known == left || known == 0 || m.restart == restart{known, left}
 }
 
 // seekOwn has the gateway of an agent that is adrift looked up, if the caller lacks it. That agent's stream lists nothing, but it still finds itself.

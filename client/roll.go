@@ -89,11 +89,16 @@ type member struct {
 	told  *directory.Event
 	// goodbye is a down with its reason, which outlasts the stream that brought it.
 	goodbye *directory.Event
+	// restart is one that a broken stream has missed.
+	restart restart
 	// twins are what a lookup has found, while agents have it up at different addresses.
 	twins []directory.Peer
 	// foundAt is when a lookup last reached it. RanAt is a time at which it ran, by that or by streams that have ended.
 	foundAt, ranAt time.Time
 }
+
+// restart has the boot numbers of a run, and of a later one.
+type restart struct{ from, to uint32 }
 
 type word struct {
 	*directory.Event

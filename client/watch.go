@@ -84,6 +84,8 @@ type arrival struct {
 	directory.Event
 	at     time.Time
 	stream *source
+	// follows, in a down that the stream has missed, is the boot number of the last run that it had up.
+	follows uint32
 }
 
 // source is one stream. Once it is dropped, what is left of it is void.
@@ -148,8 +150,8 @@ func (r *watchRun) try(ctx context.Context, a *agent, missed *goodbyes, tell fun
 			}
 			from.place(event)
 			for _, down := range missed.before(ctx, a, event.Event) {
-				down.Steady = event.Steady
-				tell(&arrival{down, event.at, from})
+				down.at, down.stream = event.at, from
+				tell(&down)
 			}
 			if !tell(event) {
 				return errEnough
@@ -202,6 +204,9 @@ func (r *watchRun) hear(from int, event *arrival) {
 		event.stream.hangUp()
 		r.roll.lose(from, directory.ErrSlowReader.Error())
 	default:
+		if event.follows != 0 {
+			r.roll.member(event.Gateway.ID).restart = restart{event.follows, event.Gateway.Boot}
+		}
 		r.roll.hear(from, &event.Event)
 	}
 }

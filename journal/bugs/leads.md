@@ -70,7 +70,6 @@ These are leads only:
 
 - Of 6,249 fresh searches on a1ac54e8, 7 denied. Their seeds are 774100 followed by 05023, 43058, 54048, 38025, 48001, 49063 and 38045.
 - After two changes of the authority that revoked 10 of 24, the rest stayed marked `partitioned`.
-- A gateway that stopped cleanly twice while a client's stream was broken was called `silent`, once.
 - Under 8% loss, one cut of 9 s was missing from a history, with no gap.
 - `audit` took a comment below a CSV header for a bad row, once.
 - `TestAWatchFollowsAFeederBehindOnePair` syncs in 1 to 32 s over 12 seeds, against its limit of 30. `TestThePublisherRecoversFromAnyState` also passes by its seed.
