@@ -44,8 +44,6 @@ type site struct {
 	roundTrip time.Duration
 	// pagesHang leaves only ranges unanswered.
 	pagesHang bool
-	// noStreams has it refuse them, as release 0.5.0 does.
-	noStreams bool
 	// seesNothing has its watches and outage vouch for nothing, and name nobody.
 	seesNothing bool
 
@@ -84,10 +82,6 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 		}
 		if s.seesNothing && strings.HasPrefix(r.URL.Path, "/v1/watch") {
 			serveNothing(w, r)
-			return
-		}
-		if s.noStreams && r.URL.Query().Has("stream") {
-			respond(400, "", `{"status":"error","reason":"unknown parameter \"stream\": this path takes prefix"}`)(w, r)
 			return
 		}
 		if s.barred {

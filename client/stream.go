@@ -9,7 +9,6 @@ import (
 	"iter"
 	"net/http"
 	"slices"
-	"strings"
 
 	"fernmoor.example/fernmoor/directory"
 )
@@ -89,9 +88,6 @@ func (r streamRun) try(ctx context.Context, a *agent) reply[directory.Caveats] {
 	if v := r.viewOf(i); !v.done {
 		err = r.follow(ctx, i, v.rest)
 	}
-	if errors.Is(err, directory.ErrInvalid) && strings.HasPrefix(err.Error(), `unknown parameter "stream"`) {
-		err = r.followPages(ctx, i)
-	}
 	partitioned := r.viewOf(i).partitioned
 	return reply[directory.Caveats]{directory.Caveats{Partitioned: partitioned}, err, worthOf(cmp.Or(err, directory.ErrNotFound), partitioned)}
 }
@@ -135,37 +131,6 @@ func (r streamRun) parse(agent int, text []byte) error {
 		return &directory.RetryError{Reason: line.Reason}
 	}
 	return errGarbled
-}
-
-// followPages is follow for an agent of release 0.5.0, which has no streams.
-func (r streamRun) followPages(ctx context.Context, agent int) error {
-	for v := r.viewOf(agent); !v.done; v = r.viewOf(agent) {
-		page := pageRequest[directory.Record]{Range: v.rest, profiles: r.profiles}.question().try(ctx, r.client.agents[agent])
-		for _, line := range linesOf(page.value) {
-			if err := r.hear(agent, line); err != nil {
-				return err
-			}
-		}
-		if page.err != nil {
-			return page.err
-		}
-		r.advance(agent, page.value.Next, page.value.Partitioned)
-	}
-	return nil
-}
-
-func linesOf(page recordPage) (lines []directory.Line) {
-	for _, record := range page.Gateways {
-		line := directory.Line{State: directory.StateUp, Gateway: record}
-		if i, contested := search(record.ID, page.Conflict, idOfPeer); contested {
-			line.Conflict = page.Conflict[i:min(i+2, len(page.Conflict))]
-		}
-		lines = append(lines, line)
-	}
-	for _, peer := range page.Silent {
-		lines = append(lines, directory.Line{State: directory.StateDown, Gateway: directory.Record{Peer: peer}, Caveats: directory.Caveats{Partitioned: page.Partitioned}})
-	}
-	return lines
 }
 
 func (r streamRun) ofIsolated(ctx context.Context, a *agent, own directory.ID) (part reply[directory.Caveats]) {

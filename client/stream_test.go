@@ -38,7 +38,6 @@ func TestAStreamSaysDownOnlyOnceAllAgentsAgree(t *testing.T) {
 		{"is off", "waiting! down! complete!", (*site).stop},
 		{"is busy", "waiting! down! complete!", hindrances["busy"]},
 		{"is barred", "waiting! retry", hindrances["barred"]},
-		{"has no streams", "waiting! up complete", func(s *site) { s.delay, s.noStreams = time.Second, true }},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			first, second := newSite(t, 1, 2), newSite(t, 1, 2)

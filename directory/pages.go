@@ -53,7 +53,7 @@ func Pages(ctx context.Context, pager Pager, r Range) iter.Seq2[Page, error] {
 	return Follow(r, func(rest Range) (Page, error) {
 		began := time.Now()
 		page, err := pager.Range(ctx, rest, limit)
-		// Shorter pages get nearer to the trouble, and a busy agent of release 0.5.0 can finish them.
+		// Shorter pages get nearer to the trouble.
 		if errors.As(err, new(*RetryError)) && limit > DefaultLimit && (len(page.Gateways) == 0 || len(page.Gateways) > DefaultLimit) && ctx.Err() == nil {
 			limit, longest = DefaultLimit, DefaultLimit
 			return pager.Range(ctx, rest, limit)

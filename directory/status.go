@@ -82,7 +82,7 @@ type Traffic struct {
 // Condition is the part of a far gateway's [Status] that crosses the overlay.
 type Condition struct {
 	Gateway Record `json:"gateway"`
-	// Run is a random number that tells this run of the gateway from any other. It is zero through an agent before 0.5.0.
+	// Run is a random number that tells this run of the gateway from any other.
 	Run     uint64 `json:"run,omitempty"`
 	Version string `json:"version"`
 	Joined  bool   `json:"joined"`

@@ -3,7 +3,6 @@ package instance
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -69,11 +68,6 @@ func (a *asker) send(batch []Attempt) {
 		var answer search.Answer
 		if err == nil {
 			answer, err = l.read(attempt)
-		}
-		if errors.Is(err, errNoStreams) {
-			attempt.Streamed, err = false, nil
-			a.Ask(attempt)
-			continue
 		}
 		attempt.Done(answer, err)
 	}

@@ -7,15 +7,11 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
-
-// errNoStreams is the answer of an agent of release 0.5.0.
-var errNoStreams = errors.New("the agent has no streams")
 
 // readAnswer reads a body. If that is a stream, each line goes to heard, and the answer lists those that it leaves up.
 func readAnswer(source io.Reader, heard func(search.Answer)) (search.Answer, error) {
@@ -46,9 +42,6 @@ func readAnswer(source io.Reader, heard func(search.Answer)) (search.Answer, err
 }
 
 func (b *answerBody) conclude(up map[fernmoor.ID]wire.Pointer, waiting int) (search.Answer, error) {
-	if strings.HasPrefix(b.Reason, `unknown parameter "stream"`) {
-		return search.Answer{}, errNoStreams
-	}
 	answer, err := b.answer()
 	if answer.Outcome == search.Complete && waiting > 0 {
 		return answer, errors.New("a complete stream has left gateways waiting")
