@@ -409,7 +409,7 @@ Some came from the fixes above, and were in no release.
 | [A long outage list never crossed a slow link](n-long-outage-list-never-crosses.md) | fixed |
 | [A listing never crossed a narrow link](n-long-page-never-crosses-a-narrow-link.md) | fixed |
 | [One range with profiles crashed a feeder's agents on IPv6](n-long-profiles-crash-ipv6-agents.md) | fixed |
-| [A rollback takes long profiles from stored events](n-long-profiles-lost-from-the-history.md) | impossible |
+| [Damage or a rollback took long profiles from stored events](n-long-profiles-lost-from-the-history.md) | fixed |
 | [Renewing many revocations split off the gateways that were behind](n-long-renewal-splits-the-fleet.md) | fixed |
 | [One long wait for a bridge holds every later death for 15 s](n-long-wait-for-a-bridge-sticks.md) | fixed |
 | [An alert paged for dark gateways while all ran](n-low-estimate-pages-for-dark-gateways.md) | fixed |
@@ -475,6 +475,9 @@ Some came from the fixes above, and were in no release.
 | [A watch with `down_after` panicked in a storm](n-held-down-panics-beside-a-suspect.md) | fixed |
 | [`outage --history` never crossed a link that keeps breaking](n-history-command-does-not-resume.md) | fixed |
 | [A merged outage list omitted a gateway that was unretired beyond a cut](n-merged-list-omits-the-unretired.md) | fixed |
+| [A gateway that stopped cleanly twice while a stream was broken was called silent](n-second-goodbye-passes-for-silence.md) | fixed |
+| [A feeder's picture had a gap in which the whole fleet was watched](n-narrow-watch-feigns-a-gap.md) | fixed |
+| [A list that was merged from three sides omitted a dark gateway](n-three-sides-omit-the-unretired.md) | fixed |
 | [The page's "More" replaced a long list of the retired](n-more-replaces-the-retired.md) | fixed |
 | [If nearly all behind a cut restarted, their outages were exact, and as long as the cut](n-nearly-all-restart-behind-a-cut.md) | fixed |
 | [A gateway that restarted just after its retirement was dark for a moment](n-restart-just-after-a-retirement.md) | fixed |
