@@ -1,5 +1,7 @@
 GATEWAYS ?= 1000
 SEED ?= 1
+SHIFT ?= 1000
+LUCK = $(shell go list ./internal/base/luck)
 # The last release, which is the only one that may share a fleet with this build.
 RELEASED := b19cef47
 BASE ?= $(RELEASED)
@@ -9,7 +11,7 @@ PREVIOUS := out/releases/$(RELEASED)
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench scoreboard mixed rollback floors acceptance rollout old-manual failover verify mutations test test-real test-simulated lint clean
+.PHONY: build demo bench scoreboard mixed rollback floors acceptance rollout old-manual failover verify mutations test test-real test-simulated test-shifted lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -83,6 +85,9 @@ test-real:
 
 test-simulated:
 	@GOGC=300 nice go test -vet=off $(SIMULATED)
+
+test-shifted: ## Run the tests that use the simulator, with SHIFT added to every seed
+	@GOGC=300 go test -vet=off $$(go list -test -f '{{range .Deps}}{{if eq . "$(LUCK)"}}{{$$.ImportPath}}{{end}}{{end}}' ./... | sed -n 's/\.test$$//p') -shift $(SHIFT)
 
 lint: $(GOLANGCI_LINT) ## Vet and lint all code, tests included
 	go vet ./...

@@ -8,6 +8,11 @@ import (
 	"testing"
 )
 
+const knownIssues, limits = "docs/known-issues.md", "docs/limits.md"
+
+// listOf gives the page of the manual on which a bug of some status stands. A limit has a proof that a second reader has checked.
+var listOf = map[string]string{"open": knownIssues, "impossible": knownIssues, "limit": limits}
+
 func read(t *testing.T, path string) string {
 	t.Helper()
 	text, err := os.ReadFile(path)
@@ -35,7 +40,7 @@ func testsWithMarks(t *testing.T) string {
 	return all.String()
 }
 
-func TestEveryBugIsInTheIndexAndEachOpenOneInTheKnownIssuesAndAMarkedTest(t *testing.T) {
+func TestEveryBugIsInTheIndexAndEachOpenOneInTheManualAndAMarkedTest(t *testing.T) {
 	folder := filepath.Join(root, "journal/bugs")
 	pages, _ := filepath.Glob(folder + "/[knr]*.md")
 	if len(pages) == 0 {
@@ -49,9 +54,10 @@ func TestEveryBugIsInTheIndexAndEachOpenOneInTheKnownIssuesAndAMarkedTest(t *tes
 		if !strings.Contains(index, "("+name+") | "+status+" |") {
 			t.Errorf("the index lacks %s, as %.20q", name, status)
 		}
-		for _, list := range []string{"README.md", "docs/known-issues.md"} {
-			if listed := strings.Contains(read(t, filepath.Join(root, list)), "journal/bugs/"+name+")"); listed == (status == "fixed") {
-				t.Errorf("%s is %.20q, and among the known issues of %s: %t", name, status, list, listed)
+		for _, list := range []string{knownIssues, limits} {
+			listed := strings.Contains(read(t, filepath.Join(root, list)), "journal/bugs/"+name+")")
+			if listed != (listOf[status] == list) {
+				t.Errorf("%s is %.20q, and in %s: %t", name, status, list, listed)
 			}
 		}
 		if marked := strings.Contains(marking, `"`+strings.TrimSuffix(name, ".md")+`"`); marked == (status == "fixed") {

@@ -2,6 +2,7 @@
 
 Each page says who found a bug, how it showed, its cause, the fix and its cost, what was tried in vain, and its test. The finders were models.
 *Open* includes those that are partly fixed. *Impossible* means that the page argues that no whole fix exists. Both stand in the [known issues](../../docs/known-issues.md).
+A *limit* has a proof that a second reader has checked, and a test of its rate. Those stand in [the limits](../../docs/limits.md).
 
 [Loosened tests](loosened-tests.md) says what became of the tests and checkers that hid some of these. [Differences](differences.md) does so for the places where the manual said less than the brief, or contradicted itself. [Leads](leads.md) lists what nobody had time for.
 

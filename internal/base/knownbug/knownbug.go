@@ -1,8 +1,10 @@
 // Package knownbug marks a test as expected to fail, for a bug that is still open.
 //
 // The test computes an error that is not nil if the bug showed. The bug's name is that of its file
-// in journal/bugs, which the README's known issues must link to.
+// in journal/bugs, which the manual's known issues or limits must link to.
 package knownbug
+
+import "errors"
 
 // T is the part of testing.T that a mark needs.
 type T interface {
@@ -19,6 +21,22 @@ func Always(t T, name string, shown error) {
 		return
 	}
 	Sometimes(t, name, shown)
+}
+
+// Rate is how many of some runs a bug may show in.
+type Rate struct{ Most, Of int }
+
+// AtMost marks a bug or a limit that shows in some runs, and fails if it has got worse. Shown has an error for each such run.
+func AtMost(t T, name string, rate Rate, shown []error) {
+	t.Helper()
+	switch {
+	case rate.Most >= rate.Of:
+		t.Errorf("%d of %d runs is no rate that %s could pass", rate.Most, rate.Of, name)
+	case len(shown) > rate.Most:
+		t.Errorf("%d of %d runs fail, and %s explains only %d: %v", len(shown), rate.Of, name, rate.Most, errors.Join(shown...))
+	default:
+		t.Logf("%s showed in %d of %d runs: %v", name, len(shown), rate.Of, errors.Join(shown...))
+	}
 }
 
 // Sometimes marks a bug that depends on timing. The test reports what it saw, and passes either way.

@@ -28,3 +28,14 @@ func TestOnlyASteadyBugThatIsGoneFailsItsTest(t *testing.T) {
 		}
 	}
 }
+
+func TestARateFailsOnceItIsPassedOrIfItNeverCould(t *testing.T) {
+	twice := []error{errors.New("denied"), errors.New("denied")}
+	for rate, fails := range map[Rate]bool{{Most: 1, Of: 20}: true, {Most: 2, Of: 20}: false, {Most: 20, Of: 20}: true} {
+		var r recorder
+		AtMost(&r, "some-bug", rate, twice)
+		if (r.failed != "") != fails || !strings.Contains(r.failed+r.logged, "some-bug") {
+			t.Errorf("at %+v, want failure %v, got %+v", rate, fails, r)
+		}
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
+	"fernmoor.example/fernmoor/internal/base/luck"
 	"fernmoor.example/fernmoor/internal/lab/judge/record"
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -100,6 +101,7 @@ type World struct {
 
 // NewWorld returns an empty world.
 func NewWorld(settings Settings) *World {
+	settings.Seed = luck.Shifted(settings.Seed)
 	w := &World{settings: settings, leastDelay: time.Second}
 	if settings.Certificates {
 		w.Authority = issuer.New("fleet")
