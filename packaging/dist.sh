@@ -14,7 +14,7 @@ umask 022
 command -v dpkg-deb >/dev/null || { echo "dist.sh: dpkg-deb is missing: install the dpkg package" >&2; exit 1; }
 
 export CGO_ENABLED=0 SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || date +%s)}
-previous=0.5.0 # The earliest release that this one runs beside.
+previous=0.6.1 # The earliest release that this one runs beside.
 dist=${DIST:-dist} stage=$(mktemp -d)
 root=$stage/fernmoor
 trap 'rm -rf "$stage"' EXIT

@@ -99,14 +99,14 @@ func runOnScratchMachine(t *testing.T, dist, name string) {
 	run(t, append(machine, string(script))...)
 }
 
-// testManual runs the commands of the manual's own pages, with this package and that of 0.5.0.
+// testManual runs the commands of the manual's own pages, with this package and that of 0.6.1.
 func testManual(t *testing.T, dist string) {
-	const release = "006bf82"
+	const release = "b19cef47"
 	if exec.CommandContext(t.Context(), "sh", "-ec", "git cat-file -e "+release+"; command -v ip; command -v apt").Run() != nil {
 		t.Skip("it needs the history, ip and apt")
 	}
 	source := t.TempDir()
-	const build = `git -C .. archive "$1" | tar -x -C "$2"; TARGETS=$3 VERSION=0.5.0 DPKG_DEB_COMPRESSOR_TYPE=none "$2/packaging/dist.sh"; cp "$4"/*.deb "$2/dist"`
+	const build = `git -C .. archive "$1" | tar -x -C "$2"; TARGETS=$3 VERSION=0.6.1 DPKG_DEB_COMPRESSOR_TYPE=none "$2/packaging/dist.sh"; cp "$4"/*.deb "$2/dist"`
 	run(t, "sh", "-ec", build, "sh", release, source, runtime.GOARCH, dist)
 	runOnScratchMachine(t, source+"/dist", "manual.sh")
 }
@@ -122,15 +122,16 @@ func earlierPackage(t *testing.T, version, wire string) string {
 }
 
 func testRefusals(t *testing.T, current string) {
-	const throughPrevious = "Next step: upgrade every gateway to 0.5.0 first"
+	const throughPrevious = "Next step: upgrade every gateway to 0.6.1 first"
 	for _, c := range []struct {
 		version, wire string
 		unfinished    bool
 		refusal       string
 	}{
-		{version: "0.5.0", wire: "4"},
-		{version: "0.5.0+20270108.120000.g006bf82", wire: "4"},
-		{version: "0.5.0", wire: "4", unfinished: true, refusal: "fernmoor upgrade finish"},
+		{version: "0.6.1", wire: "4"},
+		{version: "0.6.1+20270108.120000.gb19cef4", wire: "4"},
+		{version: "0.6.1", wire: "4", unfinished: true, refusal: "fernmoor upgrade finish"},
+		{version: "0.6.0+20270109.120000.g81d6e32", wire: "4", refusal: throughPrevious},
 		{version: "0.4.0", wire: "4", refusal: throughPrevious},
 		{version: "0.2.0", refusal: throughPrevious},
 		{version: "7.0", refusal: throughPrevious},

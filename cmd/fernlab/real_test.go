@@ -43,7 +43,7 @@ func TestRealRuns(t *testing.T) {
 		"every fault in workers":    func(t *testing.T) { testEveryFault(t, p, "--per-process", "5") },
 		"the full-size script":      func(t *testing.T) { testFullSizeScript(t, p) },
 		"a later build and back":    func(t *testing.T) { testRollout(t, p) },
-		"from 0.5.0 and back":       func(t *testing.T) { testUpgrade(t, p) },
+		"from 0.6.1 and back":       func(t *testing.T) { testUpgrade(t, p) },
 		"a client with two agents":  func(t *testing.T) { testFailover(t, p) },
 		"what agents cost":          func(t *testing.T) { testCost(t, p) },
 		"how long clients wait":     func(t *testing.T) { testWaits(t, p) },
@@ -221,7 +221,7 @@ func testFailover(t *testing.T, p programs) {
 }
 
 func testUpgrade(t *testing.T, p programs) {
-	const release = "006bf82"
+	const release = "b19cef47"
 	if exec.Command("git", "cat-file", "-e", release).Run() != nil {
 		t.Skip("this copy lacks the history")
 	}

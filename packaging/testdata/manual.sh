@@ -28,7 +28,7 @@ sudo() { "$@"; }
 dpkg-deb -x /dist/fernmoor_9.0_*.deb new
 manual=/operator/new/usr/share/doc/fernmoor
 architecture=$(dpkg --print-architecture)
-cp /dist/fernmoor_0.5.0_*.deb .
+cp /dist/fernmoor_0.6.1_*.deb .
 cp /dist/fernmoor_9.0_*.deb "$(grep -om1 'fernmoor_[0-9.]*' $manual/upgrading.md)_$architecture.deb"
 echo 'APT::Get::Assume-Yes "true";' >/etc/apt/apt.conf.d/yes
 
@@ -49,17 +49,17 @@ soon() (
 )
 first=0102000000000007 second=0102000000000008 field=0102000000000009
 
-# The machine of a center has 0.5.0, and both its folders are links to another disk.
+# The machine of a center has 0.6.1, and both its folders are links to another disk.
 mkdir -p /disk/settings /disk/data
 ln -s /disk/data /var/lib/fernmoor
-dpkg --install fernmoor_0.5.0_*.deb
+dpkg --install fernmoor_0.6.1_*.deb
 chown fernmoor: /disk/data
 cp -a /etc/fernmoor/. /disk/settings && rm -r /etc/fernmoor && ln -s /disk/settings /etc/fernmoor
 fernmoor keygen >fleet.key
 install -m 640 -g fernmoor fleet.key /disk && ln -s /disk/fleet.key /etc/fernmoor
 printf 'id = "%s"\n' $first >>/etc/fernmoor/agent.toml
 systemctl enable --now fernmoor
-soon 'fernmoor status | grep 0.5.0'
+soon 'fernmoor status | grep 0.6.1'
 typed upgrading 'Install the new package on a few'
 soon 'fernmoor status | grep -w 9.0'
 
@@ -102,18 +102,11 @@ systemctl enable --now fernmoor
 soon "$has_history"
 [ -z "$(find /disk/data ! -user fernmoor)" ]
 
-for words in 'Keep a copy of the settings' '**`callers`**' '**`inventory`**' '**`credentials`**' '**`gateways`**' 'Install the old package' 'start a service for each'; do
-	typed upgrading "$words"
-done
-export FERNMOOR_TOKEN="$(cat /etc/fernmoor/rollback.token)"
-soon 'fernmoor status | grep 0.5.0'
-soon "fernmoor lookup $second | grep 'Mill Lane regulator'"
+typed upgrading 'install the old package'
+soon 'fernmoor status | grep 0.6.1'
+soon "$has_history && fernmoor lookup $second"
 FERNMOOR_TOKEN='' fernmoor status 2>&1 | grep token-file
-grep -x 'picture = \["0/0"\]' /etc/fernmoor/agent.toml
-[ ! -e /var/lib/fernmoor/peers ]
 
-systemctl stop fernmoor-$second
-mv /etc/fernmoor/agent.toml.newer /etc/fernmoor/agent.toml
 typed upgrading 'Install the new package on a few'
-export FERNMOOR_TOKEN="$(cat /operator/crew.token)"
+soon 'fernmoor status | grep -w 9.0'
 soon "$has_history && fernmoor lookup $second"

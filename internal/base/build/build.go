@@ -9,7 +9,7 @@ import (
 
 const (
 	// release is what this source is, or will be released as. CHANGELOG.md has no later one.
-	release = "0.6.1"
+	release = "0.7.0"
 	module  = "fernmoor.example/fernmoor"
 )
 

@@ -10,7 +10,7 @@ import (
 )
 
 // newUpgradeCommand is for the packages' scripts, which ask the installed program for its wire version.
-// Those of 0.5.0 ask too, in an upgrade and in a rollback, and take no answer for another version.
+// Those of the last release ask too, in a rollback, and take no answer for another version.
 func newUpgradeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "upgrade", Hidden: true, RunE: func(*cobra.Command, []string) error {
 		return invalid.Errorf("an upgrade needs no command: install the newer package, as /usr/share/doc/fernmoor/upgrading.md says")
