@@ -72,6 +72,8 @@ func (w *webhook) deliver(ctx context.Context, p parcel) error {
 			return err
 		}
 		w.pause.wait(ctx, err)
+		// Only a new connection looks the name up again. The old one may lead to a standby for good.
+		w.hangUp()
 		w.reread()
 	}
 	w.pause.succeeded()
