@@ -267,7 +267,7 @@ func TestWhatIsReadBeyondTheCountedRecordsIsSoonCounted(t *testing.T) {
 // The death came at different times in the two, so no witnessed time is true of both.
 func TestOnlyAStepThatNoPauseExplainsKeepsADeathWitnessed(t *testing.T) {
 	for step, pauseExplains := range map[time.Duration]bool{
-		-time.Hour: false, minPause - time.Second: false, maxStandstill: false,
+		-time.Hour: false, minPause - time.Second: false, MaxStandstill: false,
 		minPause: true, 48 * time.Hour: true,
 	} {
 		b := newBench(t, 1, 2)

@@ -14,8 +14,8 @@ const thisBoot instant = 1 << 60
 const (
 	// minStep is far above the noise between readings of two clocks.
 	minStep = 100 * time.Millisecond
-	// A step beyond maxStandstill can only be from a clock that had never been set.
-	maxStandstill = 5 * 365 * 24 * time.Hour
+	// MaxStandstill is the longest step that a pause explains. A longer one is from a clock that had never been set.
+	MaxStandstill = 5 * 365 * 24 * time.Hour
 	// setWithin is how soon after a standstill a time service sets the clock: NTP asks at least every 17 minutes, and then waits 15.
 	setWithin = time.Hour
 )
@@ -48,7 +48,7 @@ func (c clock) agrees(offsetMs int64) bool {
 
 func (c clock) mayHaveStoodStill(offsetMs int64) bool {
 	ahead := offsetMs - c.offsetMs
-	return ahead >= minPause.Milliseconds() && ahead < maxStandstill.Milliseconds()
+	return ahead >= minPause.Milliseconds() && ahead < MaxStandstill.Milliseconds()
 }
 
 func (c clock) unixMilli(i instant) int64 {
@@ -91,10 +91,13 @@ func (l *Ledger) step(offsetMs int64, now instant) bool {
 	}
 	before := l.clock
 	l.setOffset(offsetMs)
-	if before.mayHaveStoodStill(offsetMs) {
+	switch {
+	case before.mayHaveStoodStill(offsetMs):
 		l.allowForStandstill(before, now)
-	} else if before.offsetMs-offsetMs >= minPause.Milliseconds() {
+	case before.offsetMs-offsetMs >= minPause.Milliseconds():
 		l.enterStepBack(now)
+	case offsetMs-before.offsetMs >= MaxStandstill.Milliseconds():
+		l.enterFirstSetting(now)
 	}
 	l.epoch++
 	return true

@@ -43,6 +43,31 @@ func (l *Ledger) enterStepBack(now instant) {
 	}
 }
 
+// enterFirstSetting follows the setting of a clock that had never been set. All that this boot has stored is dated years ago,
+// where no reader looks for it. So a gap covers the whole boot, and the outages that last are restated with their true dates.
+func (l *Ledger) enterFirstSetting(now instant) {
+	for _, r := range l.chronicle.ranges {
+		s := l.spans[r]
+		if s == nil {
+			continue
+		}
+		from := s.until
+		for _, g := range s.gaps {
+			if g.to.ofThisBoot() {
+				from = min(from, g.from)
+			}
+		}
+		l.chronicle.add(l.gapOf(Unrecorded, r, from.lessNotice(), now), now)
+	}
+	for _, m := range l.members {
+		if m.phase == dark && m.at.ofThisBoot() && l.chronicles(m.ID) {
+			e := l.entryOf(KindDown, m, now)
+			e.Restated = true
+			l.chronicle.add(e, now)
+		}
+	}
+}
+
 // enterUnseen says that outages in a range may have gone unseen, though a watch has vouched for it.
 func (l *Ledger) enterUnseen(reason string, r skipplus.Range, from, now instant) {
 	for _, part := range Inside(r, l.chronicle.ids) {

@@ -98,7 +98,7 @@ func (w *world) checkRecall() error {
 	now := w.deaths()
 	// After a step ahead that may have ended a standstill, a witnessed time must become an interval that holds it by both clocks.
 	ahead := time.Duration(w.ledger.clock.offsetMs-w.savedClock.offsetMs) * time.Millisecond
-	widened := w.boot == w.savedClock.boot && ahead >= minPause && ahead < maxStandstill
+	widened := w.boot == w.savedClock.boot && ahead >= minPause && ahead < MaxStandstill
 	for _, was := range w.saved {
 		of := func(d Death) bool { return d.Event.Gateway.ID == was.Event.Gateway.ID }
 		i := slices.IndexFunc(now, of)

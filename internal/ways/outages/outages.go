@@ -2,11 +2,13 @@
 package outages
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/directory"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
 // Unseen ends an outage of a gateway that was found dark in another run, and so had returned during a gap.
@@ -107,6 +109,9 @@ func (r *Report) Add(e fernmoor.StoredEvent) {
 // darken returns the outage that an event tells of, which may be the gateway's latest.
 func (r *Report) darken(latest *Outage, e fernmoor.StoredEvent) *Outage {
 	if latest != nil {
+		if latest.isRedatedBy(e) {
+			latest.Start = e.Date
+		}
 		if !latest.isFollowedBy(e) {
 			return latest
 		}
@@ -123,6 +128,12 @@ func (r *Report) darken(latest *Outage, e fernmoor.StoredEvent) *Outage {
 	}
 	r.Outages, r.latest[e.Gateway.ID] = append(r.Outages, o), o
 	return o
+}
+
+// isRedatedBy reports whether an event has the true start of an outage that a clock had dated before it was first set.
+func (o *Outage) isRedatedBy(e fernmoor.StoredEvent) bool {
+	start := cmp.Or(earliest(e.Date), e.Time)
+	return e.Gateway.Boot == o.Gateway.Boot && start.Sub(o.Start.Time) >= ledger.MaxStandstill
 }
 
 // isFollowedBy reports whether an event shows that the gateway ran after the outage began. An agent whose record was lost or restored
