@@ -220,7 +220,7 @@ func TestReplacedTablesStayWeaklyConnected(t *testing.T) {
 
 func TestRandomKindsAreSensibleOnAnySeed(t *testing.T) {
 	for _, name := range []string{"storm-random", "weather-scan", "narrow-scan", "reclosers", "black-start", "links-random", "crash-loop", "distant-survivor", "blocked-pairs", "one-crash",
-		"mixed-storm", "popular-on-narrow", "popular-in-weather", "control-centers"} {
+		"mixed-storm", "popular-on-narrow", "popular-in-weather", "control-centers", "bad-rollout", "backhaul", "firewall"} {
 		for seed := range uint64(150) {
 			s, err := generate.New(name, generate.MinGateways+int(seed*seed%500), seed)
 			if err != nil {
