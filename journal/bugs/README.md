@@ -488,3 +488,4 @@ Some came from the fixes above, and were in no release.
 | [A retirement that was given up while it waited was still made](n-retirement-abandoned-during-its-wait.md) | fixed |
 | [A relayed datagram with no messages crashed a way across a tie](n-empty-relay-crashes-a-way.md) | fixed |
 | [After a heal, `silent_ms` counted the whole cut](n-silence-counted-through-a-cut.md) | fixed |
+| [`silent` gave addresses at which a gateway never ran](n-silent-gives-a-garbage-address.md) | fixed |

@@ -11,6 +11,7 @@ import (
 // Audit derives again what can be derived, pulls every timer back into its range, and has the rule applied afresh.
 func (c *Contacts) Audit() {
 	c.candidates.audit()
+	c.trimHeard()
 	c.Twin.audit()
 	c.reconsider()
 }

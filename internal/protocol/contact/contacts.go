@@ -49,6 +49,7 @@ type Contacts struct {
 	blocked, gapBlocked bool
 	// retried is the last candidate to get a second try, or a later one.
 	retried wire.Pointer
+	heard   heardSet
 
 	Knocks  Knocks
 	Courier Courier

@@ -60,8 +60,8 @@ type Config struct {
 	Seeds []netip.AddrPort
 	// SeedNames has, for each seed that was given as a name, those of Seeds that it stands for.
 	SeedNames [][]netip.AddrPort
-	// Remembered is what Gateway.Remembered returned in an earlier run.
-	Remembered []wire.Pointer
+	// Remembered and Heard are what Gateway.Remembered and Gateway.Heard returned in an earlier run.
+	Remembered, Heard []wire.Pointer
 	// Fleet is what Gateway.Fleet returned then. ExpectGateways, unless zero, states the fleet's size instead.
 	Fleet          FleetMemory
 	ExpectGateways int

@@ -52,6 +52,12 @@ func (g *Gateway) Introduce(now base.Time, pointers []wire.Pointer) {
 // Remembered returns the peers worth keeping on disk, in a stable order.
 func (g *Gateway) Remembered() []wire.Pointer { return g.contacts.Remembered() }
 
+// Heard returns those of the remembered peers that have answered at their addresses.
+func (g *Gateway) Heard() []wire.Pointer { return g.contacts.Heard() }
+
+// RecallHeard takes in Config.Heard late, after its pointers have been introduced.
+func (g *Gateway) RecallHeard(peers []wire.Pointer) { g.contacts.NoteHeard(peers...) }
+
 // FleetMemory is what a gateway knows of its fleet's size.
 type FleetMemory = census.Memory
 

@@ -3,14 +3,12 @@ package node
 import (
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
@@ -88,7 +86,7 @@ type disk struct {
 	historyGrown chan struct{}
 	// replayedTo ends the last full page that was read.
 	replayedTo   store.Cursor
-	saved        []wire.Pointer
+	saved        store.Peers
 	savedFleet   gateway.FleetMemory
 	savedRoster  gateway.Roster
 	savedRate    int
@@ -99,7 +97,7 @@ type disk struct {
 
 // keepsake is what a core leaves for the next run.
 type keepsake struct {
-	peers   []wire.Pointer
+	peers   store.Peers
 	roster  gateway.Roster
 	rate    int
 	lineage store.Lineage
@@ -115,12 +113,17 @@ type keepsake struct {
 
 // keepsake is called under the node's mutex.
 func (n *Node) keepsake() keepsake {
-	k := keepsake{peers: n.core.Remembered(), roster: n.core.Roster(), rate: n.core.OwnLink().MeasuredRate, last: n.closing || n.rejoin != nil}
+	k := keepsake{peers: n.peers(), roster: n.core.Roster(), rate: n.core.OwnLink().MeasuredRate, last: n.closing || n.rejoin != nil}
 	_, lineage, doubt := n.heritage.read()
 	if k.lineage, k.early, k.interim = lineage, n.Recalling(), doubt != nil; k.last && !k.interim {
 		k.witnessed = n.core.Witnessed()
 	}
 	return k
+}
+
+// peers is called under the node's mutex.
+func (n *Node) peers() store.Peers {
+	return store.Peers{All: n.core.Remembered(), Heard: n.core.Heard()}
 }
 
 // planSave notes, under the node's mutex, that the peers or the roster may have changed.
@@ -247,16 +250,16 @@ func (d *disk) save(network string, k keepsake) error {
 			return err == nil
 		}
 		if folder.Moved() {
-			d.saved, d.savedFleet, d.savedRoster, d.savedRate = nil, gateway.FleetMemory{}, gateway.Roster{}, 0
+			d.saved, d.savedFleet, d.savedRoster, d.savedRate = store.Peers{}, gateway.FleetMemory{}, gateway.Roster{}, 0
 			d.keyring.moved.Store(true)
 			d.savedLineage = store.Lineage{}
 		}
 		try(runsFile, false, d.saveRuns)
-		if len(k.peers) == 0 || k.early {
+		if len(k.peers.All) == 0 || k.early {
 			return failures
 		}
 		saved := false
-		if try(peersFile, !slices.Equal(k.peers, d.saved), func() error { return folder.Save(k.peers) }) {
+		if try(peersFile, !k.peers.Equal(d.saved), func() error { return folder.Save(k.peers) }) {
 			d.saved, saved = k.peers, true
 		}
 		if fleet := d.fleetMemory(); try(fleetFile, k.replaces(d.savedFleet, fleet), func() error { return folder.SaveFleet(fleet) }) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -70,13 +71,14 @@ func (n *Node) startCore(config gateway.Config) {
 	config.Entropy = freshEntropy()
 	config.Address, config.Keys, config.Workspace = n.socket.Address(), n.usableKeys(), n.workspace
 	if n.core != nil {
+		config.Heard = slices.Concat(config.Heard, n.core.Heard())
 		config.Retirements, config.Witnessed, config.Keyring = n.core.Retirements(), n.core.Witnessed(), n.core.Keyring()
 		if n.heritage.doubted() != nil {
 			config.Retirements, config.Witnessed = register.Table{}, register.Witnessed{} // They may be another fleet's.
 		}
 	}
 	n.core = gateway.New(n.now, config, (*driver)(n))
-	config.Remembered, config.Roster, config.Workspace = nil, gateway.Roster{}, nil
+	config.Remembered, config.Heard, config.Roster, config.Workspace = nil, nil, gateway.Roster{}, nil
 	config.Retirements, config.Witnessed = register.Table{}, register.Witnessed{}
 	n.coreConfig = config
 }

@@ -10,7 +10,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
@@ -19,7 +18,7 @@ const startPatience = 2 * time.Second
 
 // legacy is what an earlier run has left for the core.
 type legacy struct {
-	peers     []wire.Pointer
+	peers     store.Peers
 	fleet     gateway.FleetMemory
 	roster    gateway.Roster
 	rate      int
@@ -83,9 +82,9 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 		n.log.Warn("cannot write the data folder: going on without", "error", err)
 	}
 	if l.peers, err = d.folder.Load(); err != nil {
-		n.log.Warn("the peers file is damaged: going on with what is left", "error", err, "peers", len(l.peers))
+		n.log.Warn("the peers file is damaged: going on with what is left", "error", err, "peers", len(l.peers.All))
 	} else {
-		d.saved = slices.Clone(l.peers)
+		d.saved = l.peers
 	}
 	l.keyring = n.recallKeyring()
 	progress <- l
@@ -125,12 +124,13 @@ func (n *Node) inherit(core *gateway.Config, l legacy) {
 	if n.disk == nil {
 		return
 	}
-	core.Remembered, core.Fleet, core.Roster, core.MeasuredRate = l.peers, l.fleet, l.roster, l.rate
+	core.Remembered, core.Heard = l.peers.All, l.peers.Heard
+	core.Fleet, core.Roster, core.MeasuredRate = l.fleet, l.roster, l.rate
 	core.Retirements, core.Witnessed, core.Keyring = l.retirements, l.witnessed, l.keyring
 	core.Withholds = func() bool { return n.heritage.doubted() != nil }
 	n.disk.fleet.Store(new(l.fleet))
 	n.disk.newcomers.stored, n.memory.rosterIDs = l.roster, l.roster.Known.Len()
-	n.remembers = len(l.peers) > 0 || !l.read
+	n.remembers = len(l.peers.All) > 0 || !l.read
 	// With no seed, it would take itself for a new fleet, and deny all the one that its disk knows of.
 	if !l.read && len(core.Seeds) == 0 {
 		core.Seeds = []netip.AddrPort{{}}
@@ -177,7 +177,8 @@ func (n *Node) awaitLegacy(later <-chan legacy, seedless bool) {
 				n.takeUpRecord(l)
 				n.saveSoon()
 			case !l.read:
-				n.core.Introduce(n.now, l.peers)
+				n.core.Introduce(n.now, l.peers.All)
+				n.core.RecallHeard(l.peers.Heard)
 				n.core.RecallKeyring(n.now, l.keyring)
 			default:
 				n.takeInLate(l, seedless)
@@ -201,7 +202,7 @@ func (n *Node) takeInLate(l legacy, seedless bool) {
 	}
 	n.log.Info("the data folder has answered: joining again with what it knows")
 	config := n.coreConfig
-	l.peers = append(l.peers, n.core.Remembered()...)
+	l.peers.All = slices.Concat(l.peers.All, n.core.Remembered())
 	n.inherit(&config, l)
 	n.joinAnew(config)
 }

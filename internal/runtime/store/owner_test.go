@@ -16,7 +16,7 @@ func TestARunAsRootLeavesEveryFileToTheFoldersOwner(t *testing.T) {
 		t.Skip("only root can give files away:", err)
 	}
 	r := startRun(t, dir, "net").retire(1)
-	must(t, errors.Join(r.folder.Save(somePeers), r.folder.SaveRuns(1)))
+	must(t, errors.Join(r.folder.Save(Peers{All: somePeers}), r.folder.SaveRuns(1)))
 	entries, err := os.ReadDir(dir)
 	must(t, err)
 	for _, entry := range entries {

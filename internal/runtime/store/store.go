@@ -17,7 +17,6 @@ import (
 	"github.com/gofrs/flock"
 
 	"fernmoor.example/fernmoor/internal/base/permit"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
@@ -123,10 +122,10 @@ func (f *Folder) namesWith(prefix string) (names []string) {
 
 // Load returns the saved peers. If the file is damaged it returns those that
 // are intact together with an error. A missing file is no error.
-func (f *Folder) Load() ([]wire.Pointer, error) {
+func (f *Folder) Load() (Peers, error) {
 	content, readErr := f.read(peersName)
 	if errors.Is(readErr, fs.ErrNotExist) {
-		return nil, nil
+		return Peers{}, nil
 	}
 	peers, err := parsePeers(content)
 	if err != nil {
@@ -151,7 +150,7 @@ func (f *Folder) readUpTo(name string, limit int64) ([]byte, error) {
 }
 
 // Save replaces the saved peers, atomically and durably.
-func (f *Folder) Save(peers []wire.Pointer) error { return f.replace(peersName, formatPeers(peers)) }
+func (f *Folder) Save(peers Peers) error { return f.replace(peersName, formatPeers(peers)) }
 
 func (f *Folder) replace(name string, content []byte) error {
 	if err := f.claim(); err != nil {

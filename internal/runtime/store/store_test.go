@@ -31,38 +31,49 @@ func openFolder(t testing.TB, dir string) *Folder {
 
 func TestSavedPeersComeBack(t *testing.T) {
 	folder := openFolder(t, filepath.Join(t.TempDir(), "new", "folder"))
-	if peers, err := folder.Load(); peers != nil || err != nil {
+	if peers, err := folder.Load(); peers.All != nil || err != nil {
 		t.Fatalf("a new folder gave %v, %v", peers, err)
 	}
-	if err := folder.Save(somePeers); err != nil {
+	if err := folder.Save(Peers{All: somePeers}); err != nil {
 		t.Fatal(err)
 	}
-	if peers, err := folder.Load(); err != nil || !slices.Equal(peers, somePeers) {
+	if peers, err := folder.Load(); err != nil || !slices.Equal(peers.All, somePeers) {
 		t.Errorf("got %v, %v", peers, err)
+	}
+}
+
+func TestPeersThatWereHeardComeBackAsSuchUnlessTheFileIsDamaged(t *testing.T) {
+	saved := Peers{All: somePeers, Heard: somePeers[:1]}
+	content := string(formatPeers(saved))
+	if got, err := parsePeers(content); err != nil || !got.Equal(saved) {
+		t.Errorf("got %v, %v", got, err)
+	}
+	if got, _ := parsePeers(strings.Replace(content, "10.0.0.1", "10.0.0.9", 1)); got.Heard != nil {
+		t.Errorf("a changed address counts as heard: %v", got)
 	}
 }
 
 func TestFormatIsStable(t *testing.T) {
 	const want = "fernmoor peers 2 5ac936de\n0000000000000001 10.0.0.1:7470\n"
-	if got := string(formatPeers(somePeers[:1])); got != want {
+	if got := string(formatPeers(Peers{All: somePeers[:1]})); got != want {
 		t.Errorf("got %q", got)
 	}
 }
 
 func TestFileTornAnywhereGivesItsWholeLines(t *testing.T) {
-	content := string(formatPeers(somePeers))
+	content := string(formatPeers(Peers{All: somePeers}))
 	for size := range len(content) {
 		peers, _ := parsePeers(content[:size])
-		if whole := max(0, strings.Count(content[:size], "\n")-1); !slices.Equal(peers, somePeers[:whole]) {
+		if whole := max(0, strings.Count(content[:size], "\n")-1); !slices.Equal(peers.All, somePeers[:whole]) {
 			t.Errorf("cut to %d bytes: got %v", size, peers)
 		}
 	}
 }
 
 func TestDamageCostsOnlyItsOwnLines(t *testing.T) {
-	damaged := strings.Replace(string(formatPeers(somePeers)), "fernmoor peers", "\x00\x00\xff", 1) + "\x00\x00\x00"
+	damaged := strings.Replace(string(formatPeers(Peers{All: somePeers})), "fernmoor peers", "\x00\x00\xff", 1) + "\x00\x00\x00"
 	peers, err := parsePeers(strings.ReplaceAll(damaged, "\n", "\r\n"))
-	if err == nil || !slices.Equal(peers, somePeers) {
+	if err == nil || !slices.Equal(peers.All, somePeers) {
 		t.Errorf("got %v, %v", peers, err)
 	}
 }
@@ -124,7 +135,7 @@ func TestAnyFlippedBitIsNoticed(t *testing.T) {
 	folder := openFolder(t, dir)
 	roster := gateway.Roster{Generation: 1}
 	roster.Known, _ = roster.Known.With(1, 2, 3)
-	if err := errors.Join(folder.Save(somePeers), folder.SaveFleet(gateway.FleetMemory{Size: 60000}), folder.SaveRuns(1), folder.SaveRate(8000), folder.SaveRoster("net", roster)); err != nil {
+	if err := errors.Join(folder.Save(Peers{All: somePeers}), folder.SaveFleet(gateway.FleetMemory{Size: 60000}), folder.SaveRuns(1), folder.SaveRate(8000), folder.SaveRoster("net", roster)); err != nil {
 		t.Fatal(err)
 	}
 	for name, sound := range map[string]func() bool{
@@ -150,10 +161,10 @@ func TestAnyFlippedBitIsNoticed(t *testing.T) {
 }
 
 func FuzzParsePeers(f *testing.F) {
-	f.Add(string(formatPeers(somePeers)))
+	f.Add(string(formatPeers(Peers{All: somePeers})))
 	f.Fuzz(func(t *testing.T, content string) {
 		peers, _ := parsePeers(content)
-		if again, err := parsePeers(string(formatPeers(peers))); err != nil || !slices.Equal(again, peers) {
+		if again, err := parsePeers(string(formatPeers(peers))); err != nil || !slices.Equal(again.All, peers.All) {
 			t.Errorf("%v came back as %v, %v", peers, again, err)
 		}
 	})
@@ -162,10 +173,10 @@ func FuzzParsePeers(f *testing.F) {
 func TestASaveNeverWritesIntoTheOldFileOfPeers(t *testing.T) {
 	dir := t.TempDir()
 	folder, old := openFolder(t, dir), filepath.Join(dir, "old")
-	if err := errors.Join(folder.Save(somePeers), os.Link(filepath.Join(dir, peersName), old), folder.Save(somePeers[:1])); err != nil {
+	if err := errors.Join(folder.Save(Peers{All: somePeers}), os.Link(filepath.Join(dir, peersName), old), folder.Save(Peers{All: somePeers[:1]})); err != nil {
 		t.Fatal(err)
 	}
-	if content, err := os.ReadFile(old); err != nil || !slices.Equal(content, formatPeers(somePeers)) {
+	if content, err := os.ReadFile(old); err != nil || !slices.Equal(content, formatPeers(Peers{All: somePeers})) {
 		t.Errorf("the old file has %q, %v", content, err)
 	}
 }

@@ -121,12 +121,41 @@ func (r Request) encode(e *encoder) {
 		e.ints(a.Hops)
 		e.id(a.From, r.Range.From)
 		e.pointers(a.Gateways, a.From)
-		if e.flag(a.More); a.More {
-			e.id(a.Next, a.From)
-		}
+		e.sequel(a.Reply, a.From)
 		if r.Streamed {
 			e.lines(a)
 		}
+	}
+}
+
+// What may follow the gateways of a reply.
+const hasNext, hasSilent = 1, 2
+
+func (e *encoder) sequel(r Reply, base skipplus.ID) {
+	parts := 0
+	if r.More {
+		parts |= hasNext
+	}
+	if len(r.Silent) > 0 {
+		parts |= hasSilent
+	}
+	e.ints(parts)
+	if r.More {
+		e.id(r.Next, base)
+	}
+	if len(r.Silent) > 0 {
+		e.pointers(r.Silent, base)
+	}
+}
+
+func (d *decoder) sequel(r *Reply, base skipplus.ID) {
+	parts := d.int()
+	r.More = parts&hasNext != 0
+	if r.More {
+		r.Next = d.id(base)
+	}
+	if parts&hasSilent != 0 {
+		r.Silent = d.pointers(base)
 	}
 }
 
@@ -229,9 +258,7 @@ func (d *decoder) request(at time.Duration, origin skipplus.ID, streamed bool) (
 		d.outcome(&a.Reply)
 		a.Hops, a.From = d.int(), d.id(r.Range.From)
 		a.Gateways = d.pointers(a.From)
-		if a.More = d.flag(); a.More {
-			a.Next = d.id(a.From)
-		}
+		d.sequel(&a.Reply, a.From)
 		if streamed {
 			d.lines(a)
 		}

@@ -127,7 +127,9 @@ type Reply struct {
 	Outcome Outcome
 	// Gateways holds the one found, or those that a range listed, also with Retry.
 	Gateways []scenario.Pointer
-	Hops     int
+	// Silent holds those that it named as silent with an address.
+	Silent []scenario.Pointer
+	Hops   int
 	// More says that a Complete page ends early. The following one starts at Next.
 	More bool
 	Next skipplus.ID

@@ -24,6 +24,19 @@ type Line struct {
 	Partitioned bool
 }
 
+// NoAddress is the slot of a gateway that is named with none.
+const NoAddress = scenario.NoSlot - 1
+
+// Addressed returns those of some gateways that have an address.
+func Addressed[Pointer any](gateways []Pointer, recorded func(Pointer) scenario.Pointer) (addressed []scenario.Pointer) {
+	for _, gateway := range gateways {
+		if p := recorded(gateway); p.Slot != NoAddress {
+			addressed = append(addressed, p)
+		}
+	}
+	return addressed
+}
+
 // Hear adds lines to a call's attempt under way. The gateways are given by state.
 func Hear[Pointer any](c *Call, now time.Duration, partitioned bool, recorded func(Pointer) scenario.Pointer, byState ...[]Pointer) {
 	attempt := &c.Request.Attempts[len(c.Request.Attempts)-1]

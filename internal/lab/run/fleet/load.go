@@ -101,6 +101,9 @@ func (c *client) heard(partial search.Answer) {
 }
 
 func (p *Player) slotted(pointer wire.Pointer) scenario.Pointer {
+	if !pointer.Address.IsValid() {
+		return scenario.Pointer{ID: pointer.ID, Slot: record.NoAddress}
+	}
 	return scenario.Pointer{ID: pointer.ID, Slot: p.layout.Slot(pointer.Address)}
 }
 
@@ -166,6 +169,7 @@ func (p *Player) reply(answer search.Answer) record.Reply {
 		listed = []wire.Pointer{answer.Gateway}
 	}
 	reply := record.Reply{Outcome: outcomes[answer.Outcome], Hops: answer.Hops, More: answer.More, Next: answer.Next, Partitioned: answer.Partitioned}
+	reply.Silent = record.Addressed(answer.Silent, p.slotted)
 	for _, pointer := range listed {
 		reply.Gateways = append(reply.Gateways, p.slotted(pointer))
 	}

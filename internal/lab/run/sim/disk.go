@@ -20,10 +20,10 @@ const (
 
 // disk holds a gateway's remembered peers, its fleet's size, its roster and its link's rate.
 type disk struct {
-	peers       []wire.Pointer
-	fleet       gateway.FleetMemory
-	roster      gateway.Roster
-	retirements register.Table
+	peers, heard []wire.Pointer
+	fleet        gateway.FleetMemory
+	roster       gateway.Roster
+	retirements  register.Table
 	// witnessed goes by the world's clock.
 	witnessed     register.Witnessed
 	keyring       gateway.Keyring
@@ -49,6 +49,7 @@ func (n *Node) Save() {
 	}
 	if g := n.current(); g != nil {
 		n.disk.retirements, n.disk.witnessed = g.Retirements(), g.Witnessed()
+		n.disk.heard = g.Heard()
 		n.disk.witnessed.Began -= n.clockOffset
 	}
 	if peers := n.Remembered(); len(peers) > 0 {
@@ -62,6 +63,7 @@ func (n *Node) Disk() []wire.Pointer { return slices.Clone(n.disk.peers) }
 // SetDisk replaces the saved peers, and loses all else. Nil wipes the disk.
 func (n *Node) SetDisk(peers []wire.Pointer) {
 	n.disk.peers, n.disk.fleet, n.disk.roster, n.disk.rate = slices.Clone(peers), gateway.FleetMemory{}, gateway.Roster{}, 0
+	n.disk.heard = nil
 	n.disk.retirements, n.disk.witnessed, n.disk.keyring = register.Table{}, register.Witnessed{}, gateway.Keyring{}
 }
 

@@ -105,7 +105,7 @@ func (n *Node) boot(seeds []netip.AddrPort) {
 	}
 	// Half the clocks start at zero, as the agent's does, and the others anywhere.
 	n.clockOffset = time.Duration(n.random.Int64N(2)*n.random.Int64N(int64(maxClockOrigin))) - n.now
-	config.Witnessed = n.recallWitnessed()
+	config.Witnessed, config.Heard = n.recallWitnessed(), n.disk.heard
 	previous := n.meter
 	n.restartMeter()
 	n.meter.Follow(&previous)

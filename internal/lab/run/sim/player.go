@@ -226,5 +226,8 @@ func (p *Player) pointer(pointer scenario.Pointer) wire.Pointer {
 }
 
 func (p *Player) recorded(pointer wire.Pointer) scenario.Pointer {
+	if !pointer.Address.IsValid() {
+		return scenario.Pointer{ID: pointer.ID, Slot: record.NoAddress}
+	}
 	return scenario.Pointer{ID: pointer.ID, Slot: scenario.Slot(p.world.Slot(pointer.Address))}
 }

@@ -88,6 +88,7 @@ func (p *Player) reply(call *Call) record.Reply {
 	}
 	answer := &call.Answer
 	reply := record.Reply{Hops: answer.Hops, More: answer.More, Next: answer.Next, Partitioned: answer.Partitioned, Stalled: call.Stalled}
+	reply.Silent = record.Addressed(answer.Silent, p.recorded)
 	for _, member := range answer.Members {
 		reply.Gateways = append(reply.Gateways, p.recorded(member))
 	}
