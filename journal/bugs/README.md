@@ -120,6 +120,7 @@ Some came from the fixes above, and were in no release.
 | [A bench's outage record is believed if only its key differs](n-bench-with-the-fleets-name.md) | fixed |
 | [A key rotation could cost the fleet's own outage record](n-rotation-costs-the-record.md) | fixed |
 | [An undoing was lost after a restore of a backup of 0.4.0 and a crash](n-old-backup-and-a-crash-lose-an-undoing.md) | fixed |
+| [The listed twin's end had the other denied](n-listed-twins-end-denies-the-other.md) | fixed |
 | [A restore and a crash brought back a retirement that a return had ended](n-restore-and-a-crash-forget-a-return.md) | fixed |
 | [The mark's day ended early for a newcomer, and never under a daily fall](n-marks-day-counted-wrongly.md) | fixed |
 | [A small site stayed marked after a merge, if its tie had been replaced](n-merged-site-stays-marked.md) | fixed |

@@ -61,7 +61,6 @@ Models found these on a1ac54e8 and just after. There was no time to try a fix, o
 
 | Bug | The finder's part | Seen | Cause, by reading |
 |---|---|---|---|
-| The listed twin's crash has the survivor denied, and its clean stop is stored as an outage | The record of requests; clients | 8 of 8; 3 of 3 | Neighbors hold one address for an id, and the watch does not ask the other. The survivor had yielded, so it was not ready |
 | `revoke ID` at a restarting agent with only credentials ends the fleet key | The operator's tools | 2 of 2 | `filers` is empty after a start. Revoking both of its two did the same, once |
 | With 4 of 20 stopped, a center marks its answers | Clients | 5 of 5 | It counts 11 of the 16 |
 | `partition` at 1,000 with an RSA chain breaks P9 once, and a gateway keeps temporary pointers | Certificates, simulated | 1 of 1, on seed 1, though an earlier build passed | Not traced |

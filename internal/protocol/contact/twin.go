@@ -3,7 +3,6 @@ package contact
 import (
 	"net/netip"
 	"slices"
-	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -13,15 +12,14 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// twinEvery is how often a gateway that has yielded checks that its twin still runs.
-const twinEvery = time.Second
-
 // Twin settles which of two gateways with one id keeps it.
 type Twin struct {
 	parts
 	contacts *Contacts
 	// contestedUntil is when the last word of this id at another address lapses.
 	contestedUntil base.Time
+	// announced: the neighbors were last told that there is a twin.
+	announced bool
 	yielding
 }
 
@@ -127,6 +125,7 @@ func (tw *Twin) OnTwin(from *session.Sender, m *wire.Twin) {
 	tw.contestedUntil = tw.self.Now + safety.Patience
 	if m.Witnessed {
 		tw.self.Warn(base.WarnDuplicateID, m.Address)
+		tw.announce()
 	}
 	if k := tw.candidates.add(wire.Pointer{ID: tw.self.ID, Address: m.Address}, hearsay); k != nil {
 		k.via = from.Address
@@ -160,7 +159,7 @@ func (tw *Twin) OnOwnID(from *session.Sender, m *wire.Sync) {
 		if _, _, ok := tw.contacts.withdrawChallenge(from, m.Echo); ok || tw.cookies.age(from.Address, m.Echo) > 0 {
 			tw.meetTwin(from, m)
 		}
-	case !tw.self.Warned(base.WarnDuplicateID, twinEvery*5):
+	case !tw.self.Warned(base.WarnDuplicateID, safety.TwinEvery*safety.TwinTries):
 		tw.candidates.add(from.Pointer, hearsay)
 	}
 }
@@ -173,6 +172,7 @@ func (tw *Twin) meetTwin(from *session.Sender, m *wire.Sync) {
 		stays = tw.self.Joined
 	}
 	if stays || !m.Wanted {
+		tw.announce()
 		return
 	}
 	tw.yielding = yielding{yielded: true, address: from.Address, dueAt: tw.self.Now}
@@ -191,7 +191,31 @@ func (tw *Twin) OnGoodbye(from *session.Sender, m *wire.Goodbye) {
 	if m.ID == tw.self.ID && from.Pointer == (wire.Pointer{ID: m.ID, Address: tw.self.TwinAt()}) {
 		tw.self.Unwarn(base.WarnDuplicateID)
 		tw.yielding = yielding{}
+		tw.announce()
 	}
+}
+
+// announce has the neighbors hear at once that a conflict has begun or ended. A probe is repeated until it is answered.
+func (tw *Twin) announce() {
+	twinned := tw.self.TwinAt().IsValid()
+	if twinned == tw.announced {
+		return
+	}
+	tw.announced = twinned
+	for _, n := range tw.table.Neighbors {
+		tw.detector.Probe(n)
+	}
+	tw.detector.TellAll((*overlay.Neighbor).Probing) // those may yet answer a try that did not say so
+}
+
+// TakesOverBy returns when the twin of a neighbor that has just gone will have taken its place, if it still runs.
+// One that has yielded speaks to nobody else until it has missed that neighbor itself.
+func (tw *Twin) TakesOverBy(n *overlay.Neighbor) base.Time {
+	endedAt := tw.self.Now
+	if n.Probing() {
+		endedAt = min(endedAt, max(n.Challenge().FirstAt, n.HeardAt()))
+	}
+	return endedAt + safety.Takeover
 }
 
 // Await is all the repair that a gateway does once it has yielded. With each
@@ -202,14 +226,14 @@ func (tw *Twin) Await(share pacer.Share) {
 	if !tw.pacer.MaySend(tw.dueAt, share) {
 		return
 	}
-	if tw.challenge.Tries >= hearsayTries {
+	if tw.challenge.Tries >= safety.TwinTries {
 		tw.port.DropPath(tw.address) // it may be the relay that has gone
 		tw.yielding = yielding{}
 		tw.self.RepairSoon()
 		return
 	}
 	m, pass := tw.NewSync(0), &wire.Handoff{To: tw.self.ID}
-	m.Nonce, tw.dueAt = tw.self.Try(&tw.challenge), tw.self.Now+twinEvery
+	m.Nonce, tw.dueAt = tw.self.Try(&tw.challenge), tw.self.Now+safety.TwinEvery
 	if count := len(tw.candidates.active); count > 0 {
 		pass.Pointers = append(pass.Pointers, tw.candidates.active[tw.self.Random.IntN(count)].Pointer)
 	}
@@ -233,6 +257,7 @@ func (tw *Twin) Heeds(from *session.Sender, message wire.Message) bool {
 func (tw *Twin) Yielded() bool { return tw.yielded }
 
 func (tw *Twin) audit() {
+	tw.announce()
 	tw.dueAt = min(tw.dueAt, tw.self.Now+base.Soon)
 	if tw.contestedUntil > tw.self.Now+safety.Patience {
 		tw.contestedUntil = tw.self.Now

@@ -33,7 +33,7 @@ func (s *seldom) or(usual netip.AddrPort) netip.AddrPort {
 type listing struct {
 	wire.Pointer
 	profile alike.Text
-	rival   *seldom
+	rival   *rival
 	run     uint32
 	suspect bool
 	// narrow and capacity are its word on its link, and on calling others. They fill a gap here.
@@ -44,8 +44,6 @@ type listing struct {
 	// provedAt is when the last question that it has answered was first asked.
 	provedAt base.Time
 }
-
-func (l *listing) twin() netip.AddrPort { return l.rival.or(netip.AddrPort{}) }
 
 func (l *listing) event(kind Kind) Event {
 	return Event{Kind: kind, Gateway: l.Pointer, Run: l.run, Profile: l.profile, Twin: l.twin()}

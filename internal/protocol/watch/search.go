@@ -268,7 +268,8 @@ func (w *Watcher) onAbsent(s openSearch, found []wire.Pointer, partitioned bool)
 			m.denied, m.doubtedAt = true, w.Self.Now
 		default:
 			suspicion{w}.notFound(m)
-			if w.remove(m, ReasonSilent, partitioned); s.lookup {
+			w.remove(m, m.whyAbsent(), partitioned)
+			if s.lookup {
 				w.list(w.members.gap(m.ID)) // while it was a suspect, nobody looked for joiners beside it
 			}
 			defer w.doubtBeside(m.ID, m.doubtedAt) // once the rest are gone too
