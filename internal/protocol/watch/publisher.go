@@ -38,6 +38,8 @@ type Publisher struct {
 	*Parts
 	run     uint32
 	profile []byte
+	// joinedAt is the last turn at which this gateway was not acknowledged. Its place is no measure of that, since a heal has it found anew.
+	joinedAt base.Time
 	// subscribers is sorted by address. pending: some may be due an update.
 	subscribers []subscriber
 	pending     bool
@@ -69,7 +71,7 @@ func compareSubscribers(a, b subscriber) int { return a.to.Compare(b.to) }
 
 // NewPublisher returns the publisher of a gateway that has just started.
 func NewPublisher(parts *Parts, profile []byte) Publisher {
-	return Publisher{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, repeatAt: base.Never}
+	return Publisher{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, joinedAt: parts.Self.Now, repeatAt: base.Never}
 }
 
 // Run returns the number by which watchers tell this run from others.
@@ -148,6 +150,9 @@ func (p *Publisher) FarewellNews(goodbye *wire.Goodbye, number int) *wire.Update
 
 // Advance sends the updates that are due, and returns when it is next needed.
 func (p *Publisher) Advance() base.Time {
+	if !p.Self.Joined || p.joinedAt > p.Self.Now {
+		p.joinedAt = p.Self.Now
+	}
 	if len(p.subscribers) == 0 {
 		return base.Never
 	}
@@ -223,7 +228,7 @@ func (p *Publisher) spread() wire.Span {
 
 func (p *Publisher) update(question *wire.Subscribe) wire.Update {
 	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: p.spread(), Narrow: narrowLink(p.Pacer), Capacity: capacity(p.Pacer), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
-	m.Senior = p.Self.Joined && p.Tenure.Place.Since() < p.Self.Now-seniorAfter
+	m.Senior = p.Self.Joined && p.joinedAt < p.Self.Now-seniorAfter
 	if question.Run != p.run {
 		m.Profile = p.profile
 	}
