@@ -88,8 +88,14 @@ func (m *Mark) reviewWord(reach Reach) {
 	}
 }
 
-// Healing reports whether the last review found the count back, and the mark still on.
-func (m *Mark) Healing() bool { return m.stage == healing && m.markedAt == m.reviewedAt }
+// Healing reports whether the last review found the count back, and the mark is about to end.
+// One that outlasts the time of a heal may stay for long, as behind a bridge.
+func (m *Mark) Healing() bool {
+	return m.stage == healing && m.markedAt == m.reviewedAt && m.self.Now < m.healedAt+usualHeal(m.repair.Link())
+}
+
+// usualHeal is how long after the count has come back the mark mostly ends: repair has its time, and then as long a rest.
+func usualHeal(link safety.Link) base.Time { return 2 * link.Repair() }
 
 // Advance notices a cut, though nobody asks, and follows it to its end. It returns when it is next needed.
 func (m *Mark) Advance() base.Time {
