@@ -83,6 +83,22 @@ It neither keeps nor repeats that size. If it did, the gateways of a fleet that 
 - "The origin's vote is enough without the hold." Far from a district's edge, an origin had not yet missed its far neighbors when the first denials came: 5 of 880 at 49%. Their deniers had, so a denial now carries its sender's vote too.
 - "Take the roster's size for the fleet's." It has the dead of two weeks, benches and junk, and the mark must end after a day. It only caps the count of a handful, where 17 for 16 marked a fleet with 7 off. One gateway in 270 still counted those 9 as 7, and marked its own answers.
 
+## With the roster
+
+[A fleet of 20 was marked with four stopped](bugs/n-small-fleet-is-marked-after-a-storm.md). The roster's size is no count, but its ids say whom to look for. Each is in sight, or a lookout's walk would have noticed it and it is gone, or it is hidden.
+Only the hidden are estimated, each by the two known ones on either side. That suits a district as well as scattered deaths, and needs no chances, so the walks can lead both ways.
+
+Each row has 4,000 simulated gateways, which were asked 20 s after a share of their fleet had stopped, half of them as a district. Shares are p1 to p99.
+
+| Fleet | Remembered size, over the true: before | After | Count with 55% off, over the remembered: before | After | Marked with a third off: before | After |
+|---|---|---|---|---|---|---|
+| 20 | 1.00 to 1.15, and 1.40 at most | 1.00 | 0.39 to 0.45 | 0.45 | 15 | 0 |
+| 30 | 1.00 to 1.17 | 1.00 | 0.35 to 0.47 | 0.40 to 0.47 | 18 | 0 |
+| 50 | 0.82 to 1.20 | 1.00 | 0.36 to 0.56 | 0.40 to 0.50 | 17 | 0 |
+| 100 | 0.80 to 1.20 | 1.00 | 0.36 to 0.58 | 0.39 to 0.51 | 16 | 0 |
+
+All with 55% off were marked, before and after. A roster of over 256 ids is not used, since each costs a hash. Nor is one with three ids for each gateway that runs.
+
 ## Junk
 
 In simulated fleets of 64, up to a quarter were marked for 14 s after junk, since any time ahead passed for word of a silent seed. That time now has a seal, and one or two are marked for under 6 s.

@@ -62,7 +62,6 @@ Models found these on a1ac54e8 and just after. There was no time to try a fix, o
 | Bug | The finder's part | Seen | Cause, by reading |
 |---|---|---|---|
 | `revoke ID` at a restarting agent with only credentials ends the fleet key | The operator's tools | 2 of 2 | `filers` is empty after a start. Revoking both of its two did the same, once |
-| With 4 of 20 stopped, a center marks its answers | Clients | 5 of 5 | It counts 11 of the 16 |
 | `partition` at 1,000 with an RSA chain breaks P9 once, and a gateway keeps temporary pointers | Certificates, simulated | 1 of 1, on seed 1, though an earlier build passed | Not traced |
 
 These are leads only:
@@ -71,5 +70,5 @@ These are leads only:
 - After two changes of the authority that revoked 10 of 24, the rest stayed marked `partitioned`.
 - Under 8% loss, one cut of 9 s was missing from a history, with no gap.
 - `audit` took a comment below a CSV header for a bad row, once.
-- `TestAWatchFollowsAFeederBehindOnePair` syncs in 1 to 32 s over 12 seeds, against its limit of 30. `TestThePublisherRecoversFromAnyState` also passes by its seed.
+- `TestThePublisherRecoversFromAnyState` passes by its seed.
 - One saved case of [a stale watch](r068-watch-stays-stale.md) fails 31 of 40 replays.

@@ -22,3 +22,6 @@ Taking a way in place of the usual relay. The tries for a new member double thei
 
 ## Test
 `TestAWatchFollowsAFeederBehindOnePair`.
+
+## A watcher inside the district
+It synced in 2 to 33 s over 24 seeds, with its whole list after 3. Its count had come back through the pair, and a watch waited for the end of what passed for a heal. It now waits only as long as a heal usually takes, and then syncs with the mark: 2 to 17 s.

@@ -1,6 +1,7 @@
 package census
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -17,6 +18,10 @@ func (silentSeeds) SilentTie() base.Tie        { return base.Tie{} }
 func (silentSeeds) FoundedApart() bool         { return false }
 func (silentSeeds) RetrySilentSeeds(base.Time) {}
 
+type noRoster struct{ Roster }
+
+func (noRoster) Most() int { return math.MaxInt32 }
+
 func TestTheMarkClearsAfterADayOfRunningHoweverOftenItRestarts(t *testing.T) {
 	for name, c := range map[string]struct {
 		seeds silentSeeds
@@ -25,13 +30,13 @@ func TestTheMarkClearsAfterADayOfRunningHoweverOftenItRestarts(t *testing.T) {
 		hours := 0
 		for marked := true; marked && hours < 100; {
 			self := &base.Self{Joined: true}
-			census := New(self, &overlay.Table{}, c.seeds, Config{Saved: c.saved, SavedPeers: 40})
+			census := New(self, &overlay.Table{}, c.seeds, noRoster{}, Config{Saved: c.saved, SavedPeers: 40})
 			for hours += 5; self.Now < 5*time.Hour+time.Minute; self.Now += 10 * time.Second {
 				census.Audit()
 			}
 			marked, c.saved = census.Reach().Partitioned(), census.Memory()
 		}
-		after := New(&base.Self{Joined: true}, &overlay.Table{}, c.seeds, Config{Saved: c.saved, SavedPeers: 40})
+		after := New(&base.Self{Joined: true}, &overlay.Table{}, c.seeds, noRoster{}, Config{Saved: c.saved, SavedPeers: 40})
 		if hours != 25 || after.Reach().Partitioned() {
 			t.Errorf("%s: cleared in the run that ended after %d hours, and the next has %+v", name, hours, after.Reach())
 		}
@@ -42,7 +47,7 @@ func TestAStatedSizeOutranksMemoryAndSeeds(t *testing.T) {
 	for expected, want := range map[int]bool{2: false, 3: true} {
 		for _, saved := range []Memory{{}, {Size: 1}, {Size: 500}} {
 			self := &base.Self{Joined: true}
-			c := New(self, &overlay.Table{}, silentSeeds(true), Config{Expected: expected, Saved: saved})
+			c := New(self, &overlay.Table{}, silentSeeds(true), noRoster{}, Config{Expected: expected, Saved: saved})
 			for ; self.Now < 3*forgetAfter; self.Now += time.Hour {
 				if c.Audit(); c.Reach().Partitioned() != want {
 					t.Fatalf("expecting %d, with %+v saved, after %v: %+v", expected, saved, self.Now, c.Reach())
@@ -53,7 +58,7 @@ func TestAStatedSizeOutranksMemoryAndSeeds(t *testing.T) {
 }
 
 func TestScrambledMemoryIsNeverBelieved(t *testing.T) {
-	c := New(&base.Self{}, &overlay.Table{}, silentSeeds(false), Config{SavedPeers: 40})
+	c := New(&base.Self{}, &overlay.Table{}, silentSeeds(false), noRoster{}, Config{SavedPeers: 40})
 	if !c.Reach().Partitioned() {
 		t.Errorf("alone, with 40 saved peers: %+v", c.Reach())
 	}

@@ -29,8 +29,8 @@ type latest struct {
 // count counts again only if the table has changed, since every answer may ask.
 func (c *Census) count() int {
 	last := c.latest.Get()
-	if table := fingerprint(c.table); table != last.table {
-		last = latest{count(c.self, c.table, presumed), table}
+	if table := fingerprint(c.table) + uint64(c.roster.Most()); table != last.table {
+		last = latest{c.countWithout(presumed), table}
 		c.latest.Set(last)
 	}
 	// A handful are marked below exactly half, where one too many matters. No more can run than the roster has.
@@ -38,6 +38,16 @@ func (c *Census) count() int {
 		return min(last.count, listed)
 	}
 	return last.count
+}
+
+// countWithout counts afresh, with the roster's help if that is short enough.
+func (c *Census) countWithout(leftOut absence) int {
+	estimate, listed := count(c.self, c.table, leftOut), c.roster.Most()
+	if estimate <= allInSight || listed > min(maxChecked, mostlyGone*estimate) {
+		return estimate
+	}
+	sight, _ := inSight(c.self, c.table, leftOut)
+	return countByRoster(c.self, c.roster, sight)
 }
 
 // fingerprint covers all that a count reads.
@@ -103,6 +113,7 @@ func count(self *base.Self, table *overlay.Table, leftOut absence) int {
 
 // sighted is a gateway that this one knows of.
 type sighted struct {
+	id  skipplus.ID
 	top uint16
 	// gone: it is left out. looks: all its neighbors are in sight too.
 	gone, looks bool
@@ -112,7 +123,7 @@ type sighted struct {
 func inSight(self *base.Self, table *overlay.Table, leftOut absence) (sight []sighted, own int) {
 	hints, tick, looksOut := table.Hints.Entries, overlay.TickOf(self.Now), lookingOut(table)
 	hinted := func(h *overlay.Hint) sighted {
-		return sighted{top: h.TopBits, gone: leftOut == suspected && h.Shunned(tick)}
+		return sighted{id: h.ID, top: h.TopBits, gone: leftOut == suspected && h.Shunned(tick)}
 	}
 	sight = make([]sighted, 0, len(hints)+len(table.Neighbors)+1)
 	addHintsBefore := func(id skipplus.ID) {
@@ -126,13 +137,13 @@ func inSight(self *base.Self, table *overlay.Table, leftOut absence) (sight []si
 		for _, n := range neighbors {
 			addHintsBefore(n.ID)
 			gone := leftOut.silent(n, self.Now)
-			sight = append(sight, sighted{overlay.TopBits(n.Bits), gone, !gone && looksOut(n)})
+			sight = append(sight, sighted{n.ID, overlay.TopBits(n.Bits), gone, !gone && looksOut(n)})
 		}
 	}
 	lower, _ := slices.BinarySearchFunc(table.Neighbors, self.ID, func(n *overlay.Neighbor, id skipplus.ID) int { return cmp.Compare(n.ID, id) })
 	addNeighbors(table.Neighbors[:lower])
 	addHintsBefore(self.ID)
-	sight, own = append(sight, sighted{top: overlay.TopBits(self.Bits), looks: true}), len(sight)
+	sight, own = append(sight, sighted{id: self.ID, top: overlay.TopBits(self.Bits), looks: true}), len(sight)
 	addNeighbors(table.Neighbors[lower:])
 	for i, h := range hints {
 		if i == 0 || hints[i-1].ID != h.ID {
@@ -186,6 +197,8 @@ type lookout struct {
 	walk skipplus.Walk
 }
 
+func (l *lookout) notices(top uint16) bool { return l.top^uint32(top) < l.span }
+
 // lookouts are in the order of their bits.
 type lookouts []lookout
 
@@ -199,7 +212,7 @@ func (ls lookouts) with(top uint16) lookouts {
 // pass moves all walks past a gateway, and reports whether any has noticed it, and whether any span has narrowed.
 func (ls lookouts) pass(top uint16) (noticed, narrowed bool) {
 	for i := range ls {
-		if l := &ls[i]; l.top^uint32(top) < l.span {
+		if l := &ls[i]; l.notices(top) {
 			l.walk.Pass(bitsOf(top))
 			span := uint32(overlay.TopBits(l.walk.Spread())) + 1
 			l.span, noticed, narrowed = span, true, narrowed || span != l.span

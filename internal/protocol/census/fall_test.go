@@ -10,7 +10,7 @@ import (
 
 func TestACutLateInTheDayOfAnEarlierFallGetsADayOfItsOwn(t *testing.T) {
 	r := repairtest.NewRig(100, repairtest.Span(1, 18, 1)...)
-	c := New(&r.Self, &r.Table, silentSeeds(false), Config{Saved: Memory{Size: count(&r.Self, &r.Table, presumed) * 3 / 2, Hours: 23}})
+	c := New(&r.Self, &r.Table, silentSeeds(false), noRoster{}, Config{Saved: Memory{Size: count(&r.Self, &r.Table, presumed) * 3 / 2, Hours: 23}})
 	markedAfter := func(period time.Duration) bool {
 		for end := r.Self.Now + period; r.Self.Now < end; r.Self.Now += 10 * time.Second {
 			c.Audit()
@@ -34,7 +34,7 @@ func TestACutLateInTheDayOfAnEarlierFallGetsADayOfItsOwn(t *testing.T) {
 func TestADailyFallDoesNotKeepTheMarkForEver(t *testing.T) {
 	r := repairtest.NewRig(100, repairtest.Span(1, 18, 1)...)
 	day := r.Table.Neighbors
-	c := New(&r.Self, &r.Table, silentSeeds(false), Config{Saved: Memory{Size: count(&r.Self, &r.Table, presumed) * 3}})
+	c := New(&r.Self, &r.Table, silentSeeds(false), noRoster{}, Config{Saved: Memory{Size: count(&r.Self, &r.Table, presumed) * 3}})
 	for range 3 {
 		for _, neighbors := range []overlay.Neighbors{day[:len(day)*3/5], day} {
 			r.Table.Neighbors = neighbors
@@ -50,7 +50,7 @@ func TestADailyFallDoesNotKeepTheMarkForEver(t *testing.T) {
 
 func TestTheDayOfANewcomersMarkBeginsWithItsJoin(t *testing.T) {
 	r := repairtest.NewRig(100, repairtest.Span(1, 18, 1)...)
-	c := New(&r.Self, &r.Table, silentSeeds(true), Config{})
+	c := New(&r.Self, &r.Table, silentSeeds(true), noRoster{}, Config{})
 	for _, joined := range []bool{false, false, true} {
 		r.Self.Joined = joined
 		for end := r.Self.Now + forgetAfter - time.Hour; r.Self.Now < end; r.Self.Now += 10 * time.Second {

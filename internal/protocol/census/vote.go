@@ -62,7 +62,7 @@ func (c *Census) Revote() (changed bool) {
 	switch {
 	case c.missesSome():
 		// The quick among the lost are denied long before the slow are presumed dead.
-		if reach.Now = count(c.self, c.table, suspected); reach.fallen() {
+		if reach.Now = c.countWithout(suspected); reach.fallen() {
 			reach.Now = min(reach.Now, c.count()) // with fewer views, that count is the rougher
 		}
 	case (now-v.clearAt).Abs() < clearFor && c.saidSize() == 0:
@@ -185,7 +185,7 @@ func (c *Census) outvoted(r Reach) bool {
 		// The first denials come before all have voted, this gateway too, and before slow neighbors' views have changed.
 		aThird := func(voters int) bool { return voters >= fewVoters && 2*voters >= without }
 		if aThird(len(steps) + 1) {
-			r.Now = min(r.Now, count(c.self, c.table, suspected))
+			r.Now = min(r.Now, c.countWithout(suspected))
 			return agrees || r.nearly() || aThird(len(steps)) && short(r.Now)
 		}
 	}
