@@ -70,5 +70,4 @@ These are leads only:
 - After two changes of the authority that revoked 10 of 24, the rest stayed marked `partitioned`.
 - Under 8% loss, one cut of 9 s was missing from a history, with no gap.
 - `audit` took a comment below a CSV header for a bad row, once.
-- `TestThePublisherRecoversFromAnyState` passes by its seed.
 - One saved case of [a stale watch](r068-watch-stays-stale.md) fails 31 of 40 replays.

@@ -100,12 +100,18 @@ func TestThePublisherRecoversFromAnyState(t *testing.T) {
 		r.subscribe(7, 0)
 		coretest.Scrambler(seed, r.Self.Now).Scramble(&r.publisher)
 		r.run(45 * time.Second)
+		// Junk may pass for a subscriber that has yet to have its late rounds.
+		toAnother := func(l letter) bool { return l.to != coretest.Peer(7).Address }
 		r.subscribe(7, 0)
-		if sent := r.run(10 * time.Second); len(sent) != 1 || sent[0].to != coretest.Peer(7).Address {
+		if sent := slices.DeleteFunc(r.run(10*time.Second), toAnother); len(sent) != 1 {
 			t.Errorf("seed %d: sent %v", seed, sent)
 		}
 		if r.run(lateGap << (lateRounds + 1)); r.publisher.Advance() != base.Never {
 			t.Errorf("seed %d: the repeats do not end", seed)
+		}
+		r.subscribe(7, 0)
+		if sent := r.run(10 * time.Second); len(sent) != 1 || toAnother(sent[0]) {
+			t.Errorf("seed %d: after the repeats, sent %v", seed, sent)
 		}
 	}
 }
