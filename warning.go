@@ -124,6 +124,10 @@ func explainMachine(w base.Warning) Warning {
 		warning.Explanation = "This gateway's key, token, callers, TLS or inventory file has an error, or cannot be read. " +
 			"Of a callers file only the good lines count. Of the others, the old content is in use, and the agent may not start again."
 		warning.NextStep = "Correct the file that the log names. No restart is needed, but an inventory needs a reload."
+	case node.WarnTLSExpiry:
+		warning.Explanation = "The TLS certificate of this gateway's API has expired, will within a week, or is not yet valid by its clock. " +
+			"Clients on other machines refuse one that is out of date."
+		warning.NextStep = "Check the clock, and replace the files of tls_cert and tls_key. No restart is needed."
 	case node.WarnAddressGone:
 		warning.Explanation = "This gateway listens on " + w.Peer.Addr().String() + ", which its machine no longer has."
 		warning.NextStep = "Bring that address back, or restart with another. With only a port in the listen setting, a gateway follows such changes by itself."

@@ -98,7 +98,7 @@ type Condition struct {
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, silent_seed, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, translated_address, over_budget, high_degree,
-	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, bad_file, address_gone, untrusted_certificate, revoked or fleet_key_in_use.
+	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, bad_file, tls_expiry, address_gone, untrusted_certificate, revoked or fleet_key_in_use.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`

@@ -15,6 +15,8 @@ const (
 	WarnExposedSecret base.WarningCode = "exposed_secret"
 	// WarnBadFile: a key, token, callers, TLS or inventory file has an error, or cannot be read. It is raised through Config.Troubles.
 	WarnBadFile base.WarningCode = "bad_file"
+	// WarnTLSExpiry: the API's certificate is out of date, or soon will be. It is raised through Config.Troubles.
+	WarnTLSExpiry base.WarningCode = "tls_expiry"
 	// WarnAddressGone: the socket is bound to an IP address, given as Peer, that this machine no longer has.
 	WarnAddressGone base.WarningCode = "address_gone"
 )

@@ -101,7 +101,7 @@ func (m *member) logWarnings(speaksForAll bool) {
 		return
 	}
 	current := slices.DeleteFunc(m.gateway().Status().Warnings, func(w fernmoor.Warning) bool {
-		return !speaksForAll && (w.Code == string(node.WarnExposedSecret) || w.Code == string(node.WarnBadFile))
+		return !speaksForAll && slices.Contains(aboutFiles, base.WarningCode(w.Code))
 	})
 	has := func(warnings []fernmoor.Warning, code string) bool {
 		return slices.ContainsFunc(warnings, func(w fernmoor.Warning) bool { return w.Code == code })

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
@@ -25,6 +26,8 @@ type secrets struct {
 	token       func() string
 	callers     func() access.List
 	certificate func() *tls.Certificate
+	// chain is nil without TLS.
+	chain atomic.Pointer[chain]
 
 	files []*secretFile
 	// troubled has those that are exposed or bad, as of the last look.
@@ -98,15 +101,27 @@ func (s *secrets) followCredentials(g config.Gateway) {
 }
 
 func (s *secrets) followCertificate(certPath, keyPath string) {
-	var current atomic.Pointer[tls.Certificate]
-	s.certificate = current.Load
+	s.certificate = func() *tls.Certificate { return &s.chain.Load().served }
 	s.follow("TLS certificate", func(texts []string) error {
-		certificate, err := parseChain(texts[0], texts[1], current.Load())
+		next, err := parseChain(texts[0], texts[1])
+		inUse := s.chain.Load()
+		if err == nil && inUse != nil {
+			err = next.replace(inUse, time.Now())
+		}
 		if err == nil {
-			current.Store(&certificate)
+			s.chain.Store(next)
 		}
 		return err
 	}, certPath, keyPath)
+}
+
+// certificateExpires returns the zero time without TLS.
+func (s *secrets) certificateExpires() time.Time {
+	inUse := s.chain.Load()
+	if inUse == nil {
+		return time.Time{}
+	}
+	return inUse.expires()
 }
 
 func (s *secrets) followKeys(path string, setKeys func([]fernmoor.Key) error) {

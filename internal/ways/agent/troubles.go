@@ -2,10 +2,14 @@ package agent
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
+
+// aboutFiles are the warnings that come from here.
+var aboutFiles = []base.WarningCode{node.WarnExposedSecret, node.WarnBadFile, node.WarnTLSExpiry}
 
 // trouble is a warning about a file, and the row that the file belongs to.
 type trouble struct {
@@ -22,6 +26,10 @@ func (s *secrets) noteTroubles() {
 		if file.complaint != "" && file.apply != nil {
 			found = append(found, trouble{base.Warning{Code: node.WarnBadFile}, file.row})
 		}
+	}
+	inUse := s.chain.Load()
+	if inUse != nil && inUse.needsRenewal(time.Now()) {
+		found = append(found, trouble{Warning: base.Warning{Code: node.WarnTLSExpiry}})
 	}
 	s.troubled.Store(&found)
 }

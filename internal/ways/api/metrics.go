@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/VictoriaMetrics/metrics"
 
@@ -31,6 +32,7 @@ var (
 		base.WarnUntrusted, base.WarnRevoked, base.WarnFleetKey, base.WarnTranslatedAddress,
 		base.WarnUnreachableAddress, base.WarnOverBudget, base.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnBadFile, node.WarnAddressGone,
 		base.WarnRelayed, base.WarnRepliesOnly, base.WarnLinkOutage, base.WarnSlowLink, base.WarnLossyLink, base.WarnShortOfCPU, node.WarnCrashLoop,
+		node.WarnTLSExpiry,
 	}
 )
 
@@ -95,6 +97,9 @@ func (h *handler) printMetrics(w io.Writer, districtBits int) {
 			}
 		}
 	}
+	if h.CertificateExpires != nil {
+		page.certificate(h.CertificateExpires())
+	}
 	page.requests(h.Tally)
 	page.counter("fernmoor_api_denied_total", "API requests denied for their token, host or origin.", h.metrics.denied.Load())
 	page.describe(waitsName, "histogram", "Time taken by lookups and ranges through the API.")
@@ -116,6 +121,15 @@ func (p metricsPage) gauge(name, help string, value float64) {
 func (p metricsPage) counter(name, help string, value uint64) {
 	p.describe(name, "counter", help)
 	metrics.WriteCounterUint64(p.w, name, value)
+}
+
+// certificate gives no sample without TLS, since zero would look like one that has expired.
+func (p metricsPage) certificate(expires time.Time) {
+	const name = "fernmoor_tls_expiry_timestamp_seconds"
+	p.describe(name, "gauge", "When the API's TLS certificate expires, as Unix time.")
+	if !expires.IsZero() {
+		metrics.WriteGaugeFloat64(p.w, name, float64(expires.Unix()))
+	}
 }
 
 // family describes a metric that has one label, and returns a function that writes each of its samples.

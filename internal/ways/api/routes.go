@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/node"
@@ -51,6 +52,8 @@ type Config struct {
 	// Token returns the bearer token that allows everything, and Callers those with a name. If both are nil, the API must be called by a loopback name.
 	Token   func() string
 	Callers func() access.List
+	// CertificateExpires, unless nil, returns the end of the TLS certificate, or the zero time if there is none.
+	CertificateExpires func() time.Time
 	// DataDir, unless empty, is the absolute path of a folder whose writers may make changes with no token.
 	DataDir string
 	// Tally, unless nil, is shared with the gateway's doors.

@@ -76,7 +76,7 @@ func (c *columnEvidence) parse(cell string, trusted bool) (skipplus.ID, error) {
 		return 0, errors.New("the id is empty, though other cells are filled")
 	}
 	if isErrorValue(cell) {
-		return 0, fmt.Errorf("id %.40q may be a spreadsheet's error value: mend its cell or, in a list, put a space after # to make it a comment", cell)
+		return 0, fmt.Errorf("id %.40q may be a spreadsheet's error value: mend its cell, or put a space after # to make it a comment", cell)
 	}
 	err := checkNotNumber("id", cell)
 	if err == nil && !trusted {

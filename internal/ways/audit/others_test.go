@@ -64,3 +64,18 @@ func TestAnIDInGroupsInAnotherColumnIsNeverPassedInSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestACommentMayStandBelowTheHeader(t *testing.T) {
+	for text, want := range map[string]int{
+		"id,feeder\n# checked in the spring\n0x0101000000000001,Mill\n":         1,
+		"id,feeder\n0x0101000000000001,Mill\n# checked, by the crew\n":          1,
+		"id,feeder\n0x0101000000000001,Mill\n# 0x0101000000000002,Mill\n":       1,
+		"feeder;id\n# checked in the spring;\nMill;0x0101000000000001\n":        1,
+		"name,id\n# 5 pole,0x0101000000000002\nSubstation,0x0101000000000001\n": 2,
+	} {
+		entries, err := read(text)
+		if err != nil || len(entries) != want {
+			t.Errorf("%q: got %s, %v", text, summary(entries), err)
+		}
+	}
+}

@@ -83,11 +83,17 @@ func (v *Inventory) measureIDs() {
 	}
 }
 
-// isTitle reports whether a row is the header, or stands above it and is no gateway's. Sorting a file, or joining two, puts gateways there.
-// If it has, a row of several cells is one of theirs too, whatever is wrong with its id.
+// isRemark reports whether a row below the header is a comment. A gateway's name may begin like one, if its id follows.
+func (v *Inventory) isRemark(r row) bool {
+	noID := v.idColumn == 0 || cellAt(r.cells, v.idColumn) == ""
+	return noID && strings.HasPrefix(r.cells[0], "# ") && len(r.broken) == 0
+}
+
+// isTitle reports whether a row is the header or a comment, or stands above the header and is no gateway's.
+// Sorting a file, or joining two, puts gateways there. If it has, a row of several cells is one of theirs too, whatever is wrong with its id.
 func (v *Inventory) isTitle(r row) bool {
 	if r.number >= v.headerRow || v.namesGateway(r) {
-		return r.number == v.headerRow
+		return r.number == v.headerRow || v.isRemark(r)
 	}
 	onTop := r.number < v.firstAboveHeader && r.cells[0] != "" && filled(r.cells) == 1
 	return v.firstAboveHeader == 0 || onTop || len(r.cells) == 1 && len(v.names) > 1

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -67,6 +68,9 @@ func connect(ctx context.Context, e endpoint, pingEvery time.Duration) (*link, e
 	switch {
 	case err != nil && reply != nil:
 		return nil, fmt.Errorf("it refuses the connection: %s", reason(reply.ReasonCode, reply.Properties.ReasonString))
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, syscall.ECONNRESET):
+		// An older broker hangs up, or refuses in a form that is too short for MQTT 5.
+		return nil, fmt.Errorf("it hangs up without an answer in MQTT 5, so check that it speaks that version, and whether it needs TLS: %w", err)
 	case err != nil:
 		return nil, err
 	}
