@@ -2,7 +2,7 @@
 
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- With a utility's own CA, a stolen revoker's entries may not lapse when it is replaced. Revocations that are set aside may not change the group key. A new authority's `revoke` at a cut-off agent may pass its roll call.
+- With a utility's own CA, a stolen revoker's entries may not lapse when it is replaced. Revocations that are set aside may not change the group key.
 - A bulk revocation through a slow agent kept the key changing for three minutes, with 1 to 11% retries.
 - An undoing at a center on 0.5.0, trims under a rollback, and damage to a history line that holds a shared profile have not been tried from outside. Nor have clocks that step.
 - `TestAFleetWithCertificatesRecoversFromJunk` had one seed that never settled on a draft, and none of 158 afterwards.
@@ -61,7 +61,6 @@ Models found these on a1ac54e8 and just after. There was no time to try a fix, o
 
 | Bug | The finder's part | Seen | Cause, by reading |
 |---|---|---|---|
-| `revoke ID` at a restarting agent with only credentials ends the fleet key | The operator's tools | 2 of 2 | `filers` is empty after a start. Revoking both of its two did the same, once |
 | `partition` at 1,000 with an RSA chain breaks P9 once, and a gateway keeps temporary pointers | Certificates, simulated | 1 of 1, on seed 1, though an earlier build passed | Not traced |
 
 These are leads only:

@@ -10,7 +10,6 @@ A model's review of the manual.
 
 By reading, and then in a test. An old or damaged copy of the authority's folder misses a certificate, and `revoke ID` exits 0 if that gateway is dark.
 A gateway that keeps `--key-file` uses the ended key while its data folder is lost or unread, until it meets one that knows. Checking some 50,000 stored revocations leaves it unread for seconds.
-An agent with credentials alone that has never joined cannot know of a key file. A first revocation that it takes, with exit 3, ends the file once it joins.
 
 ## Cause
 

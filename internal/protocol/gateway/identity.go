@@ -12,7 +12,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/session"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -96,9 +95,15 @@ func (g *Gateway) CertificateAt(other wire.Pointer) credential.Number {
 	return number
 }
 
-// KeyFileAt returns a gateway that admits others with only a key file, if one is known that these would not revoke. This one must have credentials.
-func (g *Gateway) KeyFileAt(revoking []register.Entry) (skipplus.ID, bool) {
-	return g.identity.keyring.KeyFileAt(revoking)
+// KeyFileUse is [keyring.Keyring.KeyFileUse]. The gateway must have credentials.
+func (g *Gateway) KeyFileUse(revoking []register.Entry) keyring.KeyFileUse {
+	return g.identity.keyring.KeyFileUse(revoking)
+}
+
+// AskAboutKeyFile is [keyring.Keyring.AskAboutKeyFile]. The gateway must have credentials.
+func (g *Gateway) AskAboutKeyFile(now base.Time) {
+	g.setClock(now)
+	g.identity.keyring.AskAboutKeyFile()
 }
 
 // Keys returns those that are accepted. The first one seals.

@@ -47,15 +47,54 @@ func (k *Keyring) SetFileKeys(keys []wire.Key) {
 	k.review()
 }
 
-// KeyFileAt returns a gateway that is lenient. Any member can feign a key's rank, so it takes only a gateway's own word, and not that of one which is about to be revoked.
-func (k *Keyring) KeyFileAt(revoking []register.Entry) (skipplus.ID, bool) {
+// KeyFileState says what a gateway knows of key files in its fleet.
+type KeyFileState uint8
+
+const (
+	// KeyFileUnknown is for a gateway that has shared no key with a fleet yet.
+	KeyFileUnknown KeyFileState = iota
+	// KeyFileNone says that the group key is from no file.
+	KeyFileNone
+	// KeyFileRumored says that it is said to be, which any member can feign.
+	KeyFileRumored
+	// KeyFileShown says that a gateway has signed that it has one.
+	KeyFileShown
+	// KeyFileEnded says that a revocation has ended any.
+	KeyFileEnded
+)
+
+// KeyFileUse is a state, and for [KeyFileShown] the gateway.
+type KeyFileUse struct {
+	State KeyFileState
+	By    skipplus.ID
+}
+
+// AskAboutKeyFile has a neighbor say whether it has one.
+func (k *Keyring) AskAboutKeyFile() {
+	if len(k.Overlay.Neighbors) > 0 {
+		k.greet(k.Overlay.Draw().Address, wire.Hello)
+	}
+}
+
+// KeyFileUse takes no word of a gateway that some revocations are about.
+func (k *Keyring) KeyFileUse(revoking []register.Entry) KeyFileUse {
+	switch {
+	case k.set.count > 0:
+		return KeyFileUse{State: KeyFileEnded}
+	case k.Lenient():
+		return KeyFileUse{KeyFileShown, k.Own.ID}
+	case k.ring.best().Rank < established:
+		return KeyFileUse{State: KeyFileUnknown}
+	case !k.borrowsFileKey():
+		return KeyFileUse{State: KeyFileNone}
+	}
 	for _, filer := range k.filers {
-		doubted := slices.ContainsFunc(revoking, func(e register.Entry) bool { return credential.Number(e.Key) == filer.Number })
-		if filer.Number != 0 && !doubted && k.borrowsFileKey() {
-			return filer.ID, true
+		isAbout := func(e register.Entry) bool { return credential.Number(e.Key) == filer.Number }
+		if filer.Number != 0 && !slices.ContainsFunc(revoking, isAbout) {
+			return KeyFileUse{KeyFileShown, filer.ID}
 		}
 	}
-	return k.Own.ID, k.Lenient()
+	return KeyFileUse{State: KeyFileRumored}
 }
 
 // borrowsFileKey reports whether the group key is said to be from another gateway's key file.
@@ -161,7 +200,7 @@ func (k *Keyring) askAboutFiles() {
 	if rotating && k.lender.IsValid() {
 		k.greet(k.lender, wire.Hello)
 	}
-	if (rotating || k.seeksFilers()) && len(k.Overlay.Neighbors) > 0 {
-		k.greet(k.Overlay.Draw().Address, wire.Hello)
+	if rotating || k.seeksFilers() {
+		k.AskAboutKeyFile()
 	}
 }

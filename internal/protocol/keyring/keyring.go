@@ -229,7 +229,7 @@ func (k *Keyring) Warnings() (warnings []base.Warning) {
 	if k.Revoked(k.Own.Number) {
 		warnings = append(warnings, base.Warning{Code: base.WarnRevoked})
 	}
-	if _, known := k.KeyFileAt(nil); known {
+	if k.KeyFileUse(nil).State == KeyFileShown {
 		warnings = append(warnings, base.Warning{Code: base.WarnFleetKey})
 	}
 	return warnings

@@ -97,26 +97,27 @@ func (n *Node) checkRevocations(entries []register.Entry) error {
 	adds := slices.ContainsFunc(entries, func(e register.Entry) bool {
 		return held.Revocations.Get(e.Key).Version == 0 && e.Version < credential.HandoverVersion
 	})
-	var filer skipplus.ID
-	filed := false
-	n.turn(func() { filer, filed = n.core.KeyFileAt(entries) })
 	switch {
 	case signers[""]:
 		return invalid.Errorf("nothing is revoked: the signer is not in this agent's ca.crt, or is another network's")
 	case adds && after.Summary().Len > room:
 		return invalid.Errorf("nothing is revoked: a fleet holds at most %d revocations, so replace the authority", register.MaxWritten)
-	case filed && !slices.ContainsFunc(entries, revokes(credential.FleetKey)):
-		return invalid.Errorf("nothing is revoked: the fleet still admits gateways with only its key file, as %v says of itself. "+
-			"End that first with 'fernmoor revoke --fleet-key', or at once with --force", filer)
+	}
+	if err := n.checkKeyFile(entries); err != nil {
+		return err
 	}
 	for signer := range signers {
 		if !slices.Contains(inCharge, signer) {
 			return invalid.Errorf("nothing is revoked: this authority has been replaced, so use the new one")
 		}
-		if n.needsRollCall(signer, entries, held.Revocations, after) {
-			if err := n.callRoll(context.Background(), signer, entries, adds); err != nil {
-				return err
-			}
+		if !n.needsRollCall(signer, entries, held.Revocations, after) {
+			continue
+		}
+		if cutOff(n.Status()) {
+			return errOutsideFleet
+		}
+		if err := n.callRoll(context.Background(), signer, entries, adds); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -126,7 +127,7 @@ func (n *Node) needsRollCall(signer credential.Signer, entries []register.Entry,
 	if !n.credentials.Trust.Changing() {
 		// With the key file, even a gateway of another authority is in.
 		unforced := after.Get(skipplus.ID(credential.FleetKey)).Version == credential.ForcedFleetKeyVersion-1
-		return unforced && before.Summary().Len == 0 && len(n.Status().Neighbors) > 0
+		return unforced && before.Summary().Len == 0
 	}
 	forced := after.Get(skipplus.ID(signer.Handover())).Version == credential.ForcedHandoverVersion
 	return !forced && (!n.inUse(signer, before) || slices.ContainsFunc(entries, revokes(signer.Handover())))

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/keyring"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -196,7 +197,7 @@ func TestAGatewayWithNoKeyFileKnowsThatOthersHaveOne(t *testing.T) {
 		n.Config.Credentials = cmp.Or(n.Config.Credentials, f.Authority.Enroll(n.ID()))
 		n.Start(nodes[min(max(i-1, 1), 10)].Address())
 		f.mustJoin(n)
-		if _, known := n.current().KeyFileAt(nil); !known {
+		if n.current().KeyFileUse(nil).State != keyring.KeyFileShown {
 			t.Errorf("start %d knows of none", i)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/judge/record"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/keyring"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -191,7 +192,7 @@ func TestAKeyFileIsKnownFarFromItsGateway(t *testing.T) {
 	nodes[0].Config.Keys = []wire.Key{FleetKey}
 	nodes[0].Start(nodes[1].Address())
 	f.mustAll(nodes, f.Now(), repairLimit, "it would refuse a revocation", func(n *Node) bool {
-		_, known := n.current().KeyFileAt(nil)
+		known := n.current().KeyFileUse(nil).State == keyring.KeyFileShown
 		return known
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/keyring"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -99,8 +100,8 @@ func TestAMemberCannotMakeAFleetBelieveInAKeyFile(t *testing.T) {
 	f.RunFor(time.Minute)
 	revocation := []register.Entry{{Key: skipplus.ID(nodes[5].Config.Credentials.Number)}}
 	for _, n := range nodes {
-		if id, known := n.current().KeyFileAt(revocation); known {
-			t.Errorf("%v would refuse the revocation on the word of %v", n.ID(), id)
+		if use := n.current().KeyFileUse(revocation); use.State == keyring.KeyFileShown {
+			t.Errorf("%v would refuse the revocation on the word of %v", n.ID(), use.By)
 		}
 		if warns := slices.Contains(n.Status().Warnings, base.Warning{Code: base.WarnFleetKey}); warns != (n == nodes[12]) {
 			t.Errorf("%v warns of a key file: %v", n.ID(), warns)
