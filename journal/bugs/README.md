@@ -361,7 +361,7 @@ Some came from the fixes above, and were in no release.
 | [A wide fade before a cut has the dead refused](r148-fade-before-a-cut-feigns-a-bridge.md) | open |
 | [A crowd of new gateways jammed its seeds](r149-crowd-jams-the-key-exchange.md) | fixed |
 | [After a missed key, a heal waited for further knocks](r151-heal-waits-after-a-missed-key.md) | fixed |
-| [Revocations in a row keep the stolen group key in use](r152-revocations-in-a-row-keep-the-key.md) | open |
+| [Revocations in a row keep the stolen group key in use](r152-revocations-in-a-row-keep-the-key.md) | fixed |
 | [A retirement that had timed out was made later, and hid a new outage](n-abandoned-retire-takes-a-later-death.md) | fixed |
 | [An agent took row numbers for ids, beside a column `listen`](n-agent-reads-row-numbers.md) | fixed |
 | [An agent refused an inventory that ends in a count of rows](n-agent-refuses-a-count-of-rows.md) | fixed |

@@ -87,7 +87,6 @@ type Keyring struct {
 func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	*k = Keyring{Parts: parts, fileKeys: fileKeys, public: wire.NewSealer(parts.Self.Network, []wire.Key{{}}), decoder: new(wire.Decoder)}
 	k.exposure.held.Set(saved.Exposed)
-	k.stream = stream{olderAt: base.LongAgo, toldAt: base.LongAgo}
 	if k.Own.Trust.Changing() && saved.Aside.Summary().Len > 0 {
 		if k.lastStep = saved.Key.Set == setOf(saved.Revocations).digest; !k.lastStep {
 			saved.Revocations, _ = saved.Revocations.With(those(saved.Aside, k.Own.Trust.Admits).All())

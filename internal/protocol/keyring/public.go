@@ -51,9 +51,6 @@ func (k *Keyring) open(source netip.AddrPort, datagram []byte) (*wire.Sealer, wi
 // Hear takes in a message of a register, or a neighbor's offer.
 func (k *Keyring) Hear(from *session.Sender, message wire.Message) {
 	if m, ok := message.(*wire.Keying); ok && m.Step == wire.Offer {
-		if m.Set == 0 {
-			k.noteOlder(from.Pointer)
-		}
 		if k.wants(m.Key) || m.Key.Count > k.set.count && k.loan.sealerOf(m.Key.ID) == nil {
 			k.noteLead(from.Address, m.Key.Set)
 		}

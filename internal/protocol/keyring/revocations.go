@@ -14,7 +14,7 @@ import (
 
 // Keys follow the revocations of the authority in charge, so those must be the same whether or not a gateway still trusts the one before.
 // After a handover, whatever only that one has signed is therefore set aside, in a register of its own. It still revokes.
-// That waits for the first gateway that has dropped the old authority, since neither a newcomer nor release 0.6.0 heeds that register in time.
+// That waits for the first gateway that has dropped the old authority, since a newcomer does not heed that register in time.
 const topic, asideTopic wire.Topic = 1, 2
 
 // Saved is what the disk keeps. A gateway that has lost it gets all from any other.

@@ -16,8 +16,6 @@ const (
 	insistAfter = 8 * time.Second
 	// maxHad is more sets than a gateway passes through while one key spreads.
 	maxHad = 64
-	// olderLasts is how long word of an older gateway holds.
-	olderLasts = 45 * time.Second
 	// bulk is more revocations at once than spread in the time of a key. The change of key starts over after those.
 	bulk = 128
 )
@@ -31,16 +29,9 @@ type stream struct {
 	farBehind bool
 	// had are the digests of the last sets before this one.
 	had []uint64
-	// olderAt is when word last came of a gateway that takes no interim key, and toldAt when that was passed on.
-	olderAt, toldAt base.Time
 }
 
-// amidOlder reports whether an interim key would shut a gateway out, as one of release 0.6.0.
-func (k *Keyring) amidOlder() bool { return (k.Self.Now - k.stream.olderAt).Abs() < olderLasts }
-
-func (k *Keyring) insists() bool {
-	return !k.amidOlder() && k.Self.Now-k.stream.beganAt >= insistAfter
-}
+func (k *Keyring) insists() bool { return k.Self.Now-k.stream.beganAt >= insistAfter }
 
 // followSet acts on a change of the set.
 func (k *Keyring) followSet(before set) {
@@ -77,20 +68,19 @@ func (k *Keyring) advanceRevocations() base.Time {
 }
 
 func (k *Keyring) hearRevocations(from *session.Sender, message wire.Message) {
-	if m, ok := message.(*wire.Digest); ok && m.Topic == topic {
-		if k.stream.farBehind = k.stream.farBehind || m.Weight > k.summary.Weight+bulk; !m.Urgent {
-			k.noteOlder(from.Pointer)
-		}
+	if m, ok := message.(*wire.Digest); ok && m.Topic == topic && m.Weight > k.summary.Weight+bulk {
+		k.stream.farBehind = true
 	}
 	k.leftOut = false
-	if k.revocations.Hear(from, message); k.leftOut {
+	k.revocations.Hear(from, message)
+	if k.leftOut {
 		k.tellOfLastStep(from.Address)
 	}
 }
 
 // interim reports whether a key is on its way, and was made before the last revocations.
 func (k *Keyring) interim(key wire.KeyName) bool {
-	return key.Rank == shared && 0 < key.Count && key.Count < k.set.count && !k.amidOlder()
+	return key.Rank == shared && 0 < key.Count && key.Count < k.set.count
 }
 
 // later orders keys that need not have been made after the same revocations.
@@ -103,29 +93,8 @@ func (k *Keyring) holdsAllOf(digest uint64) bool {
 	return digest == k.set.digest || slices.Contains(k.stream.had, digest)
 }
 
-// offer names a set only if all are thought to take interim keys.
 func (k *Keyring) offer() *wire.Keying {
-	m := &wire.Keying{Step: wire.Offer, Key: k.ring.next.KeyName}
-	if !k.amidOlder() {
-		m.Set = k.set.digest
-	}
-	return m
-}
-
-// noteOlder tells the whole fleet, while its key is changing.
-func (k *Keyring) noteOlder(from wire.Pointer) {
-	s, now := &k.stream, k.Self.Now
-	if k.Overlay.Neighbors.At(from) == nil { // The revoked are no neighbors.
-		return
-	}
-	if k.interim(k.ring.next.KeyName) {
-		k.ring.dropNext(now)
-		k.tellPort()
-	}
-	if s.olderAt = now; !k.fits(k.ring.current.KeyName) && (now-s.toldAt).Abs() > olderLasts/3 {
-		s.toldAt = now
-		k.offerToAll()
-	}
+	return &wire.Keying{Step: wire.Offer, Key: k.ring.next.KeyName, Set: k.set.digest}
 }
 
 func (k *Keyring) offerToAll() {

@@ -11,7 +11,7 @@ import (
 )
 
 // visits are fetches of revocations between two that have no group key in common. They are sealed with a key that the host has put in its handout.
-// Release 0.6.0 has none, and uses the public key.
+// A handout lacks that if the two had the same revocations at the greeting. The public key then serves.
 type visits struct {
 	// own has this gateway's key for its visitors.
 	own             *wire.Sealer

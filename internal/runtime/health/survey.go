@@ -3,7 +3,6 @@ package health
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -26,25 +25,16 @@ const (
 // Survey gathers a range from its collectors. Call Round once a round until it is Done.
 type Survey struct {
 	Tally
-	Demands
+	// Insists has a gateway asked for as long as it is listed and does not answer.
+	Insists bool
 
 	core    Core
 	waiting []piece
 	open    map[skipplus.Range]bool
 	// spares begins with the asker itself, and turn goes round them.
 	spares []wire.Pointer
-	// newer is like that, with only collectors that pass signers on.
-	newer  []wire.Pointer
 	turn   int
 	window int
-}
-
-// Demands are a roll call's.
-type Demands struct {
-	// NeedsSigners has a page gathered again if a collector of an older release may have dropped those.
-	NeedsSigners bool
-	// Insists has a gateway asked for as long as it is listed and does not answer.
-	Insists bool
 }
 
 // piece is a stretch that is yet to be gathered. Without an address for its collector, a spare takes it.
@@ -52,14 +42,13 @@ type piece struct {
 	ids       skipplus.Range
 	collector wire.Pointer
 	failures  int
-	again     bool
 }
 
 // NewSurvey returns a survey that has asked nothing yet.
 func NewSurvey(core Core, ids skipplus.Range) *Survey {
 	status := core.Status()
 	self := wire.Pointer{ID: status.ID, Address: status.Address}
-	return &Survey{core: core, waiting: []piece{{ids: ids}}, open: map[skipplus.Range]bool{}, spares: []wire.Pointer{self}, newer: []wire.Pointer{self}}
+	return &Survey{core: core, waiting: []piece{{ids: ids}}, open: map[skipplus.Range]bool{}, spares: []wire.Pointer{self}}
 }
 
 // Done reports whether every stretch has been gathered or given up.
@@ -71,9 +60,7 @@ func (s *Survey) Round() {
 	s.window = min(maxPieces, affordable(status, wire.PackedBytes))
 	for range min(len(s.waiting), s.window-len(s.open), status.Budget/budgetShare) {
 		p := s.waiting[0]
-		if p.again {
-			p.collector, s.turn = s.newer[s.turn%len(s.newer)], s.turn+1
-		} else if !p.collector.Address.IsValid() {
+		if !p.collector.Address.IsValid() {
 			p.collector, s.turn = s.spares[s.turn%len(s.spares)], s.turn+1
 		}
 		s.waiting, s.open[p.ids] = s.waiting[1:], true
@@ -106,7 +93,7 @@ func (s *Survey) answered(p piece, answer search.Answer) {
 			s.queue(p, found.Splits)
 		}
 	default:
-		s.take(p, &found)
+		s.take(&found)
 		if len(s.spares) < maxSpares && found.Successor.Address.IsValid() {
 			s.spares = append(s.spares, found.Successor)
 		}
@@ -115,41 +102,26 @@ func (s *Survey) answered(p piece, answer search.Answer) {
 			found.Splits = nil
 		}
 		if found.More {
-			s.queue(piece{ids: skipplus.Range{From: found.Next, To: p.ids.To}, collector: found.Successor, again: p.again}, found.Splits)
+			s.queue(piece{ids: skipplus.Range{From: found.Next, To: p.ids.To}, collector: found.Successor}, found.Splits)
 		}
 	}
 }
 
-func (s *Survey) take(p piece, found *wire.Findings) {
-	passed := slices.ContainsFunc(found.Groups, func(g wire.Group) bool { return len(g.Signers) > 0 })
-	if passed && len(s.newer) < maxSpares && !p.again {
-		s.newer = append(s.newer, p.collector)
-	}
-	if !s.NeedsSigners || passed || p.again || !slices.ContainsFunc(found.Groups, mayHaveSigners) {
-		if s.Insists {
-			for _, id := range found.Unanswered {
-				s.waiting = append(s.waiting, piece{ids: skipplus.Only(id), again: true})
-			}
-			found.Unanswered = nil
+func (s *Survey) take(found *wire.Findings) {
+	if s.Insists {
+		for _, id := range found.Unanswered {
+			s.waiting = append(s.waiting, piece{ids: skipplus.Only(id)})
 		}
-		s.add(found)
-		return
+		found.Unanswered = nil
 	}
-	if found.More {
-		p.ids.To = found.Next - 1
-	}
-	s.waiting = append(s.waiting, piece{ids: p.ids, again: true})
-}
-
-func mayHaveSigners(g wire.Group) bool {
-	return !strings.HasPrefix(g.Version, "0.5.") && !strings.HasPrefix(g.Version, "0.6.0")
+	s.add(found)
 }
 
 // queue cuts a piece at each of the given gateways, which collects from there on.
 func (s *Survey) queue(p piece, splits []wire.Pointer) {
 	for _, at := range splits {
 		if p.ids.From < at.ID && at.ID <= p.ids.To {
-			s.waiting = append(s.waiting, piece{skipplus.Range{From: p.ids.From, To: at.ID - 1}, p.collector, p.failures, p.again})
+			s.waiting = append(s.waiting, piece{skipplus.Range{From: p.ids.From, To: at.ID - 1}, p.collector, p.failures})
 			p.ids.From, p.collector = at.ID, at
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/runtime/health"
 )
 
 // rollCallTakes, and rollCallTakesEach for each gateway, bound how long silence can put a revocation off.
@@ -127,7 +126,7 @@ func (n *Node) needsRollCall(signer credential.Signer, entries []register.Entry,
 	if !n.credentials.Trust.Changing() {
 		// With the key file, even a gateway of another authority is in.
 		unforced := after.Get(skipplus.ID(credential.FleetKey)).Version == credential.ForcedFleetKeyVersion-1
-		return unforced && before.Summary().Len == 0
+		return unforced && before.Summary().Len == 0 && len(n.Status().Neighbors) > 0
 	}
 	forced := after.Get(skipplus.ID(signer.Handover())).Version == credential.ForcedHandoverVersion
 	return !forced && (!n.inUse(signer, before) || slices.ContainsFunc(entries, revokes(signer.Handover())))
@@ -149,7 +148,7 @@ func (n *Node) callRoll(ctx context.Context, signer credential.Signer, entries [
 	limit := min(rollCallTakes+time.Duration(known)*rollCallTakesEach, rollCallTakesAtMost)
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	roll := n.survey(ctx, skipplus.WholeLine, health.Demands{NeedsSigners: true, Insists: !urgent}, func(int) {})
+	roll := n.survey(ctx, skipplus.WholeLine, !urgent, func(int) {})
 	if id, found := n.objector(roll.Distrusting(signer.Tag()), entries); found {
 		return invalid.Errorf("nothing is revoked: %v does not trust this authority, and would be shut out with any others like it. "+
 			"Give every gateway its ca.crt first, or add --force", id)

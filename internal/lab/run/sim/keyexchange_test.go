@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/judge/record"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -261,30 +260,20 @@ func TestSlowGatewaysWithLongChainsJoinInTime(t *testing.T) {
 	}
 }
 
-// streamBesideAnOlderGateway revokes once a second. A slow gateway of release 0.6.0 never offers a key meanwhile, so only its digests tell of it.
-func (f fleet) streamBesideAnOlderGateway(seconds uint32) {
-	nodes := f.Nodes()
-	older, neighbor, sealer := nodes[29], nodes[28], wire.NewSealer(skipplus.DefaultNetwork, keysOf(nodes[0]))
-	for i := range seconds {
-		f.revokeOthers(nodes[0], 1)
-		neighbor.Inject(older.Address(), sealer.Seal(nil, wire.Header{Sender: older.ID(), Boot: 1, Counter: i}, new(wire.Encoder).Append(nil, &wire.Digest{Topic: 1})))
-		f.RunFor(time.Second)
-	}
-}
-
-func TestNoInterimKeySealsBesideAnOlderGateway(t *testing.T) {
-	f, nodes := certifiedFleet(t, 1, 30)
-	old := keysOf(nodes[0])[0]
-	f.streamBesideAnOlderGateway(55)
-	f.mustAll(nodes, f.Now(), 0, "it seals with the old key", func(n *Node) bool { return keysOf(n)[0] == old })
-}
-
-func TestAStreamKeepsNoKeyInUseBesideAnOlderGateway(t *testing.T) {
+// These once passed for word of an older release, so that any member could keep a stolen key in use.
+func TestNoMembersWordKeepsAKeyInUseThroughAStream(t *testing.T) {
 	f, nodes := certifiedFleet(t, 1, 30)
 	old, began := keysOf(nodes[0]), f.Now()
 	calls := f.load(nodes, 65*time.Second)
-	f.streamBesideAnOlderGateway(65)
-	knownbug.Always(t, "r152-revocations-in-a-row-keep-the-key", f.oldKey(map[wire.Key]time.Duration{old[0]: began}))
+	member, neighbor, sealer := nodes[29], nodes[28], wire.NewSealer(skipplus.DefaultNetwork, old)
+	word := new(wire.Encoder).Append(nil, &wire.Digest{Topic: 1})
+	word = new(wire.Encoder).Append(word, &wire.Keying{Step: wire.Offer})
+	for i := range uint32(65) {
+		f.revokeOthers(nodes[0], 1)
+		neighbor.Inject(member.Address(), sealer.Seal(nil, wire.Header{Sender: member.ID(), Boot: 1, Counter: i}, word))
+		f.RunFor(time.Second)
+	}
+	f.must(f.oldKey(map[wire.Key]time.Duration{old[0]: began}))
 	f.mustShutOut(nodes, old)
 	f.mustAnswer(calls)
 }
