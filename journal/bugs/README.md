@@ -492,3 +492,4 @@ Some came from the fixes above, and were in no release.
 | [A relayed datagram with no messages crashed a way across a tie](n-empty-relay-crashes-a-way.md) | fixed |
 | [After a heal, `silent_ms` counted the whole cut](n-silence-counted-through-a-cut.md) | fixed |
 | [`silent` gave addresses at which a gateway never ran](n-silent-gives-a-garbage-address.md) | fixed |
+| [A site that started before its name server stayed apart](n-site-before-its-resolver.md) | fixed |

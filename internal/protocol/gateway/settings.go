@@ -43,6 +43,11 @@ func (g *Gateway) SetSeeds(now base.Time, addresses []netip.AddrPort, names ...[
 	g.contacts.Knocks.NameSeeds(names)
 }
 
+// AnySeedSilent reports whether a seed at one of some addresses has not answered since the start.
+func (g *Gateway) AnySeedSilent(addresses []netip.AddrPort) bool {
+	return g.contacts.Knocks.AnySilentAmong(addresses)
+}
+
 // Introduce adds pointers to be proved before use, and kept until then.
 func (g *Gateway) Introduce(now base.Time, pointers []wire.Pointer) {
 	g.setClock(now)

@@ -10,13 +10,12 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"time"
+
+	"fernmoor.example/fernmoor/internal/base/hostname"
 )
 
-const resolveTimeout = 10 * time.Second
-
 // lookupHost is replaced in tests.
-var lookupHost = net.DefaultResolver.LookupNetIP
+var lookupHost = hostname.Lookup
 
 // hostName wants a letter in the last label, so that a mistyped IPv4 address is not taken for a name.
 var hostName = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
@@ -85,9 +84,11 @@ func (e endpoint) resolve(ctx context.Context, local netip.Addr) ([]netip.AddrPo
 	if e.name == "" {
 		return []netip.AddrPort{netip.AddrPortFrom(e.ip, e.port)}, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	ips, err := lookupHost(ctx, "ip", e.name)
+	network := "ip"
+	if local.Is4() {
+		network = "ip4" // Some name servers never answer for the other version.
+	}
+	ips, err := lookupHost(ctx, network, e.name)
 	if err != nil {
 		return nil, err
 	}

@@ -11,11 +11,13 @@ import (
 	"fernmoor.example/fernmoor/internal/base/invalid"
 )
 
-// Seed names are resolved with a growing pause while the gateway is out, and seldom once it is in.
+// Seed names are resolved with a growing pause, and seldom once the gateway is in and all of a name have answered.
 const (
 	firstResolvePause = time.Second
-	lastResolvePause  = 30 * time.Second
+	lastResolvePause  = 20 * time.Second
 	settledResolveAge = 10 * time.Minute
+	// fleetResolveGap is the least time between the lookups that a whole fleet makes of one such name.
+	fleetResolveGap = 10 * time.Millisecond
 	// headStart is how long one IP version is tried alone. Peers then know the gateway by an address of that version, if it works.
 	headStart = 2 * time.Second
 )
@@ -111,11 +113,13 @@ func withHeadStart(ctx context.Context, like netip.Addr, use func([]netip.AddrPo
 // followSeedName reports only successes, so a name keeps its addresses while DNS is down.
 func (n *Node) followSeedName(ctx context.Context, seed endpoint, local netip.Addr, resolved func([]netip.AddrPort)) {
 	var triedAt time.Time
+	var known []netip.AddrPort
 	failing := false
 	for pause := firstResolvePause; ; pause = min(2*pause, lastResolvePause) {
-		if !n.isIn() || time.Since(triedAt) > settledResolveAge {
+		if time.Since(triedAt) >= n.resolveAge(known) {
 			addresses, err := seed.resolvePeers(ctx, local)
 			if err == nil {
+				known = addresses
 				resolved(addresses)
 			} else if !failing && ctx.Err() == nil {
 				n.log.Warn("cannot resolve a seed, and will keep trying", "name", seed.name, "error", err)
@@ -125,13 +129,21 @@ func (n *Node) followSeedName(ctx context.Context, seed endpoint, local netip.Ad
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(pause/2 + rand.N(pause)):
+		case <-time.After(pause/2 + rand.N(pause/2)):
 		}
 	}
 }
 
-func (n *Node) isIn() bool {
+// resolveAge returns how long the last lookup of a name holds, given its addresses.
+func (n *Node) resolveAge(addresses []netip.AddrPort) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.seen.joined && n.seen.stable > 0
+	switch {
+	case !n.seen.joined || n.seen.stable == 0:
+		return 0
+	case len(addresses) > 0 && !n.core.AnySeedSilent(addresses):
+		return settledResolveAge
+	}
+	// Its neighbors may be only its own site, and the name the way to its fleet.
+	return min(fleetResolveGap*time.Duration(n.core.Status(n.now).Reach.Now), settledResolveAge)
 }
