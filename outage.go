@@ -67,8 +67,10 @@ func (g *Gateway) Picture(request PictureRequest) (Picture, error) {
 }
 
 // Retire takes the gateways of a range that this one has as dark out of the outage and pictures of the whole fleet, unless they return.
-// It is for those that were removed on purpose, and returns how many they are. The change is logged and saved before it returns, and spreads within seconds.
-// A gateway that is stopping, or cannot tell within 5 s who is dark there now, changes nothing, and gives a [*RetryError].
+// It is for those that were removed on purpose, and returns how many they are.
+// It returns nil once the change is on this gateway's disk and on another machine's, or at once if the whole fleet runs in one agent.
+// If no other machine confirms it, as when this one is cut off alone, it gives the count and a [*RetryError] with Taken set. Call it again to confirm it.
+// With any other retry nothing has changed: the gateway is stopping, has never had the fleet's retirements, or cannot tell within 5 s who is dark there now.
 func (g *Gateway) Retire(r Range) (int, error) { return g.RetireUnless(r, nil) }
 
 // RetireUnless is [Gateway.Retire] for a caller that may give up meanwhile. If abandoned is true just before the change, it makes none, and gives a [*RetryError].
@@ -90,10 +92,18 @@ func decide(change func(Range, func() bool) (int, error), r Range, abandoned fun
 		return 0, err
 	}
 	count, err := change(r, abandoned)
-	if errors.Is(err, node.ErrUnwatched) || errors.Is(err, node.ErrUnfetched) || errors.Is(err, node.ErrAbandoned) {
-		return 0, &RetryError{Reason: err.Error(), After: retryAfter}
+	_, taken := errors.AsType[*node.UnconfirmedError](err)
+	switch {
+	case taken, errors.Is(err, node.ErrUnwatched), errors.Is(err, node.ErrUnfetched), errors.Is(err, node.ErrAbandoned):
+		return count, &RetryError{Reason: err.Error(), After: retryAfter, Taken: taken}
+	case err != nil && count == 0:
+		retry, is := errors.AsType[*RetryError](watchError(err))
+		if is {
+			retry.Reason = "nothing is changed: " + retry.Reason
+			return 0, retry
+		}
 	}
-	return count, watchError(err)
+	return count, err
 }
 
 // Retired returns the retired gateways of some ranges, or all, in id order.

@@ -52,6 +52,7 @@ type verdict struct {
 	Outcome     string `json:"status"`
 	Reason      string `json:"reason"`
 	Partitioned bool   `json:"partitioned"`
+	Taken       bool   `json:"taken"`
 }
 
 // response is what all of an agent's responses have in common.
@@ -190,7 +191,7 @@ func (a *agent) refusal(r response) error {
 	case r.code == http.StatusNotFound && r.Outcome == "not_found":
 		return directory.ErrNotFound
 	case r.Outcome == "retry":
-		return &directory.RetryError{Reason: r.Reason, After: r.retryAfter}
+		return &directory.RetryError{Reason: r.Reason, After: r.retryAfter, Taken: r.Taken}
 	case r.code == http.StatusUnauthorized:
 		return ErrUnauthorized
 	case r.code == http.StatusGone && r.Outcome == "error":

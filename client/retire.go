@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/directory"
@@ -30,11 +31,27 @@ func (c *Client) Retire(ctx context.Context, r directory.Range) (int, error) {
 		ctx, cancel, _ := c.timeLimit(ctx, true)
 		defer cancel()
 		own, err := a.outage(ctx, []directory.Range{r})
-		return sparing(own.Dark, func(id directory.ID) bool {
+		parts := sparing(own.Dark, func(id directory.ID) bool {
 			_, dark := search(id, outage.Dark, idOfDark)
 			return !dark || has(unsure, id)
-		}), err
+		})
+		if err != nil || len(parts) > 0 {
+			return parts, err
+		}
+		return a.lastRetired(ctx, r)
 	})
+}
+
+// lastRetired returns the gateways of a range that an agent has retired last. Retiring them again changes nothing, but confirms an earlier try.
+func (a *agent) lastRetired(ctx context.Context, r directory.Range) ([]directory.Range, error) {
+	const sameCommand = time.Minute
+	retired, err := a.retired(ctx, []directory.Range{r})
+	if len(retired) == 0 {
+		return nil, err
+	}
+	last := slices.MaxFunc(retired, func(a, b directory.Dark) int { return a.RetiredAt.Compare(b.RetiredAt) })
+	retired = slices.DeleteFunc(retired, func(d directory.Dark) bool { return last.RetiredAt.Sub(d.RetiredAt) > sameCommand })
+	return sparing(retired, func(directory.ID) bool { return false }), err
 }
 
 // presentOutage has the agents watch the range first, if they have only what they last saw there.
@@ -84,20 +101,28 @@ func allOf(r directory.Range) scope {
 	return func(context.Context, *agent) ([]directory.Range, error) { return []directory.Range{r}, nil }
 }
 
-func (c *Client) changeAll(ctx context.Context, path string, rangesOf scope) (most int, failures error) {
+// changeAll goes on with an agent that takes decisions without confirming them, so that it takes all of them.
+// Those agents' errors come first, so that [errors.As] finds a retry with Taken set if there is any.
+func (c *Client) changeAll(ctx context.Context, path string, rangesOf scope) (most int, _ error) {
+	var unconfirmed, failures error
 	for _, a := range c.agents {
 		parts, err := rangesOf(ctx, a)
+		var taken error
 		for total := 0; err == nil && len(parts) > 0; parts = parts[1:] {
 			ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
 			var count int
 			count, err = a.change(ctx, call{method: http.MethodPost, path: path, query: rangesQuery(parts[0])})
+			cancel()
 			total += count
 			most = max(most, total)
-			cancel()
+			retry, isRetry := errors.AsType[*directory.RetryError](err)
+			if isRetry && retry.Taken {
+				taken, err = err, nil
+			}
 		}
-		failures = errors.Join(failures, err)
+		unconfirmed, failures = errors.Join(unconfirmed, taken), errors.Join(failures, err)
 	}
-	return most, failures
+	return most, errors.Join(unconfirmed, failures)
 }
 
 // change tries again with a permit, if an agent on this machine refuses it and names its data folder.

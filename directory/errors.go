@@ -32,6 +32,9 @@ type RetryError struct {
 	Reason string
 	// After is how long to wait before asking again.
 	After time.Duration
+	// Taken comes only with a retirement or its undoing. It says that the gateway has taken the decision and spreads it,
+	// but that no other machine is known to have stored it. Otherwise nothing has changed.
+	Taken bool
 }
 
 func (e *RetryError) Error() string { return "retry: " + e.Reason }

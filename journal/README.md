@@ -38,6 +38,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [register](register.md) | Retirements merge with no clock, and the record has a history | Stands |
 | [streams](streams.md) | A range is told as it becomes known | Stands |
 | [busy-agent](busy-agent.md) | A control center remembers addresses, and what a lookup costs it | Stands. An express lane for HTTP won too, and is not merged |
+| [confirming](confirming.md) | A decision is confirmed only by another machine's disk | Stands |
 | [returns](returns.md) | A return that crosses a retirement | Stands. Two losers lie beside it |
 | [history](history.md) | A history that consumers can resume | Stands |
 | [identity](identity.md) | Certificates, the group key and revocations | Stands |

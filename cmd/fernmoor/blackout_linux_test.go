@@ -75,7 +75,7 @@ func TestADiskThatFillsUpIsWarnedOfAndLosesNothing(t *testing.T) {
 	must(t, s.fleet[3].Close())
 	s.awaitLog(t, "cannot save the outage picture")
 	s.await(t, "GET /v1/status", "", "cannot_save")
-	s.outageSays(t, "--retire 40", 4, `^$`)
+	s.outageSays(t, "--retire 40", 4, "retired: 1")
 
 	must(t, unix.Prlimit(s.Process.Pid, unix.RLIMIT_FSIZE, &usual, nil))
 	s.stop(t)

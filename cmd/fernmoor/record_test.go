@@ -50,7 +50,7 @@ type station struct {
 }
 
 func startStation(t *testing.T) *station {
-	s := &station{newProcess(t, nodetest.Key(t)), nodetest.Fleet(t, 6, node.Config{})}
+	s := &station{newProcess(t, nodetest.Key(t)), nodetest.Fleet(t, 6, node.Config{DataDir: t.TempDir()})}
 	s.write(t, "agent.toml", `picture = ["0/56", "40/60"]`)
 	s.startAgain(t)
 	s.awaitDark(t, "0")
@@ -112,7 +112,7 @@ func TestARetirementNeedsTheRightAndCanBeUndone(t *testing.T) {
 
 func TestAnInventoryIsTheListAndIsReloadedWhenAsked(t *testing.T) {
 	t.Parallel()
-	s := &station{newProcess(t, nodetest.Key(t)), nodetest.Fleet(t, 6, node.Config{})}
+	s := &station{newProcess(t, nodetest.Key(t)), nodetest.Fleet(t, 6, node.Config{DataDir: t.TempDir()})}
 	s.write(t, "agent.toml", `inventory = "inventory.csv"`)
 	s.write(t, "inventory.csv", "id\n0000000000000010\n0000000000000040\n0000000000000777\n")
 	s.startAgain(t)

@@ -27,6 +27,7 @@ var layers = [][]string{
 	{".", "client"},
 	{"internal/runtime/loops"},
 	{"internal/runtime/node", "internal/runtime/batch", "internal/runtime/health"},
+	{"internal/runtime/recorder"},
 	{"internal/runtime/store"},
 	{"internal/runtime/ledger"},
 	{"internal/runtime/authority", "internal/runtime/transport", "internal/runtime/profile", "internal/runtime/link"},

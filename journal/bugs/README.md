@@ -278,7 +278,8 @@ Some came from the fixes above, and were in no release.
 | [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | impossible |
 | [A blackout could forget a gateway that had joined in the last 30 s](r006-newcomer-within-30-s.md) | fixed |
 | [A gateway that returned and died beyond a cut kept its old date](r008-return-beyond-a-cut.md) | fixed |
-| [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | impossible |
+| [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | fixed |
+| [An undoing at a center with a new disk lists a gateway that was never installed](n-undoing-lists-the-never-installed.md) | fixed |
 | [A process with more work than time had its gateways denied](r019-overrun-process-is-denied.md) | fixed |
 | [A new site that lacks its fleet can deny it with no mark](r023-site-without-its-fleet-is-unmarked.md) | impossible |
 | [A size that garbage had swelled outlasted a restart](r024-early-garbage-outlasts-a-restart.md) | fixed |

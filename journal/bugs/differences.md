@@ -40,7 +40,7 @@ A loss stays only where users gained and the changelog says so. Tests after "Ope
 | 3 | `witnessed` | [Fixed](n-documented-names-are-missing.md) over HTTP and in `--json`. Go has `After` | `TestADownSaysWhetherItWasWitnessed` |
 | 4 | Cursors after a restore | One that the backup has goes on, after a gap. Only a lost one gets 410. The references are corrected | `TestACursorFromBeforeARestoreIsRefusedThoughItsNumberIsUsedAgain` |
 | 5 | A retired gateway behind a cut | One exception stands. The other two are [an open bug](r001-run-that-no-disk-has.md). **The form "within 10 s" has no test** | `TestARunBehindACutEndsARetirement`. Open: `TestARunThatNoWitnessHasSavedOutlastsTheirPowerCut` |
-| 6 | What can be learned again | A retirement can once it has spread. Before that no other disk has it, so the stronger reading is [an open bug](r009-emptied-folder-and-a-crash.md) | `TestOldAndEmptyDisksCatchUpAndOverruleNothing`. Open: `TestARetirementThatHasNotSpreadOutlastsTheEmptyingOfItsFolderAndACrash` |
+| 6 | What can be learned again | A retirement can once it has spread. Before that no other disk has it, so the stronger reading is [a bug, since fixed](r009-emptied-folder-and-a-crash.md) | `TestOldAndEmptyDisksCatchUpAndOverruleNothing`. Open: `TestARetirementThatHasNotSpreadOutlastsTheEmptyingOfItsFolderAndACrash` |
 | 7 | Starting a watch | Both hold, of different requests: the picture starts one, and the list does not. The manual says which | `TestPicturesStayWatchedWithinTheirLimits`, `TestWhatAWatchSawOutlivesItAndItsGateway` |
 | 8 | Overload | 503 at once stands. Only a request that the API has taken waits. Both pages say so | `TestPipelinedRequestsRunTogetherAndAreAnsweredInOrder`, `TestQuestionsPastTheirMemoryAreRefusedWhileOthersWait` |
 | 9 | A second agent | A second stands for one that refuses, wherever it is. Go's reference now has the manual's cases. It is [impossible](n-frozen-remote-agent-holds-denials.md) for a silent remote one. **A second for a frozen local one with TLS was not tried** | `TestEveryRequestThroughEveryMixOfAgents`. Open: `TestAFrozenAgentOnAnotherMachineHoldsADenialForASecondAtMost` |

@@ -21,6 +21,8 @@ type InquiryRequest struct {
 	Timeout time.Duration
 	// Collect, if set, asks instead for its Condition.Findings on the first page of this range.
 	Collect *skipplus.Range
+	// Store, if set, shows it the retirements of this range, and asks it to save them. Its Condition.Retirements says what it has saved so far.
+	Store *skipplus.Range
 }
 
 const (
@@ -36,10 +38,17 @@ type Commission = inquiry.Commission
 // Inquire starts an inquiry, which ends Found with a Condition, or Retry. The answer may be given before it returns.
 func (g *Gateway) Inquire(now base.Time, request InquiryRequest) {
 	g.setClock(now)
+	var about inquiry.Subject
+	if request.Collect != nil {
+		about = inquiry.Subject{Collect: true, Range: *request.Collect}
+	} else if request.Store != nil {
+		about = inquiry.Subject{Store: true, Range: *request.Store}
+		g.retirements.Show(request.Gateway.Address, about.Range)
+	}
 	switch {
 	case g.farewell.begun:
 		g.driver.Answer(search.Answer{Tag: request.Tag, Reason: search.ReasonStopping})
-	case !g.inquiries.Start(request.Tag, request.Gateway, request.Collect, min(request.Timeout, MaxTimeout)):
+	case !g.inquiries.Start(request.Tag, request.Gateway, about, min(request.Timeout, MaxTimeout)):
 		g.driver.Answer(search.Answer{Tag: request.Tag, Reason: search.ReasonBusy})
 	}
 }
@@ -55,6 +64,8 @@ func (h *hooks) Commissioned(c Commission) {
 		h.config.Commissioned(c)
 	}
 }
+
+func (h *hooks) Store(ids skipplus.Range) wire.Copy { return h.retirements.Store(ids) }
 
 func (h *hooks) Inquired(tag uint64, began base.Time, condition *wire.Condition) {
 	switch {

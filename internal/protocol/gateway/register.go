@@ -31,10 +31,10 @@ func (g *Gateway) dateDisk(earlier register.Witnessed) {
 // CutOff reports whether it marks its answers by its own count or its neighbors'.
 func (g *Gateway) CutOff() bool { return g.mark.CutOff() }
 
-// RetirementsCaughtUp reports whether that copy has, once in this run, had all from the gateways that it has heard.
+// RetirementsCaughtUp reports whether it has joined, and that copy has been compared with another or it has no neighbor.
 func (g *Gateway) RetirementsCaughtUp() bool { return g.retirements.CaughtUp() }
 
-// RetirementsCompared reports whether any of those had a register.
+// RetirementsCompared reports whether it has, once in this run, had all that another gateway had.
 func (g *Gateway) RetirementsCompared() bool { return g.retirements.Compared() }
 
 // RetirementsFetching reports whether it is asking another copy for what it lacks, or is about to.
@@ -44,6 +44,13 @@ func (g *Gateway) RetirementsFetching() bool { return g.retirements.Fetching() }
 func (g *Gateway) RetirementsBehind() bool {
 	return !g.retirements.CaughtUp() || !g.retirements.Compared() || g.retirements.Fetching()
 }
+
+// RetirementsStored takes the driver's word that its disk has a copy of that register, written and synced.
+func (g *Gateway) RetirementsStored(table register.Table) { g.retirements.Stored(table) }
+
+// TakeRetirementsWanted reports whether another gateway has asked, since the last call, that they be saved at once.
+// An [base.EventRegisterChanged] announces that.
+func (g *Gateway) TakeRetirementsWanted() bool { return g.retirements.TakeWanted() }
 
 // WriteRetirements merges decisions, or what a disk held, into the register.
 func (g *Gateway) WriteRetirements(now base.Time, entries ...register.Entry) {

@@ -29,6 +29,8 @@ const (
 type Hooks interface {
 	// Describe returns this gateway's own condition.
 	Describe() wire.Condition
+	// Store has the retirements saved, and sums up those of a range that already are.
+	Store(ids skipplus.Range) wire.Copy
 	// Detour sends a message through some neighbor.
 	Detour(to netip.AddrPort, message wire.Message)
 	// Commissioned passes on a request for a page. It may be a repeat.
@@ -42,6 +44,12 @@ type Commission struct {
 	From  wire.Pointer
 	Nonce uint32
 	Range skipplus.Range
+}
+
+// Subject is what an inquiry asks about a range, as in [wire.Inquiry]. Its zero value asks only for a condition.
+type Subject struct {
+	Collect, Store bool
+	Range          skipplus.Range
 }
 
 // Inquiries are those that this gateway has under way.
@@ -62,7 +70,7 @@ type inquiry struct {
 type request struct {
 	tag             uint64
 	to              wire.Pointer
-	collect         *skipplus.Range
+	about           Subject
 	began, deadline base.Time
 }
 
@@ -71,26 +79,24 @@ func New(self *base.Self, pacer *pacer.Pacer, hooks Hooks) Inquiries {
 	return Inquiries{self: self, pacer: pacer, hooks: hooks}
 }
 
-// Start begins an inquiry, for a page unless collect is nil, and reports false if too many are under way.
-func (q *Inquiries) Start(tag uint64, to wire.Pointer, collect *skipplus.Range, timeout base.Time) bool {
+// Start begins an inquiry, and reports false if too many are under way.
+func (q *Inquiries) Start(tag uint64, to wire.Pointer, about Subject, timeout base.Time) bool {
 	switch {
-	case to.ID == q.self.ID && collect == nil:
+	case to.ID == q.self.ID && !about.Collect:
 		own := q.hooks.Describe()
 		q.hooks.Inquired(tag, q.self.Now, &own)
 	case len(q.open) >= MaxOpen:
 		return false
 	default:
-		q.open = append(q.open, inquiry{request: request{tag, to, collect, q.self.Now, q.self.Now + timeout}, nonce: q.self.Nonce()})
+		q.open = append(q.open, inquiry{request: request{tag, to, about, q.self.Now, q.self.Now + timeout}, nonce: q.self.Nonce()})
 		q.try(&q.open[len(q.open)-1], false)
 	}
 	return true
 }
 
 func (q *Inquiries) try(i *inquiry, again bool) {
-	message := &wire.Inquiry{To: i.to.ID, Nonce: i.nonce}
-	if i.dueAt = q.nextTry(i); i.collect != nil {
-		message.Collect, message.Range = true, *i.collect
-	}
+	message := &wire.Inquiry{To: i.to.ID, Nonce: i.nonce, Collect: i.about.Collect, Store: i.about.Store, Range: i.about.Range}
+	i.dueAt = q.nextTry(i)
 	if i.to.ID == q.self.ID {
 		q.OnInquiry(&session.Sender{Pointer: i.to}, message)
 		return
@@ -101,7 +107,7 @@ func (q *Inquiries) try(i *inquiry, again bool) {
 }
 
 func (q *Inquiries) nextTry(i *inquiry) base.Time {
-	if i.collect != nil {
+	if i.about.Collect {
 		return q.self.Now + pageTryGap
 	}
 	return q.self.Now + max(tryGap, q.self.Round)
@@ -148,6 +154,9 @@ func (q *Inquiries) OnInquiry(from *session.Sender, m *wire.Inquiry) {
 	default:
 		own := q.hooks.Describe()
 		own.Nonce = m.Nonce
+		if m.Store {
+			own.Retirements = q.hooks.Store(m.Range)
+		}
 		q.pacer.Post(pacer.Queries, from.Address, &own)
 	}
 }

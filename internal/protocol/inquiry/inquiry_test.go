@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -29,6 +30,7 @@ func newAsker() *asker {
 	return a
 }
 
+func (a *asker) Store(skipplus.Range) wire.Copy      { return wire.Copy{} }
 func (a *asker) Describe() wire.Condition            { return wire.Condition{Stable: true} }
 func (a *asker) Commissioned(Commission)             {}
 func (a *asker) Detour(netip.AddrPort, wire.Message) {}
@@ -47,7 +49,7 @@ func (a *asker) sent(at base.Time) int {
 
 func TestAsksAgainUntilTheRightGatewayAnswers(t *testing.T) {
 	a := newAsker()
-	a.Start(7, coretest.Peer(2), nil, 3*time.Second)
+	a.Start(7, coretest.Peer(2), Subject{}, 3*time.Second)
 	if first, early, second := a.sent(0), a.sent(tryGap/2), a.sent(tryGap); first != 1 || early != 0 || second != 1 {
 		t.Errorf("sent %d, %d and %d", first, early, second)
 	}
@@ -76,7 +78,7 @@ func TestAnswersOnlyForItsOwnID(t *testing.T) {
 func TestCappedAndEndedByTheDeadlineFromAnyState(t *testing.T) {
 	a := newAsker()
 	for tag := range uint64(MaxOpen + 1) {
-		if started := a.Start(tag, coretest.Peer(2), nil, 3*time.Second); started != (tag < MaxOpen) {
+		if started := a.Start(tag, coretest.Peer(2), Subject{}, 3*time.Second); started != (tag < MaxOpen) {
 			t.Errorf("inquiry %d: started %v", tag, started)
 		}
 	}

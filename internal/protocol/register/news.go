@@ -27,8 +27,6 @@ const (
 	entryRoom = session.MaxMessageBytes - 32
 	// fewNews take about as many bytes as fetching them would.
 	fewNews = 3
-	// maxFar are enough for a random graph to hold together.
-	maxFar = 8
 )
 
 // gossip is what is being told.
@@ -38,10 +36,6 @@ type gossip struct {
 	bulkRounds uint8
 	// tellAt is when the next round may be, and answerAt when a lighter copy may next be shown this one.
 	tellAt, answerAt base.Time
-	// amidOlder: some neighbor has no register, so neighbors alone may not lead to all who have one.
-	// Then far has the last gateways that were heard and have one, the latest first.
-	amidOlder bool
-	far       [maxFar]netip.AddrPort
 }
 
 type rumor struct {
@@ -49,7 +43,7 @@ type rumor struct {
 	told uint8
 }
 
-func newGossip() gossip { return gossip{tellAt: base.LongAgo, answerAt: base.LongAgo, amidOlder: true} }
+func newGossip() gossip { return gossip{tellAt: base.LongAgo, answerAt: base.LongAgo} }
 
 // spread has new entries told. If they are more than one message holds, only the digest is, and those who hear it fetch them.
 func (r *Register) spread(entries []Entry) {
@@ -106,12 +100,10 @@ func (r *Register) tell() base.Time {
 	full.News = r.fittingNews(g.news)
 	for range fanOut {
 		// News comes from many sides at once, so one on a slow link fetches it at its own pace.
-		switch n := r.Overlay.Draw(); {
-		case n.Revision < since:
-			r.postFar(&full)
-		case n.Slowed && (!r.config.Urgent || len(full.News) > fewNews):
+		n, pressing := r.Overlay.Draw(), r.config.Urgent && len(full.News) <= fewNews
+		if n.Slowed && !pressing {
 			r.Pacer.Post(pacer.Notices, n.Address, &bare)
-		default:
+		} else {
 			r.Pacer.Post(pacer.Notices, n.Address, &full)
 		}
 	}
@@ -132,9 +124,9 @@ func (r *Register) Accompany(n *overlay.Neighbor) {
 	if len(r.table.pieces) == 0 || !r.hasRoom() {
 		return
 	}
-	// An edge that is new or in trouble may lead to a copy that has missed anything. Its revision may not be known yet.
+	// An edge that is new or in trouble may lead to a copy that has missed anything.
 	fresh := n.Joining || !r.Self.Joined || !n.InOrder()
-	if fresh || n.Revision >= since && (r.Self.Now-r.changedAt < showFor || r.Self.Random.IntN(showOneIn) == 0) {
+	if fresh || r.Self.Now-r.changedAt < showFor || r.Self.Random.IntN(showOneIn) == 0 {
 		r.Port.Put(new(r.digest()))
 	}
 }
@@ -154,32 +146,7 @@ func (r *Register) onDigest(from netip.AddrPort, m *wire.Digest) {
 	}
 }
 
-// Heard takes in the sender of any datagram.
-func (r *Register) Heard(from *session.Sender) {
-	if g := &r.gossip; g.amidOlder && from.Revision >= since && from.ID != r.Self.ID && !slices.Contains(g.far[:], from.Address) {
-		copy(g.far[1:], g.far[:])
-		g.far[0] = from.Address
-	}
-}
-
-// postFar sends a message to one of those. While they are few, it also tries a neighbor's neighbor.
-func (r *Register) postFar(m *wire.Digest) {
-	far, hints := r.gossip.far[:], &r.Overlay.Hints
-	if known := slices.Index(far, netip.AddrPort{}); known >= 0 {
-		if far = far[:max(known, 1)]; len(hints.Entries) > 0 {
-			r.Pacer.Post(pacer.Notices, hints.Pointer(hints.Entries[r.Self.Random.IntN(len(hints.Entries))]).Address, m)
-		}
-	}
-	r.Pacer.Post(pacer.Notices, far[r.Self.Random.IntN(len(far))], m)
-}
-
-func isOlder(n *overlay.Neighbor) bool { return n.Revision < since && n.Confirmed() }
-
 func (r *Register) auditGossip() {
 	g, soon := &r.gossip, r.Self.Now+r.roundTakes()
 	g.tellAt, g.answerAt = min(g.tellAt, soon), min(g.answerAt, soon)
-	g.amidOlder = slices.ContainsFunc(r.Overlay.Neighbors, isOlder)
-	if g.amidOlder && len(r.table.pieces) > 0 {
-		r.postFar(new(r.digest()))
-	}
 }

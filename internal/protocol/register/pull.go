@@ -116,11 +116,11 @@ func (r *Register) lane() pacer.Lane {
 	return pacer.Queries
 }
 
-// changeSource goes on with a neighbor, as the first source may have died. With none that has a register, the pull ends.
+// changeSource goes on with a neighbor, as the first source may have died. With none, the pull ends.
 func (r *Register) changeSource() {
 	p := &r.pull
 	p.source, p.tries = netip.AddrPort{}, 0
-	if n := r.Overlay.Draw(); n != nil && n.Revision >= since && !n.Doubted() {
+	if n := r.Overlay.Draw(); n != nil && !n.Doubted() {
 		p.source = n.Address
 	}
 }

@@ -17,9 +17,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// since is the first revision of the wire that has registers.
-const since = 1
-
 // Parts are the layers below.
 type Parts struct {
 	Self    *base.Self

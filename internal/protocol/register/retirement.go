@@ -138,14 +138,14 @@ func IsReturn(e Entry) bool {
 
 const unprovenBit = byRunBit >> 1
 
-// Unproven is [Retirement] for an undoing whose maker has only an inventory's word that there is such a gateway.
+// Unproven is [Retirement] for a decision about an id that only an inventory has named.
 func Unproven(id skipplus.ID, version uint64, date int64) Entry {
 	return Retirement(id, version, max(date, 0)|unprovenBit)
 }
 
 // IsUnproven reports whether an entry has come from [Unproven].
 func IsUnproven(e Entry) bool {
-	return !IsRetired(e.Version) && len(e.Note) >= dateBytes && e.Note[:dateBytes] == Unproven(0, 0, DateOf(e)).Note
+	return len(e.Note) >= dateBytes && e.Note[:dateBytes] == Unproven(0, 0, DateOf(e)).Note
 }
 
 // RunOf returns the run that [Inherited] has added, if any.

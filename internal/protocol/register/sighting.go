@@ -27,7 +27,9 @@ type Retirements struct {
 	// sightings are of those that are or were neighbors.
 	sightings []sighting
 	timeline  timeline
-	catchUp   catchUp
+	disk      disk
+	// compared: this copy has, in this run, had all that another had.
+	compared bool
 	// dateOffset is the Unix time in milliseconds at which this run's clock read zero, or zero if that is not known.
 	dateOffset int64
 }
@@ -310,9 +312,9 @@ func (r *Retirements) undo(retirement Entry, ran Moment, date int64) {
 // Advance also undoes this gateway's own retirement, since it runs.
 func (r *Retirements) Advance() base.Time {
 	r.runs(r.Self.ID)
-	r.askAround()
+	r.askNeighbor()
 	next := r.Register.Advance()
-	if r.askAround() {
+	if r.askNeighbor() {
 		return r.Register.Advance()
 	}
 	return next

@@ -179,7 +179,7 @@ func (r *Retirements) Accompany(n *overlay.Neighbor) {
 	r.noteChallenge(n)
 	t, now := &r.timeline, r.Self.Now
 	due := n.ID == t.behind || now >= t.toldAt+t.pause || !n.Confirmed() || n.Joining
-	if !t.exists() || !due || now < t.toldAt+firstTellPause || n.Confirmed() && n.Revision < since || !r.hasRoom() {
+	if !t.exists() || !due || now < t.toldAt+firstTellPause || !r.hasRoom() {
 		return
 	}
 	r.Port.Put(t.message(now))

@@ -14,13 +14,15 @@ type Inquiry struct {
 	To      skipplus.ID
 	Nonce   uint32
 	Collect bool
-	Range   skipplus.Range
+	// Store asks it to save its retirements, and to say in its Condition which of Range it has saved.
+	Store bool
+	Range skipplus.Range
 }
 
 func (m *Inquiry) fields(c *codec) {
 	c.id(&m.To)
 	integer(c, &m.Nonce, 4)
-	c.flags(&m.Collect)
+	c.flags(&m.Collect, &m.Store)
 	c.id(&m.Range.From)
 	c.id(&m.Range.To)
 }
@@ -39,6 +41,8 @@ type Condition struct {
 	// Stored is the revocations on its disk.
 	Stored   Copy
 	Heritage Heritage
+	// Retirements is those on its disk, of the range that an Inquiry with Store has named.
+	Retirements Copy
 	// Boot is its sender's, which travels in the header.
 	Boot uint64
 }
@@ -85,11 +89,16 @@ func (m *Condition) fields(c *codec) {
 		c.words(&m.Findings.Groups[i].Signers)
 	}
 	c.words(&m.Signers)
-	integer(c, &m.Stored.Sum, 4)
-	c.varying(&m.Stored.Weight)
+	c.copy(&m.Stored)
 	c.ids(&m.Findings.Unstable)
 	c.words(&m.Heritage.Tags)
 	c.flags(&m.Heritage.Unsure)
+	c.copy(&m.Retirements)
+}
+
+func (c *codec) copy(of *Copy) {
+	integer(c, &of.Sum, 4)
+	c.varying(&of.Weight)
 }
 
 func (c *codec) words(words *[]uint32) {

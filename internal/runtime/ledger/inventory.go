@@ -46,7 +46,7 @@ func (l *Ledger) expected(roster Roster, r skipplus.Range) iter.Seq[skipplus.ID]
 		ids = append(ids, l.inventory[i])
 	}
 	for e := range l.register.Within(r) {
-		if !register.IsUnproven(e) {
+		if !endsUnproven(e) {
 			ids = append(ids, e.Key)
 		}
 	}
@@ -54,12 +54,32 @@ func (l *Ledger) expected(roster Roster, r skipplus.Range) iter.Seq[skipplus.ID]
 	return slices.Values(slices.Compact(ids))
 }
 
-// dropUnproven comes before some entries are followed. It forgets an id that has come only with its retirement, if that is undone by an agent
-// which had it only from an inventory. The roster must lack it too.
+// unproven reports whether only an inventory has ever named a gateway that is about to be retired or unretired.
+// Its first retirement records that, since an agent with a newer disk could not tell it from one that the roster has let expire.
+func (l *Ledger) unproven(m *member) bool {
+	held := l.register.Get(m.ID)
+	switch {
+	case m.run != 0:
+		return false
+	case register.IsUnproven(held):
+		return !l.rosterHas(m.ID)
+	case m.phase == retired: // Release 0.6.1 marked only undoings.
+		return len(l.inventory) > 0 && l.clock.fixed(m.at) <= l.clock.fixed(m.retiredAt)
+	}
+	return held.Version == 0 && len(l.inventory) > 0 && !l.rosterHas(m.ID)
+}
+
+// endsUnproven reports whether an entry undoes the retirement of an id that only an inventory has named.
+func endsUnproven(e register.Entry) bool {
+	return register.IsUnproven(e) && !register.IsRetired(e.Version)
+}
+
+// dropUnproven comes before some entries are followed. It forgets an id that has come only with its retirement, if that is undone
+// and only an inventory has named it. The roster must lack it too.
 func (l *Ledger) dropUnproven(entries iter.Seq[register.Entry], now instant) {
 	dropped := map[*member]bool{}
 	for e := range entries {
-		if len(l.inventory) > 0 || !register.IsUnproven(e) || l.rosterHas(e.Key) {
+		if len(l.inventory) > 0 || !endsUnproven(e) || l.rosterHas(e.Key) {
 			continue
 		}
 		for _, m := range l.within(skipplus.Only(e.Key)) {

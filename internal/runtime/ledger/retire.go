@@ -98,10 +98,16 @@ func (l *Ledger) decide(m *member, now instant) {
 		next = register.Overruling
 	}
 	entry := register.Retirement
-	if m.phase == retired && m.run == 0 && len(l.inventory) > 0 && l.clock.fixed(m.at) <= l.clock.fixed(m.retiredAt) {
+	if l.unproven(m) {
 		entry = register.Unproven
 	}
-	l.reverse(m, entry(m.ID, next(m.version), l.clock.unixMilli(now)), now)
+	e := entry(m.ID, next(m.version), l.clock.unixMilli(now))
+	if endsUnproven(e) && len(l.inventory) == 0 {
+		// It is not dark here, so this ledger too drops it when it next follows the register.
+		l.made = append(l.made, register.Following(l.register.Get(m.ID), e))
+		return
+	}
+	l.reverse(m, e, now)
 }
 
 // undo follows a sighting.

@@ -55,6 +55,36 @@ func TestAnIDThatOnlyAnotherCentersInventoryHadIsNotDarkOnceItIsUnretired(t *tes
 	}
 }
 
+// The id is 2. Its retirement is undone where nobody has seen it dark before that.
+func TestAnIDThatWasNeverInstalledIsNotDarkWhereverItIsUnretired(t *testing.T) {
+	for name, inventory := range map[string][]skipplus.ID{"a new disk": {1, 2}, "no inventory": nil} {
+		first, other := newBench(t, 1), newBench(t, 1)
+		first.SetInventory([]skipplus.ID{1, 2})
+		first.search(1)
+		if count, err := first.Retire(all, first.now); count != 1 {
+			t.Fatalf("retired %d: %v", count, err)
+		}
+		undoer := newBench(t, 1)
+		undoer.SetInventory(inventory)
+		var table register.Table
+		spread := func(from *bench) {
+			table, _ = table.With(slices.Values(from.Decisions()))
+			for _, b := range []*bench{undoer, other} {
+				b.run(60)
+				b.Follow(table, b.now)
+				b.search(1)
+				b.Await(listing(1), true, b.now)
+			}
+		}
+		spread(first)
+		count := undoer.Unretire(all, undoer.now)
+		spread(undoer)
+		if count != 1 || other.dark() != "" || (undoer.dark() == "") != (inventory == nil) {
+			t.Errorf("%s: it undid %d, and has %q. The other has %q", name, count, undoer.dark(), other.dark())
+		}
+	}
+}
+
 func TestAWatchTestifiesToARunUntilShortlyBeforeItsEnd(t *testing.T) {
 	b := newBench(t, 1)
 	b.run(100)

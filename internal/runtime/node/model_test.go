@@ -23,7 +23,7 @@ func TestWhatAnEndedWatchHasSeenDecidesNothing(t *testing.T) {
 
 func playEndedWatch(t *testing.T, seed uint64) {
 	targets := fernmoor.Range{From: 0x100, To: 0x103}
-	random, seeds := rand.New(rand.NewPCG(seed, 0)), nodetest.Seeds(nodetest.Fleet(t, 8, node.Config{})[0])
+	random, seeds := rand.New(rand.NewPCG(seed, 0)), nodetest.Seeds(nodetest.Fleet(t, 8, node.Config{DataDir: t.TempDir()})[0])
 	center := nodetest.Start(t, node.Config{ID: 1, Seeds: seeds, Picture: []fernmoor.Range{{To: targets.From - 1}}})
 	g, running := (*fernmoor.Gateway)(center), map[fernmoor.ID]*node.Node{}
 	play := func(runs func() bool) (dark []fernmoor.ID) {

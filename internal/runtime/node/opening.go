@@ -33,6 +33,8 @@ type legacy struct {
 	retirements register.Table
 	recalled    bool
 	recorded    bool
+	// unfetched: the folder has never had the fleet's retirements.
+	unfetched bool
 }
 
 // openDisk returns what it has found by the end of its patience. Unless that is all, the rest comes through later.
@@ -112,8 +114,13 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 		l.retirements = register.Table{}
 	}
 	l.kept, l.recalled, l.recorded = n.memory.ledger.Kept(), true, !n.memory.ledger.Empty()
+	isNew := len(l.peers.All) == 0 && !l.recorded && l.retirements.Summary().Len == 0
+	l.unfetched = isNew || d.folder.Unfetched()
 	progress <- l
 
+	if isNew {
+		_ = d.folder.MarkUnfetched() // Then no peers can be saved either, and the folder stays new.
+	}
 	if err = d.countRun(); err != nil {
 		n.log.Warn("cannot count this run", "error", err)
 	}
@@ -152,6 +159,7 @@ func (n *Node) takeUpRecord(l legacy) {
 	if n.dateRegister(); l.recalled {
 		n.memory.recalling.Store(false)
 		n.memory.runsDue, n.memory.recalledAt = true, Clock()
+		n.memory.everFetched = !l.unfetched
 		n.takeUpKept(l.kept)
 		if d := n.heritage.doubted(); d != nil {
 			n.log.Info("the data folder was kept under another key or authority: asking the fleet whether it is theirs")

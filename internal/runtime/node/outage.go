@@ -51,7 +51,10 @@ type memory struct {
 	settled bool
 	// inventoried: there is an inventory, which stands in for the roster.
 	inventoried bool
-	canvass     canvass
+	// everFetched: the data folder has had the fleet's retirements at some time.
+	everFetched bool
+	// hurrying: a save is about to begin for a gateway that waits for it.
+	hurrying bool
 	// recalledAt is when the stored record was read.
 	recalledAt time.Duration
 	// levelAt is when the register was last seen to lack nothing.
@@ -141,7 +144,7 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 	m, now, roster, retirements := &n.memory, steadyNow(), n.core.Roster(), n.retirements()
 	n.dateRegister()
 	// With an old or empty disk, it would list some who are retired, or leave out some who no longer are.
-	trusted := n.retirementsCaughtUp(!tick) && !m.recalling.Load() && !n.foldersWithheld() && (m.inventoried || n.core.RosterTrusted())
+	trusted := n.core.RetirementsCaughtUp() && !m.recalling.Load() && !n.foldersWithheld() && (m.inventoried || n.core.RosterTrusted())
 	m.settled = m.settled || trusted
 	if d := n.heritage.doubted(); d != nil {
 		roster = d.roster
@@ -221,6 +224,13 @@ func (n *Node) saveOutage(last bool, change func()) error {
 	}
 	return d.write(func(*store.Folder) error {
 		m.scribe.flush()
+		n.mu.Lock() // The last save comes after the last turn.
+		compared, hurrying := n.core.RetirementsCompared(), m.hurrying
+		m.hurrying = false
+		n.mu.Unlock()
+		if hurrying {
+			d.record.Hurry()
+		}
 		doubtErr := n.followDoubt()
 		replaced, err := d.record.Refresh(n.setClock())
 		if n.logUnread(err); replaced {
@@ -237,13 +247,32 @@ func (n *Node) saveOutage(last bool, change func()) error {
 			change()
 		}
 		// A history that fails catches up later, and so holds up no decision.
-		if err = d.record.Save(n.setClock(), last); d.record.Pending() {
-			n.turn(n.planTending)
-		}
+		err = d.record.Save(n.setClock(), last)
+		n.noteStored(compared)
 		failing := d.failing.Load()&outageFile != 0
 		if failure := d.note(outageFile, errors.Join(err, doubtErr, n.saveHistory(last))); failure != nil && !failing {
 			n.log.Warn("cannot save the outage picture", "error", failure)
 		}
 		return err
 	})
+}
+
+// noteStored follows a save of the record, and has the disk's turn. Compared is whether the core had the fleet's retirements before it.
+func (n *Node) noteStored(compared bool) {
+	d, m := n.disk, &n.memory
+	stored, whole := d.record.Stored()
+	pending := d.record.Pending()
+	n.mu.Lock()
+	if whole {
+		n.core.RetirementsStored(stored)
+	}
+	if pending && !n.stopped {
+		n.planTending()
+	}
+	first := compared && whole && !pending && !m.everFetched
+	m.everFetched = m.everFetched || first
+	n.mu.Unlock()
+	if first {
+		_ = d.folder.ClearUnfetched() // The next run does it again.
+	}
 }

@@ -163,7 +163,7 @@ type centers struct {
 const stopped fernmoor.ID = 0x30
 
 func startCenters(t *testing.T) *centers {
-	c := &centers{t: t, fleet: nodetest.Fleet(t, 5, node.Config{})}
+	c := &centers{t: t, fleet: nodetest.Fleet(t, 5, node.Config{DataDir: t.TempDir()})}
 	for i := range c.agents {
 		c.configs[i] = node.Config{ID: fernmoor.ID(1 + i), Seeds: nodetest.Seeds(c.fleet[0]), DataDir: t.TempDir(), Picture: []fernmoor.Range{fernmoor.Prefix(0, 0)}}
 		c.start(i)
@@ -196,6 +196,16 @@ func (c *centers) mustChange(change func(fernmoor.Range) (int, error)) {
 	}
 }
 
+// mustTake is mustChange at an agent that reaches nobody.
+func (c *centers) mustTake(change func(fernmoor.Range) (int, error)) {
+	c.t.Helper()
+	count, err := change(fernmoor.Prefix(stopped, 64))
+	retry, isRetry := errors.AsType[*fernmoor.RetryError](err)
+	if count != 1 || !isRetry || !retry.Taken {
+		c.t.Fatalf("changed %d: %v", count, err)
+	}
+}
+
 func TestTwoCentersAgreeAndWhatARestoredOneDecidesStands(t *testing.T) {
 	t.Parallel()
 	c, backup := startCenters(t), filepath.Join(t.TempDir(), "backup")
@@ -211,7 +221,7 @@ func TestTwoCentersAgreeAndWhatARestoredOneDecidesStands(t *testing.T) {
 	must(t, c.agents[1].Close())
 	c.configs[1].DataDir, c.configs[1].Faults = backup, node.Faults{Link: link.Profile{Loss: 1}}
 	c.start(1)
-	c.mustChange(c.agents[1].Retire)
+	c.mustTake(c.agents[1].Retire)
 	must(t, (*node.Node)(c.agents[1]).Kill())
 	c.configs[1].Faults = node.Faults{}
 	c.start(1)

@@ -17,7 +17,7 @@ import (
 
 func TestAGatewayThatWasDarkWhenItWasLastWatchedIsNotRetiredWhileItRuns(t *testing.T) {
 	t.Parallel()
-	fleet := nodetest.Fleet(t, 5, node.Config{})
+	fleet := nodetest.Fleet(t, 5, node.Config{DataDir: t.TempDir()})
 	center := nodetest.Start(t, node.Config{ID: 1, Seeds: nodetest.Seeds(fleet[0]), Picture: []fernmoor.Range{{From: 0, To: 0x20}}})
 	g, outside := (*fernmoor.Gateway)(center), fernmoor.Range{From: 0x30, To: 0x40}
 	nodetest.Eventually(t, "the picture is complete", func() bool { return g.Outage().Complete })
@@ -53,7 +53,7 @@ func TestACenterThatSawARunEndsTheRetirementThatItHearsOfLater(t *testing.T) {
 	maker, witness := (*node.Node)(c.agents[0]), (*node.Node)(c.agents[1])
 	everybody := func(netip.AddrPort) bool { return true }
 	maker.SetFaults(node.Faults{Blocks: transport.Blocks{To: everybody, From: everybody}})
-	c.mustChange(c.agents[0].Retire)
+	c.mustTake(c.agents[0].Retire)
 	time.Sleep(2 * safety.LongestRoundTrip) // A run counts from a round trip before it is seen.
 	back := nodetest.Start(t, node.Config{ID: stopped, Seeds: nodetest.Seeds(c.fleet[0])})
 	isDark := func() bool { return slices.Contains(idsOf(c.agents[1].Outage().Dark), stopped) }

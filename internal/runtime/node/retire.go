@@ -9,7 +9,9 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 const (
@@ -28,17 +30,31 @@ var ErrUnfetched = errors.New("nothing is changed: the agent has yet to fetch th
 // ErrAbandoned says that nobody waits for a change any longer. Made now, it would overrule later ones, and take in later deaths.
 var ErrAbandoned = errors.New("nothing is changed: the caller has given up")
 
-// Retire is [ledger.Ledger.Retire], logged, saved and spread. With [ErrStopping] or [ErrUnwatched] nothing was changed.
+// UnconfirmedError says that this gateway has taken a decision, and that no other machine is known to have stored it.
+type UnconfirmedError struct{ cause error }
+
+func (e *UnconfirmedError) Error() string {
+	return fmt.Sprintf("this agent has taken the decision, but no other machine has confirmed it: %v. "+
+		"It spreads by itself, unless this agent's disk is lost first. Repeat this to have it confirmed", e.cause)
+}
+
+var errFolderInDoubt = errors.New("it does not yet know whether its data folder is this fleet's")
+
+// Retire is [ledger.Ledger.Retire], logged, spread, and saved here and on another machine.
+// An [*UnconfirmedError] says that only the last is in doubt. After any other error, the count says whether it was taken.
 func (n *Node) Retire(r skipplus.Range) (int, error) { return n.RetireUnless(r, nil) }
 
 // RetireUnless is Retire, but for [ErrAbandoned] if abandoned is true after all waits. That may be nil.
 func (n *Node) RetireUnless(r skipplus.Range, abandoned func() bool) (int, error) {
+	if !n.mayDecide() {
+		return 0, ErrUnfetched
+	}
 	done, err := n.lookAgain(r)
 	defer done()
 	if err != nil {
 		return 0, err
 	}
-	return n.change("retired dark gateways", r, abandoned, func() (int, error) { return n.memory.ledger.Retire(r, n.setClock()) })
+	return n.decide("retired dark gateways", r, abandoned, func() (int, error) { return n.memory.ledger.Retire(r, n.setClock()) })
 }
 
 // Unretire is like Retire, for [ledger.Ledger.Unretire]. If it finds none, and the fleet may have some, it fails with [ErrUnfetched].
@@ -46,13 +62,34 @@ func (n *Node) Unretire(r skipplus.Range) (int, error) { return n.UnretireUnless
 
 // UnretireUnless is like RetireUnless.
 func (n *Node) UnretireUnless(r skipplus.Range, abandoned func() bool) (int, error) {
+	if !n.mayDecide() {
+		return 0, ErrUnfetched
+	}
 	heard := n.AwaitRetirements()
-	return n.change("undid the retirement of gateways", r, abandoned, func() (count int, err error) {
+	return n.decide("undid the retirement of gateways", r, abandoned, func() (count int, err error) {
 		if count = n.memory.ledger.Unretire(r, n.setClock()); count == 0 && !heard {
 			err = ErrUnfetched
 		}
 		return count, err
 	})
+}
+
+// decide makes a change, and has another machine store the range's retirements. It does so even if it has changed none, which confirms an earlier try.
+func (n *Node) decide(what string, r skipplus.Range, abandoned func() bool, apply func() (int, error)) (int, error) {
+	count, err := n.change(what, r, abandoned, apply)
+	if err != nil {
+		return count, err
+	}
+	held, inDoubt := n.heritage.holdBack()
+	if !inDoubt {
+		err = n.confirm(recorder.Subject{Retirements: r})
+	} else if held.CopyOf(r) != (wire.Copy{}) {
+		err = errFolderInDoubt
+	}
+	if err != nil {
+		return count, &UnconfirmedError{err}
+	}
+	return count, nil
 }
 
 // change succeeds only once the next start would find what it has done.
@@ -96,7 +133,7 @@ func (n *Node) change(what string, r skipplus.Range, abandoned func() bool, appl
 		err = refusal
 	case err == nil || errors.Is(err, ErrStopping):
 	case made:
-		err = fmt.Errorf("the change is made, but a restart may undo it: %w", err)
+		err = fmt.Errorf("this agent has taken the decision, but cannot save it, so a restart may undo it: %w", err)
 	default:
 		err = fmt.Errorf("nothing is changed: %w", err)
 	}
@@ -127,6 +164,10 @@ func (n *Node) noticeRegister() {
 	if m := &n.memory; len(n.feeds.open) > 0 {
 		table, now := n.retirements(), steadyNow()
 		m.scribe.post(func() { m.ledger.Follow(table, now) })
+	}
+	if n.core != nil && n.core.TakeRetirementsWanted() && n.disk != nil && !n.memory.hurrying {
+		n.memory.hurrying = true
+		go func() { _ = n.saveOutage(false, nil) }() // It is logged.
 	}
 	n.memory.runsDue = true
 	n.planTending()

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 // rollCallTakes, and rollCallTakesEach for each gateway, bound how long silence can put a revocation off.
@@ -112,7 +113,7 @@ func (n *Node) checkRevocations(entries []register.Entry) error {
 		if !n.needsRollCall(signer, entries, held.Revocations, after) {
 			continue
 		}
-		if cutOff(n.Status()) {
+		if recorder.CutOff(n.Status()) {
 			return errOutsideFleet
 		}
 		if err := n.callRoll(context.Background(), signer, entries, adds); err != nil {

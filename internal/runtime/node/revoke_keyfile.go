@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/keyring"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 const (
@@ -41,7 +42,7 @@ func (n *Node) checkKeyFile(entries []register.Entry) error {
 		case use.State == keyring.KeyFileShown:
 			return invalid.Errorf("nothing is revoked: the fleet still admits gateways with only its key file, "+
 				"as %v says of itself. End that first with 'fernmoor revoke --fleet-key', or at once with --force", use.By)
-		case use.State == keyring.KeyFileUnknown || cutOff(n.Status()):
+		case use.State == keyring.KeyFileUnknown || recorder.CutOff(n.Status()):
 			outsideFor += askAboutKeyFileEvery
 		case use.State == keyring.KeyFileNone || askedFor >= askAboutKeyFileFor:
 			return nil

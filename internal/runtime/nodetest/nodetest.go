@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -58,11 +59,16 @@ func Seeds(nodes ...*node.Node) (seeds []string) {
 }
 
 // Fleet starts nodes like template with the ids 0x10, 0x20 and so on, and waits until all are joined and stable.
+// If the template has a data folder, each gets its own within that.
 func Fleet(t testing.TB, size int, template node.Config) []*node.Node {
 	t.Helper()
 	nodes := make([]*node.Node, size)
+	folders := template.DataDir
 	for i := range nodes {
 		template.ID = fernmoor.ID(0x10 * (i + 1))
+		if folders != "" {
+			template.DataDir = filepath.Join(folders, template.ID.String())
+		}
 		if i > 0 {
 			template.Seeds = Seeds(nodes[i/2])
 		}

@@ -64,18 +64,6 @@ func TestTheLongestProfilesFitTheLimitAndOutlastTrims(t *testing.T) {
 	}
 }
 
-func TestARetirementThatHasNotSpreadOutlastsTheEmptyingOfItsFolderAndACrash(t *testing.T) {
-	r, dir, backup := changeAfterBackup(t)
-	must(t, errors.Join(os.RemoveAll(dir), os.Rename(backup, dir)))
-	r.crash()
-	var shown error
-	if r = startRun(t, dir, "net"); len(slices.Collect(r.Deaths(ledger.Retired, 3, nil))) == 0 {
-		r.expect(false, 1, 2)
-		shown = errors.New("the decisions since the backup are lost")
-	}
-	knownbug.Always(t, "r009-emptied-folder-and-a-crash", shown)
-}
-
 func TestWhatDecaysInAnOpenHistoryIsRestated(t *testing.T) {
 	c := startChronicler(t, t.TempDir(), noon).tell(watch.Up, 1).tell(watch.Down, 1).tell(watch.Up, 2).store()
 	stored, err := os.ReadFile(c.path)

@@ -110,5 +110,14 @@ func (r *Record) Save(now time.Time, last bool) (err error) {
 	return errors.Join(err, r.outage.saveCleared(), r.outage.Save(now, last))
 }
 
+// Hurry has the next Save leave nothing for later, since another gateway waits for it.
+func (r *Record) Hurry() { r.decided = true }
+
+// Stored returns the retirements that the disk has for the fleet, as of the last Save. It reports false if some are unsaved.
+func (r *Record) Stored() (register.Table, bool) {
+	table := r.retirements.Table()
+	return table, r.interim == nil && r.retirements.Has(table)
+}
+
 // Pending reports whether Save has left something for later.
 func (r *Record) Pending() bool { return r.interim == nil && !r.retirements.Has(r.fleet(nil)) }

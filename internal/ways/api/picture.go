@@ -47,11 +47,15 @@ func (q query) bits(name string) (int, error) {
 }
 
 func (h *handler) retire(w http.ResponseWriter, r *http.Request) {
-	changeRange(w, r, unlessHungUp(r.Context(), h.Directory.RetireUnless), func(count int) any { return answer.Retired{Count: count} })
+	changeRange(w, r, unlessHungUp(r.Context(), h.Directory.RetireUnless), func(count int, failed *answer.Failed) any {
+		return answer.Retired{Failed: failed, Count: count}
+	})
 }
 
 func (h *handler) unretire(w http.ResponseWriter, r *http.Request) {
-	changeRange(w, r, unlessHungUp(r.Context(), h.Directory.UnretireUnless), func(count int) any { return answer.Unretired{Count: count} })
+	changeRange(w, r, unlessHungUp(r.Context(), h.Directory.UnretireUnless), func(count int, failed *answer.Failed) any {
+		return answer.Unretired{Failed: failed, Count: count}
+	})
 }
 
 // unlessHungUp has a change look for its caller again after its own waits, which can take seconds.
@@ -71,22 +75,18 @@ func unlessHungUp(ctx context.Context, change func(fernmoor.Range, func() bool) 
 	}
 }
 
-func changeRange(w http.ResponseWriter, r *http.Request, change func(fernmoor.Range) (int, error), body func(count int) any) {
+func changeRange(w http.ResponseWriter, r *http.Request, change func(fernmoor.Range) (int, error), body func(int, *answer.Failed) any) {
 	q, queryErr := parseQuery(r, "prefix", "from", "to")
 	ids, rangeErr := q.idRange()
-	var count int
-	err := cmp.Or(queryErr, rangeErr)
-	if err == nil {
-		err = awaitHangUp(r.Context(), ids)
-	}
-	if err == nil {
-		count, err = change(ids)
-	}
-	if err != nil {
+	if err := cmp.Or(queryErr, rangeErr); err != nil {
 		fail(w, err)
 		return
 	}
-	reply(w, http.StatusOK, body(count))
+	count, err := 0, awaitHangUp(r.Context(), ids)
+	if err == nil {
+		count, err = change(ids)
+	}
+	conclude(w, err, body(count, answer.FailureOf(count, err)))
 }
 
 // hangUpFollows is how soon after a delayed request its hang-up mostly arrives, and hangUpTrails how soon if they travel together.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
 func TestAChangeWhoseCallerHasGoneIsNotMade(t *testing.T) {
@@ -21,7 +22,7 @@ func TestAChangeWhoseCallerHasGoneIsNotMade(t *testing.T) {
 				changeRange(response, httptest.NewRequestWithContext(ctx, http.MethodPost, "/?"+ids, nil), func(fernmoor.Range) (int, error) {
 					made = true
 					return 1, nil
-				}, func(count int) any { return count })
+				}, func(count int, _ *answer.Failed) any { return count })
 				if made != want || (response.Code == http.StatusOK) != want {
 					t.Errorf("for %s, with a caller that stays for %s: made %t, with status %d", ids, stays, made, response.Code)
 				}

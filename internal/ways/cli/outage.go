@@ -31,7 +31,8 @@ func newOutageCommand() *cobra.Command {
 		Short: "List the gateways that are dark, and since when",
 		Long: "List the dark gateways of a range, and have the agent go on watching it.\n" +
 			"The list is complete only if the exit code is 0. A whole fleet's takes some minutes at first.\n" +
-			"Retiring and undoing it need the agent's token, or the right to write its data folder.",
+			"Retiring and undoing it need the agent's token, or the right to write its data folder.\n" +
+			"They exit 0 once another machine has stored the decision. With exit 3, the message says whether the agent has taken it.",
 		Example:           "  fernmoor outage 0/0\n  fernmoor outage --retire 0101000000000007\n  fernmoor outage --retired 0/0\n  fernmoor outage --history --since 48h --csv 0/0",
 		Args:              f.checkArguments,
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -81,7 +82,7 @@ func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []strin
 		return f.retireDark(cmd, agent, ids)
 	case f.unretire:
 		count, err := agent.Unretire(cmd.Context(), ids)
-		return f.printChange(cmd, "Retired gateways that count as dark again", count, answer.Unretired{Count: count}, err)
+		return f.printChange(cmd, "Retired gateways that count as dark again", count, answer.Unretired{Failed: answer.FailureOf(count, err), Count: count}, err)
 	case f.history:
 		return f.listHistory(cmd, agent, ids)
 	case f.retired:
@@ -118,16 +119,17 @@ func (f *outageFlags) retireDark(cmd *cobra.Command, agent *client.Client, ids f
 	if count == 0 && err == nil {
 		fmt.Fprintln(cmd.ErrOrStderr(), "Only a gateway that 'fernmoor outage' lists as dark can be retired.")
 	}
-	return f.printChange(cmd, "Dark gateways retired", count, answer.Retired{Count: count}, err)
+	return f.printChange(cmd, "Dark gateways retired", count, answer.Retired{Failed: answer.FailureOf(count, err), Count: count}, err)
 }
 
-// printChange also tells of one that only some agents have made.
+// printChange also tells of one that is not confirmed, or that only some agents have made.
 func (f *outageFlags) printChange(cmd *cobra.Command, title string, count int, body any, err error) error {
+	_, isRetry := errors.AsType[*fernmoor.RetryError](err)
 	switch {
-	case count == 0 && err != nil:
+	case count == 0 && err != nil && !isRetry:
 	case f.json:
 		return cmp.Or(err, printJSON(cmd.OutOrStdout(), body))
-	default:
+	case count > 0 || err == nil:
 		fmt.Fprintf(cmd.OutOrStdout(), "%s: %d.\n", title, count)
 	}
 	return err

@@ -51,6 +51,7 @@ func startGrid(t *testing.T, flags ...string) *grid {
 	var all []*node.Node
 	for i := range 12 {
 		config := node.Config{ID: fernmoor.ID((1+i/6)<<48 | (1+i/3%2)<<32 | (1 + i%3)), Seeds: nodetest.Seeds(all[:min(i, 1)]...)}
+		config.DataDir = t.TempDir() // A retirement needs another disk.
 		config.Profile.Name = fmt.Sprintf("%s R%d", []string{"Ashgrove", "Bracken", "Coldwater", "Dunmore"}[i/3], 1+i%3)
 		all = append(all, nodetest.Start(t, config))
 		g.feeders[i/3] = append(g.feeders[i/3], all[i])

@@ -216,6 +216,9 @@ func TestARetirementSaysWhatHappened(t *testing.T) {
 	p.click("#change-cancel")
 	p.sees("", "change-outcome", dark.ID.String()+" is retired")
 
+	retire(1, &fernmoor.RetryError{Reason: "no other machine has confirmed it", Taken: true})
+	p.sees("", "change-outcome", "Retired 1 gateway, but that is not confirmed")
+
 	// The agent drops a change that the page has given up.
 	release := retire(1, nil, "/v1/")
 	p.sees("", "change-problem", "may still be made")

@@ -108,7 +108,7 @@ function keepToken(token) {
   dispatchEvent(new CustomEvent("tokenaccepted", { detail: token }));
 }
 
-// send returns what was done, or else the problem, and whether that leaves the outcome open.
+// send returns what was done, or else the problem, and whether that leaves the outcome open. It notes why a change that was taken is not confirmed.
 async function send(asked, typed) {
   const token = typed ?? sessionStorage.getItem(tokenKey) ?? undefined;
   const { counted, done, idle } = changes[asked.change];
@@ -116,11 +116,14 @@ async function send(asked, typed) {
     for (; asked.ranges.length; asked.ranges.shift()) {
       const answer = await post(`v1/picture/${asked.change}`, asked.ranges[0], token);
       if (answer.beyondRights) throw new Unauthorized(`The gateway says: ${answer.reason}.`);
-      // An error may come with a change that is made all the same, as when it cannot be saved.
-      if (answer.reason) return { problem: `The gateway says: ${answer.reason}.`, open: !answer.refused };
+      const unconfirmed = answer.status === "retry" && answer.taken;
+      // Another error may come with a change that is made all the same, as when it cannot be saved.
+      if (answer.reason && !unconfirmed) return { problem: `The gateway says: ${answer.reason}.`, open: !answer.refused && answer.taken !== false };
       if (typed) keepToken(typed);
       asked.made += answer[counted];
+      if (unconfirmed) asked.doubt = `The gateway says: ${answer.reason}.`;
     }
+    if (asked.doubt) return { done: asked.made ? `${done(asked)}, but that is not confirmed` : "Taken, but not confirmed" };
     return asked.made ? { done: done(asked) } : { problem: idle };
   } catch (error) {
     if (!(error instanceof Unauthorized)) return { problem: mayStillHappen, open: true };
@@ -147,6 +150,7 @@ export function watchChanges(changed) {
     changed();
     if (open) followUp(sent, problem, changed);
     else if (asked.made && problem) tell(sent, `Only ${count(asked.made, "gateway")} of ${asked.named} retired`, problem);
+    else if (done && asked.doubt) tell(sent, done, asked.doubt);
     else if (done || asked !== pending) tell(sent, done ?? problem);
     if (asked !== pending) return;
     if (problem) byId("change-problem").textContent = problem;

@@ -1,0 +1,26 @@
+# An undoing at a center with a new disk lists a gateway that was never installed
+
+Status: fixed. A retirement that was made under 0.6.1 still has it.
+
+## Found by
+
+A model testing 0.6.1 with real agents.
+
+## How it showed
+
+Center A's inventory had an id that was never installed, and it was retired there. A got a new disk, and later undid that. A center with no inventory then listed the id as dark.
+
+## Cause
+
+Only the undoing said that an id had come from an inventory alone, and its maker judged that by having had the id as dark before the retirement. A new disk has not.
+The same happened if the undoing was made at a center with no inventory.
+
+## Fix
+
+The first retirement says so, in the bit that undoings already had, and each later decision copies it. 0.6.1 ignores that bit in a retirement.
+
+A retirement of 0.6.1 lacks the bit. To a new disk, its id looks just like that of a true gateway which the roster has let expire, so it is listed.
+
+## Test
+
+`TestAnIDThatWasNeverInstalledIsNotDarkWhereverItIsUnretired` in runtime/ledger.
