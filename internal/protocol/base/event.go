@@ -23,6 +23,8 @@ const (
 	EventRateChanged
 	// EventRegisterChanged: so is a register.
 	EventRegisterChanged
+	// EventHostsChanged: so are a leaf's hosts.
+	EventHostsChanged
 )
 
 // Event is a change in a gateway's state.

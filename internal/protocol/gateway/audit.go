@@ -31,6 +31,8 @@ func (g *Gateway) audit() {
 	g.merge.Audit()
 	g.retirements.Audit()
 	g.identity.audit()
+	g.leaves.audit()
+	g.seekHosts()
 	g.publisher.Audit()
 	g.detector.Watched = g.publisher.HasSubscribers()
 	g.watcher.Audit()

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/host"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -71,6 +72,10 @@ type Config struct {
 	Retirements register.Table
 	// Witnessed is what Gateway.Witnessed returned then.
 	Witnessed register.Witnessed
+	// LeafList is what Gateway.LeafList returned then.
+	LeafList LeafList
+	// Host, if set, makes the gateway a host of leaves. Its id must be valid for one.
+	Host *host.Config
 	// Center says that an operator may retire gateways at it. Its fleet then dates sightings even before the first retirement.
 	Center bool
 	// MeasuredRate is what Gateway.MeasuredRate returned then. StatedRate, unless zero, states the link's rate instead, in bytes a second.

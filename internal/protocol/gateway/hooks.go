@@ -70,6 +70,7 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)
 	h.tenure.Accompany(n)
+	h.leaves.accompany()
 	h.retirements.Accompany(n)
 	h.identity.accompany(n)
 	h.merge.Accompany(n)

@@ -34,6 +34,7 @@ func (g *Gateway) Leave(now base.Time) {
 	g.farewell.begun, g.farewell.remaining = true, g.farewellOrder()
 	g.identity.leave()
 	g.inquiries.EndAll()
+	g.leaves.leave()
 	g.searches.Stop()
 }
 

@@ -19,6 +19,8 @@ type LookupRequest struct {
 	Timeout time.Duration
 	// Trace asks for Answer.Path.
 	Trace bool
+	// MaxAge is how long before the request a leaf may have run, and be found with no call.
+	MaxAge time.Duration
 }
 
 // RangeRequest asks for the first Limit gateways of a range.
@@ -31,6 +33,8 @@ type RangeRequest struct {
 	Flanks bool
 	// Detailed asks for Answer.Details, and Streamed for Partial answers before the last.
 	Detailed, Streamed bool
+	// MaxAge is as for a lookup.
+	MaxAge time.Duration
 }
 
 // Outcome is the kind of an Answer.
@@ -108,6 +112,11 @@ type Answer struct {
 
 	// Condition is what an inquiry has found.
 	Condition *wire.Condition
+
+	// Leaves has an entry for Gateway, or for each of Members, that is a leaf.
+	Leaves []Leaf
+	// Leased, with Retry, are the leaves that alone keep the answer from being definite, in id order.
+	Leased []skipplus.ID
 }
 
 // list adds members to an answer.

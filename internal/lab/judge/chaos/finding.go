@@ -60,7 +60,7 @@ func findingOf(v report.Violation) Finding {
 		f.Kind = ForbiddenDenial
 	case v.Watcher != "":
 		f.Kind = StaleWatch
-	case v.Kind == report.Refusal:
+	case v.Kind == report.Refusal || v.Kind == report.Mark:
 		f.Kind = Refusal
 	case v.Kind == report.Unrepaired:
 		f.Kind = BrokenRepair

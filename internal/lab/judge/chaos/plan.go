@@ -55,6 +55,10 @@ func Generate(mode Mode, seed uint64, varieties ...Variety) *Script {
 func (shape Shape) Generate(mode Mode, seed uint64, varieties ...Variety) *Script {
 	p := &plan{Script: newScript(), random: rand.New(rand.NewPCG(seed, uint64(len(mode)))), varieties: varieties}
 	p.mode, p.settings, p.scenario.Links = mode, sim.Settings{Seed: seed, IPv6: p.oneIn(3)}, maps.Clone(links)
+	if shape == Leaves {
+		p.planLeaves()
+		return p.Script
+	}
 	if slices.Contains(varieties, Lifelines) {
 		p.planLifeline()
 		return p.Script

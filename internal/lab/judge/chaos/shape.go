@@ -25,9 +25,11 @@ const (
 	Bridges Shape = "bridges"
 	// Ties leave a district one bridge or one pair of neighbors, for up to a minute and a half.
 	Ties Shape = "ties"
+	// Leaves have hosts, sites, carriers, NATs, disks and members fail together. They take long, so a search has them only if it names them.
+	Leaves Shape = "leaves"
 )
 
-// Shapes returns all shapes.
+// Shapes returns all shapes but Leaves.
 func Shapes() []Shape { return []Shape{Faults, Merges, Heals, ColdStarts, Bridges, Ties} }
 
 // faultsWeight makes seven runs in ten of the shape Faults, if all are allowed.

@@ -29,7 +29,7 @@ func (f *finding) during(a *record.Attempt) span {
 func (j *requestJudge) wrongf(promise string, r *record.Request, a *record.Attempt, f *finding, format string, args ...any) {
 	f.wrong = true
 	kind := report.Denial
-	if promise == "P1" {
+	if promise == "P1" || promise == "L1" {
 		kind = report.Wrong
 	}
 	j.requestBrokef(r.Request, promise, kind, a.Answered, "sent at %v, %s", a.Sent, fmt.Sprintf(format, args...))

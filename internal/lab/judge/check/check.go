@@ -54,6 +54,9 @@ type checker struct {
 	exact     spans
 	upheavals []upheaval
 
+	// ignores, if set, picks the events that are another checker's.
+	ignores func(record.Event) bool
+
 	see     func(Judged)
 	seconds []second
 	report  *report.Report
@@ -72,8 +75,15 @@ func Observe(s *scenario.Scenario, see func(Judged), parts ...*record.Part) (*re
 	if len(parts) == 0 {
 		return nil, errors.New("there is no record to check")
 	}
-	c := newChecker(s, slices.SortedStableFunc(slices.Values(parts), func(a, b *record.Part) int { return cmp.Compare(a.Since, b.Since) }))
-	c.see = see
+	members := s
+	if s.HasLeaves() {
+		members = s.WithoutLeaves()
+	}
+	c := newChecker(members, slices.SortedStableFunc(slices.Values(parts), func(a, b *record.Part) int { return cmp.Compare(a.Since, b.Since) }))
+	c.see, c.report.Gateways = see, len(s.Fleet)
+	if s.HasLeaves() {
+		c.ignores = ofLeaves(s)
+	}
 	seen, err := c.readFleetEvents()
 	if err != nil {
 		return nil, err
@@ -92,7 +102,7 @@ func Observe(s *scenario.Scenario, see func(Judged), parts ...*record.Part) (*re
 	if err := c.findMarks(seen.watched); err != nil {
 		return nil, err
 	}
-	requests, err := c.judgeRequests()
+	requests, err := c.judgeRequests(s)
 	if err != nil {
 		return nil, err
 	}

@@ -87,6 +87,9 @@ func (r *partReader) place(id skipplus.ID) int32 {
 }
 
 func (r *partReader) read(event record.Event) {
+	if r.ignores != nil && r.ignores(event) {
+		return
+	}
 	switch e := event.(type) {
 	case record.Fault:
 		r.readFault(e)

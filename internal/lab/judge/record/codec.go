@@ -21,6 +21,7 @@ const (
 	kindRequest
 	kindWatched
 	kindStreamed
+	kindUsage
 )
 
 type encoder struct {
@@ -237,6 +238,8 @@ func (d *decoder) event() Event {
 	case kindWatched:
 		news, partitioned := CutMark[News](d.int())
 		return Watched{At: at, Gateway: gateway, News: news, Partitioned: partitioned, Peer: d.pointer(gateway)}
+	case kindUsage:
+		return Usage{Until: at, Gateway: gateway, Bytes: d.int(), IPv6: d.flag()}
 	case kindRequest, kindStreamed:
 		return d.request(at, gateway, kind == kindStreamed)
 	default:

@@ -44,7 +44,7 @@ const (
 	MaxPointers      = 2048
 )
 
-// Event is one observation: Fault, Join, Neighbor, Table, TableSize, Traffic, Watched or Request.
+// Event is one observation: Fault, Join, Neighbor, Table, TableSize, Traffic, Usage, Watched or Request.
 type Event interface{ encode(*encoder) }
 
 // Fault says that a fault took effect at some moment from Begin to End. For a

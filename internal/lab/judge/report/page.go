@@ -52,7 +52,8 @@ func (r *Report) promiseRows() (rows []promiseRow) {
 		if first := slices.IndexFunc(r.Violations, func(v Violation) bool { return v.Promise == promise.id }); first >= 0 {
 			row.FirstMS = r.Violations[first].TimeMS
 		}
-		if row.Broken > 0 || promise.id != MissedTarget && promise.id != Crashed {
+		ofLeaves := promise.id[0] == 'L' && r.Leaves != nil
+		if row.Broken > 0 || promise.id[0] == 'P' || ofLeaves {
 			rows = append(rows, row)
 		}
 	}

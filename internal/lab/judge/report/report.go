@@ -39,6 +39,8 @@ type Report struct {
 	Evictions  Evictions `json:"evictions"`
 	// Watches is nil for a scenario without any.
 	Watches *Watches `json:"watches,omitempty"`
+	// Leaves is nil for a scenario without any.
+	Leaves *Leaves `json:"leaves,omitempty"`
 	// BytesSent is by all gateways over the whole run, with IPv4 and UDP headers.
 	BytesSent int `json:"bytes_sent"`
 	// IdleBytesPerGatewayS includes IPv4 and UDP headers.
@@ -86,7 +88,7 @@ type Run struct {
 // Simulator is the Runner of a simulated run.
 func Simulator(seed uint64) string { return fmt.Sprintf("simulator, seed %d", seed) }
 
-// Violation is one breach of a promise, "P1" to "P9", or a MissedTarget or Crashed.
+// Violation is one breach of a promise, "P1" to "P9" or "L1" to "L5", or a MissedTarget or Crashed.
 type Violation struct {
 	Promise string  `json:"promise"`
 	Kind    Kind    `json:"kind"`

@@ -50,6 +50,7 @@ func (r *Report) Summary() string {
 			add("watches", "%s", line)
 		}
 	}
+	r.Leaves.summarize(add)
 	if e := r.Evictions; e.Count > 0 {
 		add("evictions", "%d, %d of the living", e.Count, e.OfTheLiving)
 	}

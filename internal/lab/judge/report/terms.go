@@ -8,7 +8,7 @@ const (
 	Crashed = "crash"
 )
 
-// promises are in the order of the page. The last two are no promises, and show only if they failed.
+// promises are in the order of the page. Those of leaves show only for a fleet that has some. The last two are no promises, and show only if they failed.
 var promises = []struct{ id, name string }{
 	{"P1", "Never a wrong gateway, and every request ends"},
 	{"P2", "Any connected state repairs into exact SKIP+"},
@@ -19,6 +19,11 @@ var promises = []struct{ id, name string }{
 	{"P7", "A partition heals by itself"},
 	{"P8", "Not-found is earned"},
 	{"P9", "Trouble stays local"},
+	{"L1", "A found leaf has run lately enough"},
+	{"L2", "A running leaf is never denied without the mark"},
+	{"L3", "A dead leaf is denied in time"},
+	{"L4", "Leaves outlast the loss of a host or a site, with no mark"},
+	{"L5", "A leaf keeps to its data"},
 	{MissedTarget, "Repair by the scenario's own deadline"},
 	{Crashed, "No gateway ends by itself"},
 }
@@ -33,6 +38,7 @@ const (
 	Refusal    Kind = "refusal"
 	Late       Kind = "late"
 	Detour     Kind = "detour"
+	Mark       Kind = "mark"
 	Flood      Kind = "flood"
 	Unrepaired Kind = "unrepaired"
 	Crash      Kind = "crash"
@@ -53,6 +59,10 @@ const (
 	RefusedAlone            Excuse = "refused_alone"
 	RefusedInUpheaval       Excuse = "refused_in_upheaval"
 	RefusedOverBudget       Excuse = "refused_over_budget"
+	LeafOutOfReach          Excuse = "leaf_out_of_reach"
+	LeafOnOneSite           Excuse = "leaf_on_one_site"
+	LeafMarked              Excuse = "leaf_marked"
+	RefusedForLeaf          Excuse = "refused_for_leaf"
 	RepairBesideTrouble     Excuse = "repair_beside_trouble"
 )
 
@@ -69,6 +79,10 @@ func (e Excuse) Meaning() string {
 		RefusedAlone:            "refusals at an origin with no other gateway to ask",
 		RefusedInUpheaval:       "refusals while an overlay rebuilt after a heal, planted garbage or a cold start",
 		RefusedOverBudget:       "refusals at an origin that asked more than its budget or link carries",
+		LeafOutOfReach:          "denials of a running leaf that had lately been unable to reach either site",
+		LeafOnOneSite:           "denials of a running leaf that lost one site while the other could not say so",
+		LeafMarked:              "marked denials of a running leaf while no site was in order",
+		RefusedForLeaf:          "refusals while a leaf's lease had yet to lapse, or the leaf could not be called",
 		RepairBesideTrouble:     "repairs left unfinished only next to a standing block or bad link",
 	}[e]
 }

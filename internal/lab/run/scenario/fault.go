@@ -25,6 +25,8 @@ const (
 	OpUndegrade Op = "undegrade"
 	OpSteal     Op = "steal"
 	OpUnsteal   Op = "unsteal"
+	// OpForget has the NATs of a group's leaves forget all their mappings.
+	OpForget    Op = "forget"
 	OpCorrupt   Op = "corrupt"
 	OpIntroduce Op = "introduce"
 )
@@ -32,7 +34,7 @@ const (
 // OnGroup reports whether the op acts on the links or machines of Fault.Group, and not on Fault.ID.
 func (op Op) OnGroup() bool {
 	switch op {
-	case OpPartition, OpHeal, OpBlock, OpUnblock, OpDegrade, OpUndegrade, OpSteal, OpUnsteal:
+	case OpPartition, OpHeal, OpBlock, OpUnblock, OpDegrade, OpUndegrade, OpSteal, OpUnsteal, OpForget:
 		return true
 	default:
 		return false

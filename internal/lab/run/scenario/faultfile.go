@@ -68,7 +68,7 @@ func (f *fields) readFaults(path string) error {
 func (f *fields) fault(in faultJSON, previous time.Duration) Fault {
 	fault := Fault{At: f.moment(f.required("t_ms", in.TimeMS), previous), Op: in.Op}
 	oneOf(f, "op", in.Op, OpStop, OpStart, OpPause, OpResume, OpReaddress, OpPartition, OpHeal,
-		OpBlock, OpUnblock, OpDegrade, OpUndegrade, OpSteal, OpUnsteal, OpCorrupt, OpIntroduce)
+		OpBlock, OpUnblock, OpDegrade, OpUndegrade, OpSteal, OpUnsteal, OpForget, OpCorrupt, OpIntroduce)
 	if in.Op.OnGroup() {
 		fault.Group = f.group("group", in.Group)
 	} else {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"maps"
 	"path/filepath"
 	"time"
 	"unique"
@@ -22,13 +23,13 @@ const (
 )
 
 var (
-	fleetColumns    = []string{"id", "district", "feeder", "prefix_bits", "link", "addr", "at_start", "round_ms", "budget"}
+	fleetColumns    = []string{"id", "district", "feeder", "prefix_bits", "link", "addr", "at_start", "round_ms", "budget", "leaf"}
 	groupsColumns   = []string{"group", "id"}
 	pointersColumns = []string{"holder", "id", "addr"}
 	traceColumns    = []string{"t_ms", "origin", "op", "lo", "hi", "tag"}
 
 	// optionalColumns may be missing from a file, and then read as empty cells.
-	optionalColumns = []string{"round_ms", "budget"}
+	optionalColumns = []string{"round_ms", "budget", "leaf"}
 
 	upWords      = words{"off", "up"}
 	requestWords = words{"lookup", "range"}
@@ -74,6 +75,7 @@ func (f *fields) readFleet(path string) error {
 			Link:       cells[4], Slot: f.slot("addr", f.number("addr", cells[5])), Up: f.flag("at_start", cells[6], upWords),
 		}
 		gateway.Round, gateway.RoundDatagrams = f.budget(f.optional("round_ms", cells[7]), f.optional("budget", cells[8]))
+		gateway.Role = f.role(gateway.ID, cells[9])
 		if _, ok := f.scenario.Links[gateway.Link]; !ok {
 			f.failf("link", "%.40q is not among the links in %s", gateway.Link, manifestFile)
 		}
@@ -93,12 +95,21 @@ func (f *fields) readFleet(path string) error {
 	if err == nil && len(f.scenario.Fleet) == 0 {
 		return fmt.Errorf("%s: lists no gateway", path)
 	}
+	f.scenario.addMissingHosts()
+	for _, gateway := range f.scenario.Fleet {
+		f.inFleet[gateway.ID] = true
+	}
 	return err
 }
 
 func (f *fields) readGroups(path string) error {
+	added := maps.Clone(f.scenario.Groups)
 	return readTable(path, groupsColumns, func(cells []string) error {
 		group, id := cells[0], f.gateway("id", cells[1])
+		if added[group] != nil {
+			delete(added, group)
+			delete(f.scenario.Groups, group)
+		}
 		if group != GroupAll {
 			f.scenario.Groups[group] = append(f.scenario.Groups[group], id)
 		}

@@ -23,6 +23,7 @@ type manifestJSON struct {
 	Budget    *float64            `json:"budget,omitempty"`
 	Links     map[string]linkJSON `json:"links"`
 	Machines  *machinesJSON       `json:"machines,omitempty"`
+	Leaves    leavesJSON          `json:"leaves,omitzero"`
 	Phases    []phaseJSON         `json:"phases"`
 }
 
@@ -71,6 +72,7 @@ func (f *fields) manifest(manifest manifestJSON) {
 	for _, name := range slices.Sorted(maps.Keys(manifest.Links)) {
 		s.Links[name] = f.link("links."+name+".", manifest.Links[name])
 	}
+	s.Leaves = f.leaves(manifest.Leaves)
 	if manifest.Machines != nil {
 		s.Machines = f.machines(*manifest.Machines)
 	}
@@ -132,7 +134,7 @@ func (s *Scenario) writeManifest(path string) error {
 	manifest := manifestJSON{
 		Name: s.Name, Seed: s.Seed, JoinAllowanceMS: Millis(s.JoinAllowance),
 		LengthS: new(s.Length.Seconds()), AddrSlots: new(float64(s.Slots)),
-		Links: map[string]linkJSON{}, Phases: []phaseJSON{},
+		Links: map[string]linkJSON{}, Phases: []phaseJSON{}, Leaves: s.Leaves.toJSON(),
 	}
 	if s.Round != 0 {
 		manifest.RoundMS = new(Millis(s.Round))

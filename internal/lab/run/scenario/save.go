@@ -31,7 +31,7 @@ func (s *Scenario) fleetRows(yield func([]string) bool) {
 	for _, g := range s.Fleet {
 		bits, slot := strconv.Itoa(g.PrefixBits), strconv.Itoa(int(g.Slot))
 		round, budget := optionalCell(Millis(g.Round)), optionalCell(float64(g.RoundDatagrams))
-		if !yield([]string{g.ID.String(), g.District, g.Feeder.String(), bits, g.Link, slot, upWords.of(g.Up), round, budget}) {
+		if !yield([]string{g.ID.String(), g.District, g.Feeder.String(), bits, g.Link, slot, upWords.of(g.Up), round, budget, string(g.Role)}) {
 			return
 		}
 	}

@@ -35,6 +35,7 @@ type Scenario struct {
 	Links    map[string]Link
 	Machines Machines
 	Phases   []Phase
+	Leaves   Leaves `json:",omitzero"`
 	// Round and RoundDatagrams are the fleet's settings, or zero for the default. BudgetOf is the way to read them.
 	Round          time.Duration
 	RoundDatagrams int
@@ -92,7 +93,8 @@ type Gateway struct {
 	Link       string
 	Slot       Slot
 	// Up says that it runs at t=0.
-	Up bool
+	Up   bool
+	Role Role `json:",omitzero"`
 	// Round and RoundDatagrams are its own settings, or zero for the fleet's.
 	Round          time.Duration
 	RoundDatagrams int

@@ -21,6 +21,8 @@ type Call struct {
 	// Timeout and Limit take the gateway's defaults if zero.
 	Timeout time.Duration
 	Limit   int
+	// MaxAge lets a leaf that has run so lately be found with no call.
+	MaxAge time.Duration
 	// Trace asks for a lookup's path, and Detailed for a range's profiles.
 	Trace, Detailed bool
 	// Heard, if set, makes a range a stream. It is given each partial answer, on its gateway's worker.
@@ -115,9 +117,9 @@ func (n *Node) begin(call *Call) {
 			call.Inquiry.Tag = tag
 			n.core.Inquire(n.clock(), *call.Inquiry)
 		case call.IsRange:
-			n.core.Range(n.clock(), search.RangeRequest{Tag: tag, Range: call.Range, Limit: call.Limit, Timeout: timeout, Detailed: call.Detailed, Streamed: call.Heard != nil})
+			n.core.Range(n.clock(), search.RangeRequest{Tag: tag, Range: call.Range, Limit: call.Limit, Timeout: timeout, Detailed: call.Detailed, Streamed: call.Heard != nil, MaxAge: call.MaxAge})
 		default:
-			n.core.Lookup(n.clock(), search.LookupRequest{Tag: tag, ID: call.Range.From, Timeout: timeout, Trace: call.Trace})
+			n.core.Lookup(n.clock(), search.LookupRequest{Tag: tag, ID: call.Range.From, Timeout: timeout, Trace: call.Trace, MaxAge: call.MaxAge})
 		}
 	})
 }

@@ -98,6 +98,9 @@ func (w *World) Settle(expected *Expectation, limit time.Duration) error {
 
 // confirm asks for each stretch of the line until it is complete and true. It returns one that was not by the deadline, or nil.
 func (w *World) confirm(expected *Expectation, timeout, deadline time.Duration) *stretch {
+	if w.hasLeaves {
+		return nil // ranges would wait for those, or list them
+	}
 	for open := tile(expected.Nodes); len(open) > 0; w.RunFor(time.Second) {
 		for _, s := range open {
 			s.call = RangeCall(s.ids)

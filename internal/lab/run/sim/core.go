@@ -54,7 +54,10 @@ type releasedCore interface {
 var released func(n *Node, config gateway.Config) releasedCore
 
 func (n *Node) newCore(config gateway.Config) core { //nolint:ireturn // The release decides the type.
-	if released != nil {
+	if n.IsLeaf() {
+		return n.newLeaf(config)
+	}
+	if released != nil && config.Host == nil && !n.upgraded {
 		if old := released(n, config); old != nil {
 			return old
 		}
@@ -71,6 +74,8 @@ func (n *Node) current() *gateway.Gateway {
 func (n *Node) scramble(junk []wire.Pointer) {
 	if g := n.current(); g != nil {
 		scramble.Scrambler{Rand: n.random, Now: n.clock(), Junk: junk}.Scramble(g)
+	} else if core, ok := n.core.(leafCore); ok {
+		scramble.Scrambler{Rand: n.random, Now: n.clock(), Junk: junk}.Scramble(core.Leaf)
 	} else if old, ok := n.core.(releasedCore); ok {
 		old.scramble(n.random, n.clock(), junk)
 	}

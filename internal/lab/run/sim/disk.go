@@ -27,6 +27,7 @@ type disk struct {
 	// witnessed goes by the world's clock.
 	witnessed     register.Witnessed
 	keyring       gateway.Keyring
+	leaves        leafDisk
 	keyringDue    bool
 	rate          int
 	saveAt, pause time.Duration
@@ -63,7 +64,7 @@ func (n *Node) Disk() []wire.Pointer { return slices.Clone(n.disk.peers) }
 // SetDisk replaces the saved peers, and loses all else. Nil wipes the disk.
 func (n *Node) SetDisk(peers []wire.Pointer) {
 	n.disk.peers, n.disk.fleet, n.disk.roster, n.disk.rate = slices.Clone(peers), gateway.FleetMemory{}, gateway.Roster{}, 0
-	n.disk.heard = nil
+	n.disk.heard, n.disk.leaves = nil, leafDisk{}
 	n.disk.retirements, n.disk.witnessed, n.disk.keyring = register.Table{}, register.Witnessed{}, gateway.Keyring{}
 }
 

@@ -32,7 +32,11 @@ func (d driver) Send(to netip.AddrPort, datagram []byte) {
 		n.OnSend(to, datagram)
 	}
 	at, passed := n.link.Out(n.now, packetBytes, n.random)
-	slot := w.Slot(to)
+	slot, toPort := w.route(to)
+	var fromPort uint16
+	if n.nat != nil {
+		fromPort = n.nat.out(n.now, int32(slot))
+	}
 	receiver := w.lastAt(slot)
 	if !passed || receiver == nobody || n.blockedFrom(receiver) {
 		return
@@ -40,6 +44,7 @@ func (d driver) Send(to netip.AddrPort, datagram []byte) {
 	at += max(n.resolvedAt-n.now, 0)
 	for range w.Mischief.copies(n.random) {
 		arrival := happening{kind: reachesLink, datagram: n.shard.buffers.clone(datagram), receiver: int32(receiver), from: n.slot, to: int32(slot)}
+		arrival.fromPort, arrival.toPort = fromPort, toPort
 		n.shard.post(w, n.newEvent(max(at+w.leastDelay, n.now+minTransit)+w.Mischief.holdUp(n.random), arrival))
 	}
 }
@@ -144,7 +149,9 @@ func (n *Node) handle(e event) {
 			n.halt()
 		}
 	case n.core == nil || what.to != n.slot:
+	case what.kind == reachesLink && !n.admits(what):
 	case what.kind == reachesLink:
+		n.measured.ReceivedPacketBytes += uint64(link.PacketBytes(n.address, len(what.datagram)))
 		// All addresses of a world are of one IP version.
 		if at, passed := n.link.In(n.now-n.world.leastDelay, link.PacketBytes(n.address, len(what.datagram)), n.random); passed {
 			what.kind, e.At = reachesSocket, max(at, n.now)
@@ -160,12 +167,12 @@ func (n *Node) handle(e event) {
 		n.advance()
 	case n.buffered < socketDatagrams:
 		n.buffered++
-		n.act(n.receiving(n.world.Address(int(what.from)), what.datagram))
+		n.act(n.receiving(n.world.sourceOf(what), what.datagram))
 	}
 }
 
 func (n *Node) receive(arrival happening) {
-	n.core.Receive(n.clock(), n.world.Address(int(arrival.from)), arrival.datagram)
+	n.core.Receive(n.clock(), n.world.sourceOf(&arrival), arrival.datagram)
 	n.shard.buffers.recycle(arrival.datagram)
 }
 

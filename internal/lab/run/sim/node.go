@@ -56,6 +56,11 @@ type Node struct {
 	// Config applies at the next Start, which fills in Address, Seeds, Remembered, Fleet, Entropy and Workspace.
 	Config gateway.Config
 
+	// leaf is nil for a member, and nat for a machine that has none before it.
+	leaf *LeafSettings
+	nat  *nat
+	// upgraded: it never runs the last release.
+	upgraded     bool
 	baseProfile  link.Profile
 	degradations []*link.Profile
 	// onGone is told when a clean stop is over.
@@ -110,6 +115,7 @@ func (n *Node) boot(seeds []netip.AddrPort) {
 	n.restartMeter()
 	n.meter.Follow(&previous)
 	n.disk.boot()
+	n.disk.leaves.recall(&config)
 	n.core = n.newCore(config)
 	n.openWatches()
 	n.advance()
@@ -157,6 +163,7 @@ func (n *Node) halt() {
 		n.observe(observation{later: n.onGone})
 	}
 	n.disk.fleet = cmp.Or(n.core.Fleet(), n.disk.fleet) // The agent saves it within a second of each change.
+	n.saveLeaves()
 	n.meter.Flush()
 	n.earlierCounters = n.Counters()
 	n.core, n.paused, n.leaving, n.backlog, n.buffered, n.wakeAt = nil, false, false, nil, 0, never
@@ -203,6 +210,7 @@ func (n *Node) Resume() {
 // Readdress moves the machine to the address of another slot, without telling the gateway.
 func (n *Node) Readdress(address netip.AddrPort) {
 	n.address, n.slot, n.world.expected = address, int32(n.world.Slot(address)), nil
+	n.ResetNAT()
 	if n.core != nil {
 		n.listen()
 	}

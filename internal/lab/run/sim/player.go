@@ -23,12 +23,13 @@ var ErrNoWarmUp = errors.New("the fleet did not converge before t=0")
 
 // Player plays one scenario, and writes what it observes to a record.
 type Player struct {
-	scenario *scenario.Scenario
-	options  Options
-	out      *record.Writer
-	world    *World
-	nodes    map[skipplus.ID]*Node
-	machines []*Machine
+	scenario  *scenario.Scenario
+	options   Options
+	out       *record.Writer
+	world     *World
+	nodes     map[skipplus.ID]*Node
+	machines  []*Machine
+	leafSeeds [2]netip.AddrPort
 
 	faults  faultState
 	traffic trafficState
@@ -49,6 +50,7 @@ func NewPlayer(s *scenario.Scenario, options Options, out *record.Writer) (*Play
 func (p *Player) Close() error {
 	p.traffic.close()
 	p.world.flushMeters()
+	p.recordUsage()
 	return p.out.Close(p.Now())
 }
 
@@ -74,18 +76,27 @@ func (p *Player) write(event record.Event) {
 // prepare builds the fleet and brings it to its state at t=0.
 func (p *Player) prepare() error {
 	w := p.world
-	var up []*Node
+	var up, leaves []*Node
 	sharing := channels{}
 	for _, g := range p.scenario.Fleet {
 		n, budget := p.add(g, sharing), p.scenario.BudgetOf(g)
 		n.Config.Round, n.Config.Budget = budget.Round, budget.Datagrams
 		n.Readdress(p.address(g.Slot))
-		if p.nodes[g.ID] = n; p.options.Equip != nil {
+		if err := p.giveRole(n, g.Role); err != nil {
+			return err
+		}
+		p.nodes[g.ID] = n
+		if p.options.Equip != nil {
 			p.options.Equip(n)
 		}
-		if g.Up {
+		if g.Up && n.IsLeaf() {
+			leaves = append(leaves, n)
+		} else if g.Up {
 			up = append(up, n)
 		}
+	}
+	if err := p.upgradeOrigins(); err != nil {
+		return err
 	}
 	if p.options.Tap != nil {
 		w.attach(p.options.Tap)
@@ -94,8 +105,11 @@ func (p *Player) prepare() error {
 		p.beginWatches(0)
 		p.observe()
 		p.startCold(up)
+		for _, n := range leaves {
+			n.Start(p.seedsOfLeaves()...)
+		}
 	} else {
-		if err := w.warmUp(up); err != nil {
+		if err := w.warmUpAll(up, leaves); err != nil {
 			return fmt.Errorf("%w: %w", ErrNoWarmUp, err)
 		}
 		p.beginWatches(watchLead)
@@ -152,6 +166,7 @@ func (p *Player) observe() {
 	w := p.world
 	w.flushMeters()
 	w.epoch, w.onMetered, w.OnEvent = w.now, p.write, p.recordEvent
+	p.observeLeaves()
 	for _, n := range w.Up() {
 		table := record.Table{Gateway: n.ID()}
 		for _, neighbor := range n.Status().Neighbors {

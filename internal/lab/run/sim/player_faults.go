@@ -29,6 +29,7 @@ type linkFault struct {
 func newFaultState(w *World) faultState {
 	state := faultState{undo: map[linkFault][]func(){}}
 	for _, n := range w.nodes {
+		n.saveLeaves()
 		first := n.disk
 		if n.core != nil {
 			first.fleet = n.core.Fleet()
@@ -114,6 +115,7 @@ func (p *Player) start(n *Node, fault scenario.Fault) {
 		first := p.faults.firstDisks[n.index]
 		n.SetDisk(first.peers)
 		n.disk.fleet, n.disk.roster = first.fleet, first.roster
+		n.disk.leaves = first.leaves
 	case scenario.DiskTorn:
 		n.TearDisk()
 	case scenario.DiskKept:
@@ -121,6 +123,9 @@ func (p *Player) start(n *Node, fault scenario.Fault) {
 	seeds := make([]netip.AddrPort, len(fault.Seeds))
 	for i, slot := range fault.Seeds {
 		seeds[i] = p.address(slot)
+	}
+	if n.IsLeaf() {
+		seeds = p.seedsOfLeaves()
 	}
 	n.Start(seeds...)
 }
@@ -135,6 +140,11 @@ func (p *Player) applyToLinks(fault scenario.Fault) {
 		key.op, undo = scenario.OpUnblock, p.world.Block(p.members(fault.Group), p.members(fault.To))
 	case scenario.OpDegrade:
 		key.op, undo = scenario.OpUndegrade, p.world.Degrade(p.members(fault.Group), fault.Extra.Profile())
+	case scenario.OpForget:
+		for _, n := range p.members(fault.Group) {
+			n.ResetNAT()
+		}
+		return
 	case scenario.OpSteal:
 		key.op, undo = scenario.OpUnsteal, p.world.Steal(p.members(fault.Group), fault.Share)
 	default:

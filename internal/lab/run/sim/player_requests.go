@@ -55,6 +55,7 @@ func (c *client) attempt(origin *Node, at time.Duration, call *Call) {
 	at = max(w.epoch+at, w.now)
 	ask := c.Begin(at - w.epoch)
 	*call = Call{IsRange: c.Request.IsRange, Range: ask.Range, Timeout: ask.Timeout, Limit: record.PageLimit, client: c}
+	call.MaxAge = c.player.scenario.Leaves.MaxAge
 	if ask.Streamed {
 		call.Heard = func(at time.Duration, partial search.Answer) {
 			record.Hear(&c.Call, at-w.epoch, partial.Partitioned, c.player.recorded, partial.Members, partial.Waiting, partial.Silent)

@@ -104,5 +104,7 @@ type happening struct {
 	call     *Call
 	receiver int32
 	from, to int32
-	kind     eventKind
+	// fromPort and toPort are zero, unless they are a NAT's.
+	fromPort, toPort uint16
+	kind             eventKind
 }

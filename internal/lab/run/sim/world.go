@@ -95,6 +95,8 @@ type World struct {
 
 	// routes has, by slot, the index of the node that last listened there.
 	routes []int32
+	// hasLeaves: some node is a leaf or a host.
+	hasLeaves bool
 	// expected is the target of Exact, or nil once the running gateways have changed.
 	expected *Expectation
 }
@@ -175,9 +177,9 @@ func (w *World) Now() time.Duration { return w.now }
 // Nodes returns all gateways in the order added. The caller must not change the slice.
 func (w *World) Nodes() []*Node { return w.nodes }
 
-// Up returns the gateways that are running or paused.
+// Up returns the members that are running or paused.
 func (w *World) Up() []*Node {
-	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *Node) bool { return !n.Up() })
+	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *Node) bool { return !n.Up() || n.IsLeaf() })
 }
 
 // At returns the gateway that listens at an address, or nil.

@@ -43,6 +43,7 @@ var spared = map[string]string{
 	"session.Port.payload":   scratch,
 	"session.Port.via":       scratch,
 	"session.Port.brief":     scratch,
+	"session.Port.bare":      scratch,
 	"session.Port.unread":    scratch,
 
 	"pacer.timing.floor":    setting,
@@ -83,6 +84,20 @@ var spared = map[string]string{
 	"keyring.Keyring.fileKeys": setting,
 	"keyring.exchange.sending": scratch,
 
+	"leaf.Leaf.config":  setting,
+	"leaf.Leaf.entropy": anyIsGood,
+	"leaf.Leaf.errands": clients,
+	"leaf.Leaf.leaving": "it is the driver's order",
+	"leaf.port.recent":  sent,
+	"leaf.port.waiting": "it is sent within a few rounds",
+
+	"gateway.leaves.g":             wiring,
+	"leafsearch.Searches.requests": clients,
+	"host.Host.config":             setting,
+	"host.Host.calls":              "it is what origins have asked for, and ends within about a second",
+	"host.Host.errands":            clients,
+	"host.Host.owed":               "it is sent within a few rounds",
+
 	"watch.Publisher.Parts":   wiring,
 	"watch.Publisher.run":     "it is fixed at the start",
 	"watch.Publisher.profile": setting,
@@ -119,6 +134,7 @@ func init() {
 		"wire.Asker": drawn(func(s Scrambler) wire.Asker {
 			return wire.Asker{Origin: s.pointer().Address, Ticket: wire.Ticket{Search: s.Uint32()}}
 		}),
+		"string":               func(s Scrambler, v reflect.Value) { v.SetString(string(make([]byte, s.IntN(8)))) },
 		"base.Self":            self,
 		"roster.Set":           idSet,
 		"wire.Note":            drawn(func(s Scrambler) wire.Note { return wire.Note(make([]byte, s.IntN(8))) }),
@@ -127,9 +143,12 @@ func init() {
 	}
 	fieldRules = map[string]rule{
 		"base.Self.warnings":          warnings,
+		"leaf.port.header":            header,
 		"session.Port.header":         header,
 		"pacer.parcel.payload":        payload,
 		"gateway.Gateway.identity":    ifAny,
+		"gateway.Gateway.leaves":      ifAny,
+		"gateway.leaves.host":         ifAny,
 		"proof.parcel.payload":        payload,
 		"proof.held.messages":         payload,
 		"overlay.Table.Neighbors":     links,

@@ -14,6 +14,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/host"
+	"fernmoor.example/fernmoor/internal/protocol/leaf"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
@@ -35,6 +37,7 @@ func busyGateway(t *testing.T) *gateway.Gateway {
 	g := gateway.New(0, gateway.Config{
 		ID: 1, Address: peer(1).Address, Keys: []wire.Key{{1}}, Round: gateway.DefaultRound, Budget: gateway.DefaultBudget,
 		Network: skipplus.DefaultNetwork, Credentials: issuer.New("fleet").Enroll(1),
+		Host:  &host.Config{Keepalive: time.Minute},
 		Seeds: []netip.AddrPort{peer(3).Address},
 	}, idle{})
 	g.Plant(0, []contact.Planted{{Pointer: peer(2)}}, false)
@@ -63,13 +66,14 @@ func (seen fieldsSeen) note(v reflect.Value) {
 			if seen[name] == nil {
 				seen[name] = map[string]bool{}
 			}
-			if spared[name] != "" || isWiring(v.Type(), field.Type) {
+			wiring := isWiring(v.Type(), field.Type) && fieldRules[name] == nil
+			if spared[name] != "" || wiring {
 				continue
 			}
 			if holdsState(field.Type) {
 				seen[name][fmt.Sprint(value)] = true
 			}
-			if name != "session.Port.header" { // only its counter may change
+			if field.Type != reflect.TypeFor[wire.Header]() { // only its counter may change
 				seen.note(value)
 			}
 		}
@@ -89,6 +93,9 @@ func TestEveryFieldOfAGatewayIsScrambledOrSparedWithAReason(t *testing.T) {
 		g := busyGateway(t)
 		Scrambler{rand.New(rand.NewPCG(seed, 0)), time.Hour, []wire.Pointer{peer(7), peer(8), peer(9)}}.Scramble(g)
 		seen.note(reflect.ValueOf(g))
+		l := leaf.New(0, leaf.Config{ID: 1, Keys: []wire.Key{{1}}, Keepalive: time.Minute}, idle{})
+		Scrambler{rand.New(rand.NewPCG(seed, 0)), time.Hour, []wire.Pointer{peer(7), peer(8), peer(9)}}.Scramble(l)
+		seen.note(reflect.ValueOf(l))
 	}
 	for name, values := range seen {
 		if emptyHere := fieldRules[name] != nil && values["[]"]; len(values) == 1 && !emptyHere {

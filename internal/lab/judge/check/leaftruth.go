@@ -1,0 +1,214 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/judge/report"
+	"fernmoor.example/fernmoor/internal/lab/run/scenario"
+)
+
+// The times of L2 to L4. Those named for a keep-alive come on top of one.
+const (
+	longestLeafFade = 5 * time.Second
+	// deniedAfterKeepalive is L3's, and slowDeniedAfterKeepalive the same for a leaf that had lost a site.
+	deniedAfterKeepalive, slowDeniedAfterKeepalive = 20 * time.Second, 220 * time.Second
+	deniedAfterGoodbye                             = time.Second
+	// These are L4's.
+	calledAfterKeepalive, calledAfterReturn = 5 * time.Second, 30 * time.Second
+	unmarkedAfterKeepalive                  = 250 * time.Second
+	// leafRecovers is how long a leaf on a good link is given after its own outage. It holds three slow tries.
+	leafRecovers = 80 * time.Second
+	// membersRecover is how long after their own trouble the members may still mark answers.
+	membersRecover = 3 * time.Minute
+	// goodLoss is what L4 and L5 take for a good link, with room for both ends.
+	goodLoss = 0.011
+)
+
+// leafTruth is what befell leaves, hosts and the ways between them. Its slices are by place.
+type leafTruth struct {
+	// beyond holds the times at which a gateway's own link, or a pause, was worse than L2 covers. rough holds those at which it was not good.
+	beyond, rough []spans
+	// moved holds the moments at which its address changed or its NAT forgot it, and junk those at which it was scrambled.
+	moved, junk []spans
+	cuts        []leafCut
+	// thin holds the times at which over a quarter of the leaves were off or on rough links, and forgotten those at which any NAT was reset.
+	thin, forgotten spans
+	// upset holds the times at which the members may have cause for a mark of their own.
+	upset spans
+}
+
+// leafCut is a cut, with what it does to each host.
+type leafCut struct {
+	*cut
+	// parted counts the leaves that it parts from a host.
+	parted map[int32]int
+}
+
+func (j *leafJudge) findTruth() {
+	t, size := &j.truth, len(j.ids)
+	t.beyond, t.rough, t.moved, t.junk = make([]spans, size), make([]spans, size), make([]spans, size), make([]spans, size)
+	j.report.Leaves = &report.Leaves{Count: len(j.leaves), Hosts: len(j.allHosts())}
+	for place, role := range j.roles {
+		if role != scenario.Member {
+			t.beyond[place], t.rough[place] = linkTroubles(j.links.Paths(place), j.lives[place].pauses)
+		}
+	}
+	j.findMoves()
+	for _, k := range slices.Concat(j.partitions, j.blocks) {
+		parted := map[int32]int{}
+		for _, host := range j.allHosts() {
+			for _, leaf := range j.leaves {
+				parted[host] += oneIf(k.parts(host, leaf))
+			}
+		}
+		t.cuts = append(t.cuts, leafCut{k, parted})
+	}
+	t.thin = j.overAQuarter(j.leaves, t.rough)
+	j.findUpset()
+	for place := range j.lives {
+		if l := &j.lives[place]; len(l.stays) == 1 && l.awake.cover(span{0, j.end}) && l.stays[0].to == forever {
+			j.homes[place] = l.stays[0].slot
+		}
+	}
+}
+
+// linkTroubles goes by a gateway's own link, with an ordinary one at the other end.
+func linkTroubles(paths []scenario.Path, pauses spans) (beyond, rough spans) {
+	beyond, rough = slices.Clone(pauses), slices.Clone(pauses)
+	lastRough := longAgo
+	for i, path := range paths {
+		path.Peer = paths[0].Peer
+		held := span{path.Since, forever}
+		if i+1 < len(paths) {
+			held.to = paths[i+1].Since
+		}
+		lossy := path.Loss() > goodLoss
+		if !lossy && path.RoundTrip() <= scenario.AssumedRoundTrip || held.from == held.to {
+			continue
+		}
+		rough = append(rough, held)
+		// A fade is covered if no other trouble of the kind comes within the same renewal.
+		alone := held.from-lastRough > deniedAfterKeepalive
+		fade := path.Loss() >= 1 && held.to-held.from <= longestLeafFade
+		switch {
+		case path.RoundTrip() > longestRoundTrip, lossy && !alone:
+			beyond = append(beyond, held)
+		case path.Loss() > heaviestLoss && !fade:
+			beyond = append(beyond, held)
+		}
+		if lossy {
+			lastRough = held.to
+		}
+	}
+	return merged(beyond), merged(rough)
+}
+
+func (j *leafJudge) findMoves() {
+	t := &j.truth
+	slots := map[int32]scenario.Slot{}
+	for _, g := range j.scenario.Fleet {
+		slots[j.places[g.ID]] = g.Slot
+	}
+	for _, f := range j.faults {
+		switch place := j.places[f.ID]; f.Op {
+		case scenario.OpForget:
+			t.forgotten.add(f.span)
+			for _, id := range j.scenario.Members(f.Group) {
+				t.moved[j.places[id]].add(f.span)
+			}
+		case scenario.OpReaddress, scenario.OpStart:
+			if slots[place] != f.Slot {
+				t.moved[place].add(f.span)
+			}
+			slots[place] = f.Slot
+		case scenario.OpCorrupt:
+			// Junk that is aimed at a paused gateway waits for it.
+			pause := j.lives[place].pauses.lastFrom(f.span.from)
+			t.junk[place].add(span{f.span.from, max(f.span.to, pause.to)})
+		default:
+		}
+	}
+}
+
+// overAQuarter returns the times at which that many of some gateways were off or in trouble. Those that have yet to start do not count.
+func (j *leafJudge) overAQuarter(gateways []int32, troubles []spans) (times spans) {
+	type change struct {
+		at time.Duration
+		by int
+	}
+	var changes []change
+	present := 0
+	for _, gateway := range gateways {
+		awake, out := j.lives[gateway].awake, slices.Clone(troubles[gateway])
+		present += oneIf(awake.cover(instant(-1)))
+		for i, run := range awake {
+			next := forever
+			if i+1 < len(awake) {
+				next = awake[i+1].from
+			}
+			out = append(out, span{run.to, next})
+		}
+		for _, s := range merged(out) {
+			changes = append(changes, change{s.from, +1}, change{s.to, -1})
+		}
+	}
+	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	count := 0
+	for _, c := range changes {
+		count += c.by
+		times.set(c.at, 4*count > present && c.at < j.end)
+	}
+	return times
+}
+
+func (j *leafJudge) findUpset() {
+	var members []int32
+	upset := []span{}
+	for place, l := range j.members.lives {
+		members = append(members, j.places[j.members.ids[place]])
+		upset = append(upset, l.badLink...)
+		upset = append(upset, j.truth.junk[members[place]]...)
+	}
+	for _, k := range slices.Concat(j.members.partitions, j.members.blocks) {
+		upset = append(upset, k.span)
+	}
+	if j.scenario.Cold {
+		upset = append(upset, instant(0))
+	}
+	j.truth.upset = merged(slices.Concat(upset, j.overAQuarter(members, make([]spans, len(j.ids)))))
+}
+
+// since returns a span that reaches further back.
+func (s span) since(earlier time.Duration) span { return span{s.from - earlier, s.to} }
+
+// inOrder reports whether a host ran at one address, joined and on a good link, with nothing planted in it.
+func (j *leafJudge) inOrder(host int32, during span) bool {
+	t := &j.truth
+	// Leaves learn of a new address from other hosts, once the list has spread.
+	moved := t.moved[host].touch(during.since(j.settings.Keepalive + leafRecovers))
+	return j.lives[host].findable(during) && !t.rough[host].touch(during) && !t.junk[host].touch(during) && !moved
+}
+
+// serves reports whether a site has hosts, and all were in order and in reach of some gateways.
+func (j *leafJudge) serves(site int, during span, gateways ...int32) bool {
+	for _, host := range j.hosts[site] {
+		parted := func(gateway int32) bool { return j.cutBetween(host, gateway, during) }
+		if !j.inOrder(host, during) || slices.ContainsFunc(gateways, parted) {
+			return false
+		}
+	}
+	return len(j.hosts[site]) > 0
+}
+
+func (j *leafJudge) cutBetween(a, b int32, during span) bool {
+	return slices.ContainsFunc(j.truth.cuts, func(k leafCut) bool { return k.touches(during) && k.parts(a, b) })
+}
+
+func (j *leafJudge) bothServe(during span, gateways ...int32) bool {
+	return j.serves(0, during, gateways...) && j.serves(1, during, gateways...)
+}
+
+// perHost returns about how many leaves of its own a host has in the site with more hosts.
+func (j *leafJudge) perHost() int { return len(j.leaves) / max(len(j.hosts[0]), len(j.hosts[1]), 1) }

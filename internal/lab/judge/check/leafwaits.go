@@ -1,0 +1,167 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/judge/record"
+	"fernmoor.example/fernmoor/internal/lab/judge/report"
+	"fernmoor.example/fernmoor/internal/lab/run/scenario"
+)
+
+// A host needs so many keep-alives in 25 s to tell a death from the loss of its link: fewPerHost if it can call other leaves, and else densePerHost.
+const fewPerHost, densePerHost = 16, 100
+
+// mayAsk reports whether nothing that names an origin lets it be refused.
+func (j *leafJudge) mayAsk(origin int32, during span) bool {
+	if !j.lives[origin].findable(during) {
+		return false
+	}
+	if j.roles[origin].IsLeaf() && !j.callable(origin, origin, during) {
+		return false
+	}
+	recent := lately(during, 1)
+	return !slices.ContainsFunc(j.standIns(origin, during), func(member int32) bool {
+		l := &j.members.lives[member]
+		return l.troubled.touch(recent) || l.adrift.touch(recent) || j.members.inUpheaval(member, during, 1)
+	})
+}
+
+// callable is L4's first part: some site must be able to call the leaf for this origin.
+func (j *leafJudge) callable(origin, leaf int32, during span) bool {
+	t, keepalive := &j.truth, j.settings.Keepalive
+	forgets := j.roles[leaf] == scenario.NAT && j.settings.NATTimeout <= keepalive+time.Second
+	own := t.rough[leaf].touch(during.since(leafRecovers)) || t.junk[leaf].touch(during.since(keepalive+leafRecovers))
+	moved := t.moved[leaf].touch(during.since(keepalive + calledAfterKeepalive))
+	if forgets || own || moved || j.settings.MonthlyMB > 0 || !j.lives[leaf].findable(during) {
+		return false
+	}
+	return j.siteServes(origin, during.since(max(calledAfterReturn, keepalive+calledAfterKeepalive)), leaf)
+}
+
+// siteServes reports whether one site has served an origin and some others. For a leaf, any host may have asked.
+func (j *leafJudge) siteServes(origin int32, during span, others ...int32) bool {
+	others = append(others, origin)
+	if j.roles[origin].IsLeaf() {
+		others = append(others, j.allHosts()...)
+	}
+	return j.serves(0, during, others...) || j.serves(1, during, others...)
+}
+
+// deniableAt returns from when L3 demands the denial of a leaf that does not run in a span, or forever if it may run.
+func (j *leafJudge) deniableAt(leaf int32, during span) time.Duration {
+	l, keepalive, at := &j.lives[leaf], j.settings.Keepalive, longAgo
+	for _, run := range l.boots {
+		if run.from > during.to {
+			break
+		}
+		if run.to >= during.from {
+			return forever
+		}
+		// A slow lease may stem from any trouble in the time that one lasts.
+		before := instant(run.to).since(2 * (keepalive + slowDeniedAfterKeepalive))
+		calm := j.bothServe(before, leaf) && !j.truth.rough[leaf].touch(before) && !j.truth.junk[leaf].touch(before)
+		switch {
+		case !calm:
+			at = max(at, run.to+keepalive+slowDeniedAfterKeepalive+longestRoundTrip)
+		case l.goodbyes.touch(instant(run.to)) && j.bothServe(span{run.to, during.to}):
+			at = max(at, run.to+deniedAfterGoodbye)
+		default:
+			at = max(at, run.to+keepalive+deniedAfterKeepalive)
+		}
+	}
+	return at
+}
+
+// judgeWait is L3 and L4 for a request that was refused, or for a lookup that was answered late.
+func (j *leafJudge) judgeWait(r *record.Request, f *finding) {
+	last := &r.Attempts[len(r.Attempts)-1]
+	during, gaveUp := span{r.At, last.Answered}.widened(f.clockError), last.Outcome <= record.Retry
+	first, end := j.within(r.Range)
+	late := !r.IsRange && last.Outcome != record.Found && last.Answered-r.At > promptAnswer
+	if !gaveUp && !late || end-first > record.PageLimit {
+		return
+	}
+	promise, owedAt := "L4", longAgo
+	for _, leaf := range j.leavesIn(r.Range) {
+		if !j.callable(f.origin, leaf, during) {
+			promise, owedAt = "L3", max(owedAt, j.deniableAt(leaf, during))
+		}
+	}
+	// A lookup is held to its time only while the members, whose denial it needs too, are at rest.
+	overdue := promise == "L3" && late && last.Answered > owedAt+time.Second && j.members.rested(during)
+	excuse := j.excuseWait(r, f.origin, during)
+	if excuse == "" && owedAt > r.At && !overdue {
+		excuse = report.RefusedForLeaf
+	}
+	switch {
+	case excuse == "" && (gaveUp || overdue):
+		j.requestBrokef(r.Request, promise, report.Refusal, last.Answered, "sent at %v, had no definite answer for %v, though a site was in order",
+			r.At, (last.Answered - r.At).Round(time.Millisecond))
+	case gaveUp && j.lives[f.origin].awake.cover(during):
+		j.report.Excuses[excuse]++
+	}
+}
+
+func (j *leafJudge) excuseWait(r *record.Request, origin int32, during span) report.Excuse {
+	if !j.mayAsk(origin, during) {
+		return report.RefusedAfterOwnFault
+	}
+	if !j.siteServes(origin, lately(during, 1)) {
+		return report.RefusedForLeaf
+	}
+	first, end := j.members.within(r.Range)
+	for _, member := range j.standIns(origin, during) {
+		asked := *r
+		asked.Origin = j.members.ids[member]
+		if excuse := j.members.excuseRefusal(&asked, member, first, end, during); excuse != "" {
+			return excuse
+		}
+	}
+	return ""
+}
+
+// judgeMark is L4's second part. The members' own marks are not judged. An answer that denies no leaf has no other cause for one.
+func (j *leafJudge) judgeMark(r *record.Request, a *record.Attempt, f *finding) {
+	if !a.Partitioned {
+		return
+	}
+	j.report.Leaves.Marked++
+	during := f.during(a)
+	if j.truth.upset.touch(during.since(membersRecover)) || !j.mayAsk(f.origin, during) {
+		return
+	}
+	for _, leaf := range j.deniedBy(r, a) {
+		if !j.surelyListensFor(f.origin, leaf, 0, during) && !j.surelyListensFor(f.origin, leaf, 1, during) {
+			return
+		}
+	}
+	j.requestBrokef(r.Request, "L4", report.Mark, a.Answered, "sent at %v, was marked, though a site had long been in order or it denied no leaf", a.Sent)
+}
+
+// surelyListensFor reports whether a site has had all that it needs to be sure that a leaf does not run.
+func (j *leafJudge) surelyListensFor(origin, leaf int32, site int, during span) bool {
+	t, keepalive := &j.truth, j.settings.Keepalive
+	long := during.since(keepalive + unmarkedAfterKeepalive)
+	needed := fewPerHost
+	if t.forgotten.touch(long.since(keepalive)) || j.settings.NATTimeout <= keepalive || j.settings.MonthlyMB > 0 {
+		needed = densePerHost
+	}
+	if time.Duration(j.perHost())*scenario.DefaultKeepalive < time.Duration(needed)*keepalive || t.thin.touch(long) {
+		return false
+	}
+	for _, host := range j.hosts[site] {
+		if slices.ContainsFunc(t.cuts, func(k leafCut) bool { return k.touches(long) && k.parted[host] > 0 }) {
+			return false
+		}
+	}
+	// The other site may have said that the leaf had lost this one, and been unable to take that back.
+	lastRan := j.lives[leaf].awake.lastFrom(during.to).to
+	before := instant(min(lastRan, during.to)).since(keepalive + unmarkedAfterKeepalive)
+	neverLost := j.serves(site, before, leaf) && !t.rough[leaf].touch(before)
+	askers := []int32{origin}
+	if j.roles[origin].IsLeaf() {
+		askers = j.allHosts()
+	}
+	return j.serves(site, long, askers...) && neverLost
+}

@@ -1,0 +1,198 @@
+package check_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/judge/oracle"
+	"fernmoor.example/fernmoor/internal/lab/judge/record"
+	"fernmoor.example/fernmoor/internal/lab/run/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// The members of a leafy history are the first gateways, and its leaves those from firstLeaf up to leavesEnd.
+const firstLeaf, leavesEnd = 16, 48
+
+// newLeafyHistory has a host in each site. Its first leaf is on an APN, and the others are behind NAT.
+func newLeafyHistory() *history {
+	h := newHistory(leavesEnd)
+	h.Length, h.events = 600*sec, nil
+	for gateway := firstLeaf; gateway < leavesEnd; gateway++ {
+		h.Fleet[gateway].Role = scenario.NAT
+	}
+	h.Fleet[firstLeaf].Role = scenario.APN
+	h.AddHosts(1)
+	h.settleMembers(0)
+	return h
+}
+
+// settleMembers gives the members their exact tables, without the hosts of some sites.
+func (h *history) settleMembers(at time.Duration, lostSites ...int) {
+	members := slices.Clone(h.Fleet[:firstLeaf])
+	for site, host := range h.Fleet[leavesEnd:] {
+		if !slices.Contains(lostSites, site) {
+			members = append(members, host)
+		}
+	}
+	var ids []skipplus.ID
+	for _, g := range members {
+		ids = append(ids, g.ID)
+	}
+	for i, neighbors := range oracle.Fleet(skipplus.DefaultNetwork, ids) {
+		table := record.Table{At: at, Gateway: ids[i]}
+		for _, neighbor := range neighbors {
+			table.Neighbors = append(table.Neighbors, scenario.Pointer{ID: ids[neighbor], Slot: members[neighbor].Slot})
+		}
+		h.add(table)
+	}
+}
+
+func (h *history) loseSites(at time.Duration, sites ...int) {
+	for _, site := range sites {
+		h.fault(scenario.Fault{At: at, Op: scenario.OpStop, ID: h.Fleet[leavesEnd+site].ID})
+	}
+	h.settleMembers(at+5*sec, sites...)
+}
+
+func (h *history) blockLeaves(at time.Duration, to string, leaves ...int) {
+	h.fault(scenario.Fault{At: at, Op: scenario.OpBlock, Group: h.group(leaves), To: to})
+}
+
+func foundLeaf(leaf int, slot scenario.Slot) record.Reply {
+	return record.Reply{Outcome: record.Found, Gateways: []scenario.Pointer{{ID: id(leaf), Slot: slot}}}
+}
+
+func runLeafStories(t *testing.T, stories []story) {
+	t.Helper()
+	for _, s := range stories {
+		t.Run(s.name, func(t *testing.T) {
+			h := newLeafyHistory()
+			s.tell(h)
+			requireBroken(t, h.check(t), s.breaks)
+		})
+	}
+}
+
+const (
+	leaf   = firstLeaf + 1
+	hidden = record.NoAddress
+)
+
+var deniedWithMark = record.Reply{Outcome: record.NotFound, Partitioned: true}
+
+func TestAFoundLeafHasRunWithinItsMaxAge(t *testing.T) {
+	foundAfterDeath := func(maxAge, later time.Duration) func(*history) {
+		return func(h *history) {
+			h.Leaves.MaxAge = maxAge
+			h.on(10*sec, scenario.OpStop, leaf)
+			h.lookup(10*sec+later, 0, leaf, foundLeaf(leaf, hidden))
+		}
+	}
+	runLeafStories(t, []story{
+		{"living", "", func(h *history) { h.lookup(sec, 0, leaf, foundLeaf(leaf, hidden)) }},
+		{"dead", "L1", foundAfterDeath(0, ms)},
+		{"dead within the age", "", foundAfterDeath(30*sec, 30*sec)},
+		{"dead for longer", "L1", foundAfterDeath(30*sec, 31*sec)},
+		{"at an address behind its NAT", "L1", func(h *history) { h.lookup(sec, 0, leaf, foundLeaf(leaf, leaf)) }},
+		{"on its APN", "", func(h *history) { h.lookup(sec, 0, firstLeaf, foundLeaf(firstLeaf, firstLeaf)) }},
+		{"at another's address", "L1", func(h *history) { h.lookup(sec, 0, firstLeaf, foundLeaf(firstLeaf, 3)) }},
+		{"a dead member, through a host", "P1", func(h *history) {
+			h.Length = 20 * sec
+			h.on(10*sec, scenario.OpStop, 5)
+			h.lookup(11*sec, leaf, 5, h.found(5, 0))
+		}},
+	})
+}
+
+func TestARunningLeafIsDeniedUnmarkedOnlyWhereNoProtocolCouldTell(t *testing.T) {
+	denyAfter := func(trouble func(*history)) func(*history) {
+		return func(h *history) {
+			trouble(h)
+			h.lookup(200*sec, 0, leaf, notFound)
+		}
+	}
+	runLeafStories(t, []story{
+		{"for no cause", "L2", denyAfter(func(*history) {})},
+		{"left out of a range", "L2", func(h *history) {
+			h.ask(scenario.Request{At: sec, Origin: id(0), IsRange: true, Range: skipplus.Range{From: id(15), To: id(leaf)}}, roundTrip, h.complete(15, firstLeaf))
+		}},
+		{"a member, through a host", "P4", func(h *history) { h.lookup(200*sec, leaf, 5, notFound) }},
+		{"with all hosts off", "L2", denyAfter(func(h *history) { h.loseSites(100*sec, 0, 1) })},
+		{"in an outage of the whole carrier", "L2", denyAfter(func(h *history) { h.blockLeaves(100*sec, "hosts", span(firstLeaf, leavesEnd)...) })},
+		{"in its own outage", "", denyAfter(func(h *history) { h.blockLeaves(100*sec, "hosts", leaf) })},
+		{"after a fade of 5 s", "L2", denyAfter(func(h *history) { h.fade(190*sec, 5*sec, leaf) })},
+		{"after a longer one", "", denyAfter(func(h *history) { h.fade(190*sec, 6*sec, leaf) })},
+		{"it lost a site, and then the other failed", "L2", denyAfter(func(h *history) {
+			h.blockLeaves(50*sec, "site1", leaf)
+			h.loseSites(150*sec, 0)
+		})},
+		{"a site failed, and then it lost the other", "", denyAfter(func(h *history) {
+			h.loseSites(50*sec, 0)
+			h.blockLeaves(150*sec, "site1", leaf)
+		})},
+	})
+}
+
+func TestADeadLeafIsDeniedInTime(t *testing.T) {
+	refusedAfter := func(gasp bool, later time.Duration) func(*history) {
+		return func(h *history) {
+			h.fault(scenario.Fault{At: 10 * sec, Op: scenario.OpStop, ID: id(leaf), LastGasp: gasp})
+			h.ask(lookupOf(10*sec+later, 0, leaf), 3*sec, retry, notFound)
+		}
+	}
+	runLeafStories(t, []story{
+		{"while its lease lasts", "", refusedAfter(false, 39*sec)},
+		{"after that", "L3", refusedAfter(false, 41*sec)},
+		{"after its last gasp", "L3", refusedAfter(true, ms)},
+		{"its feeder, for good", "L3", func(h *history) {
+			h.on(10*sec, scenario.OpStop, leaf)
+			h.ask(scenario.Request{At: 56 * sec, Origin: id(0), IsRange: true, Range: skipplus.Range{From: id(15), To: id(20)}}, roundTrip, retry)
+		}},
+	})
+}
+
+func TestLosingASiteExcusesNoRefusalAndNoMark(t *testing.T) {
+	after := func(sites []int, target int, reply record.Reply) func(*history) {
+		return func(h *history) {
+			h.on(10*sec, scenario.OpStop, leaf+1)
+			h.loseSites(100*sec, sites...)
+			h.lookup(200*sec, 0, target, reply)
+		}
+	}
+	runLeafStories(t, []story{
+		{"a living leaf is refused", "L4", after([]int{0}, leaf, retry)},
+		{"a living leaf is denied with the mark", "L4", after([]int{0}, leaf, deniedWithMark)},
+		{"a dead leaf is denied with the mark", "L4", after([]int{0}, leaf+1, deniedWithMark)},
+		{"that, with both sites lost", "", after([]int{0, 1}, leaf+1, deniedWithMark)},
+		{"an id that no leaf has, even so", "L4", after([]int{0, 1}, leavesEnd+1, deniedWithMark)},
+	})
+}
+
+func TestLeavesKeepToTheirData(t *testing.T) {
+	use := func(planMB, usedMB float64, asked bool) func(*history) {
+		return func(h *history) {
+			h.Length, h.Leaves.MonthlyMB = time.Hour, planMB
+			for gateway := firstLeaf; gateway < leavesEnd; gateway++ {
+				h.add(record.Usage{Until: h.Length, Gateway: id(gateway), Bytes: int(usedMB * 1e6 / 720)})
+				if asked {
+					h.lookup(sec, 0, gateway, retry, h.foundAsItIs(gateway))
+				}
+			}
+		}
+	}
+	runLeafStories(t, []story{
+		{"idle", "", use(0, 22.9, false)},
+		{"idle, and over", "L5", use(0, 23.3, false)},
+		{"called, with no plan", "", use(0, 500, true)},
+		{"called, within a plan", "", use(50, 50, true)},
+		{"called, and over it", "L5", use(50, 56, true)},
+	})
+}
+
+func (h *history) foundAsItIs(leaf int) record.Reply {
+	if h.Fleet[leaf].Role == scenario.NAT {
+		return foundLeaf(leaf, hidden)
+	}
+	return foundLeaf(leaf, h.slots[leaf])
+}

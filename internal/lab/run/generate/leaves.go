@@ -1,0 +1,110 @@
+package generate
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/run/scenario"
+)
+
+const (
+	// Of six feeders, one has only members and one has both kinds. Of the leaves, one feeder in apnOneIn is on a private APN.
+	feederKinds, apnOneIn = 6, 4
+	// leaseLength outlasts the lease of a leaf that has died.
+	leaseLength = time.Minute
+	// carrierSpread is the time over which a carrier lets its leaves back in.
+	carrierSpread, carrierWaves = 2 * time.Minute, 4
+)
+
+// withLeaves makes about four gateways in five leaves, before a scenario is built.
+func withLeaves(build func(*builder)) func(*builder) {
+	return func(b *builder) {
+		b.chooseHubs(places(0, len(b.fleet)/2))
+		for number, feeder := range b.feeders {
+			role := scenario.NAT
+			if b.random.IntN(apnOneIn) == 0 {
+				role = scenario.APN
+			}
+			for _, gateway := range feeder {
+				if b.becomesLeaf(number%feederKinds, gateway) {
+					b.Fleet[gateway].Role = role
+				}
+			}
+		}
+		b.replaceLastByHosts()
+		build(b)
+	}
+}
+
+// replaceLastByHosts keeps the fleet's size and order. Rollouts leave the hosts alone.
+func (b *builder) replaceLastByHosts() {
+	perSite := scenario.HostsPerSite(len(b.fleet) * 4 / 5)
+	others := len(b.fleet) - 2*perSite
+	b.Fleet = b.fleet[:others:others]
+	b.AddHosts(perSite)
+	b.fleet, b.spared = b.Fleet, places(others, len(b.fleet))
+}
+
+func (b *builder) becomesLeaf(feederKind, gateway int) bool {
+	const membersInMixedFeeder = 8
+	switch {
+	case slices.Contains(b.hubs, gateway) || feederKind == 0:
+		return false
+	case feederKind == 1:
+		return b.random.IntN(membersInMixedFeeder) > 0
+	}
+	return true
+}
+
+func idleLeaves(b *builder) {
+	const length = 20 * time.Minute
+	b.Length, b.Phases = length, []scenario.Phase{{Name: "idle", To: length}}
+}
+
+// leafStorm takes three in ten of every feeder in half of the fleet, so that many feeders are damaged and have survivors.
+func leafStorm(b *builder) {
+	const share, spread = 0.3, 5 * time.Second
+	b.calm()
+	var dead []int
+	for _, gateway := range b.others(b.hubs) {
+		if gateway < len(b.fleet)/2 && b.random.Float64() < share {
+			dead = append(dead, gateway)
+		}
+	}
+	b.phase("storm", leaseLength, func(from, _ time.Duration) {
+		for _, gateway := range dead {
+			b.Faults = append(b.Faults, scenario.Fault{At: from + b.within(spread), Op: scenario.OpStop, ID: b.fleet[gateway].ID})
+		}
+	})
+	b.phase("return", repairLength, func(from, _ time.Duration) {
+		for _, gateway := range dead {
+			b.Faults = append(b.Faults, scenario.Fault{
+				At: from + b.within(spread), Op: scenario.OpStart, ID: b.fleet[gateway].ID, Slot: b.fleet[gateway].Slot,
+				Seeds: []scenario.Slot{b.fleet[b.hubs[0]].Slot}, Disk: scenario.DiskKept, Clock: scenario.ClockRight,
+			})
+		}
+	})
+}
+
+// leafOutages has the storm, and then the loss of a site, and then of the carrier.
+func leafOutages(b *builder) {
+	leafStorm(b)
+	b.phase("site lost", leaseLength, func(from, _ time.Duration) {
+		for _, id := range b.Groups[scenario.GroupSite0] {
+			b.Faults = append(b.Faults, scenario.Fault{At: from, Op: scenario.OpStop, ID: id})
+		}
+	})
+	b.phase("carrier lost", leaseLength, func(from, to time.Duration) {
+		leaves := b.Groups[scenario.GroupLeaves]
+		for wave := range carrierWaves {
+			group := "wave" + string(rune('0'+wave))
+			for i := wave; i < len(leaves); i += carrierWaves {
+				b.Groups[group] = append(b.Groups[group], leaves[i])
+			}
+			back := to + carrierSpread*time.Duration(wave)/carrierWaves
+			b.Faults = append(b.Faults, scenario.Fault{At: from, Op: scenario.OpPartition, Group: group})
+			b.Faults = append(b.Faults, scenario.Fault{At: back, Op: scenario.OpHeal, Group: group})
+		}
+	})
+	b.quiet("carrier returns", carrierSpread+repairLength)
+}

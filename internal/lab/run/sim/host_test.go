@@ -1,0 +1,225 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/host"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+func TestLosingAHostAndThenItsSiteMarksNothing(t *testing.T) {
+	for name, lose := range map[string]func(*Node){"power": (*Node).PowerCut, "pause": (*Node).Pause} {
+		t.Run(name, func(t *testing.T) {
+			f := newLeafFleet(t, leafShape{hostsPerSite: 2, leaves: 60})
+			f.leaves[0].PowerCut()
+			f.RunFor(leaseLasts)
+			for _, n := range f.site(0) {
+				lose(n)
+				for range 10 {
+					f.mustList(allLeaves, false, f.leaves[1:])
+					f.RunFor(5 * time.Second)
+				}
+			}
+			if warnings := f.hosts[1].HostStatus().Warnings; !slices.Contains(warnings, base.Warning{Code: host.WarnMissing, Peer: f.hosts[0].Address()}) {
+				t.Errorf("the other site warns of %v", warnings)
+			}
+		})
+	}
+}
+
+func TestWithEveryHostOffOnlyFeedersWithLeavesAreMarked(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 20})
+	f.leaves[0].PowerCut()
+	cutPower(f.hosts)
+	f.RunFor(10 * time.Second)
+	f.mustList(allMembers, false, f.members)
+	f.mustList(allLeaves, true, nil)
+	if answer := f.members[0].Lookup(f.leaves[1].ID() + 1); answer.Outcome != search.NotFound || answer.Partitioned {
+		t.Errorf("an id between two leaves: %+v", answer)
+	}
+
+	// The members have it on their disks.
+	cutPower(f.members)
+	f.start(f.members...)
+	f.RunFor(time.Minute)
+	f.mustList(allMembers, false, f.members)
+	f.mustList(allLeaves, true, nil)
+
+	f.start(f.hosts...)
+	returnedAt := f.Now()
+	f.mustNeverDeny(f.leaves[1:], f.scan(30*time.Second))
+	f.mustList(allLeaves, true, f.leaves[1:])
+	f.RunTo(returnedAt + listensAfter)
+	f.mustList(allLeaves, false, f.leaves[1:])
+}
+
+func TestACarriersOutageIsMarkedHoweverFewTheLeavesAndThoughHostsLoseTheirDisks(t *testing.T) {
+	for name, shape := range map[string]leafShape{"one": {1, 1, nil}, "three": {1, 3, nil}, "few each": {4, 6, nil}, "many": {2, 60, nil}} {
+		t.Run(name, func(t *testing.T) {
+			f := newLeafFleet(t, shape)
+			mend := f.sever(f.leaves, f.hosts)
+			f.mustNeverDeny(f.leaves, f.scan(time.Minute))
+			for _, n := range f.site(0) {
+				n.PowerCut()
+				n.SetDisk(nil)
+				f.start(n)
+			}
+			f.mustNeverDeny(f.leaves, f.scan(6*time.Minute))
+			mend()
+			f.mustNeverDeny(f.leaves, f.scan(30*time.Second))
+			f.mustList(allLeaves, false, f.leaves)
+		})
+	}
+}
+
+func TestTheLossOfMostLeavesIsMarkedThoughHostsLoseTheirDisks(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 100})
+	f.sever(f.leaves[:80], f.hosts)
+	f.mustNeverDeny(f.leaves, f.scan(time.Minute))
+	for _, n := range f.hosts {
+		n.PowerCut()
+		n.SetDisk(nil)
+		f.start(n)
+	}
+	f.mustNeverDeny(f.leaves, f.scan(6*time.Minute))
+}
+
+func TestOneDeathAmongFewLeavesIsNotMarked(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 4, leaves: 3})
+	f.leaves[0].PowerCut()
+	f.RunFor(leaseLasts)
+	f.mustList(allLeaves, false, f.leaves[1:])
+}
+
+func TestTheLastGaspsOfMostLeavesAreNotMarked(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	for _, n := range f.leaves[:30] {
+		n.LastGasp()
+	}
+	f.RunFor(leaseLasts)
+	f.mustList(allLeaves, false, f.leaves[30:])
+}
+
+func TestALeafThatHasLostOneSiteIsMarkedOnceTheOtherFails(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	f.sever(f.leaves[:2], f.site(1))
+	f.RunFor(leaseLasts)
+	f.leaves[1].PowerCut()
+	f.RunFor(2 * leaseLasts)
+	cutPower(f.site(0))
+	f.mustNeverDeny(f.leaves[:1], f.scan(time.Minute))
+	// The site that held the other has seen its lease lapse.
+	if answer := f.patiently(LookupCall(f.leaves[1].ID())); answer.Outcome != search.NotFound || answer.Partitioned {
+		t.Errorf("the one that died in time: %+v", answer)
+	}
+}
+
+func TestSitesThatAreCutApartEachFindAndDenyEveryLeaf(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	half := len(f.members) / 2
+	f.sever(slices.Concat(f.members[:half], f.site(0)), slices.Concat(f.members[half:], f.site(1)))
+	f.leaves[0].PowerCut()
+	f.RunFor(leaseLasts)
+	for _, origin := range []*Node{f.members[0], f.members[half]} {
+		answer := origin.await(&Call{IsRange: true, Range: allLeaves, Timeout: 10 * time.Second})
+		if answer.Outcome != search.Complete || len(answer.Members) != len(f.leaves)-1 {
+			t.Errorf("%v got %v (%s) with %d", origin.ID(), answer.Outcome, answer.Reason, len(answer.Members))
+		}
+	}
+}
+
+func TestTheFirstHostsAndLeavesHoldNoMemberUpAndAreKnownToAllOnceAcknowledged(t *testing.T) {
+	f := unstartedLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 300})
+	f.hasLeaves = false // so that Converge sees to it that ranges are served
+	f.must(f.Converge(f.members))
+	f.hasLeaves = true
+	calls := f.schedule(time.Minute, 5, f.members, *RangeCall(allMembers))
+	f.start(f.hosts...)
+	f.OnEvent = func(_ time.Duration, n *Node, event base.Event) {
+		for _, member := range f.members {
+			if event.Kind == base.EventJoined && n.IsLeaf() && !member.LeafList().Has(n.ID()) {
+				t.Fatalf("%v is acknowledged, and %v does not list it", n.ID(), member.ID())
+			}
+		}
+	}
+	f.start(f.leaves...)
+	for _, call := range f.finish(calls) {
+		if call.Answer.Outcome != search.Complete || call.Answer.Partitioned {
+			t.Fatalf("at %v the members got %v (%s), marked %t", call.Began, call.Answer.Outcome, call.Answer.Reason, call.Answer.Partitioned)
+		}
+	}
+	for _, n := range f.leaves {
+		f.mustJoin(n)
+	}
+}
+
+func TestAMemberThatWasAwayDoesNotDenyANewLeaf(t *testing.T) {
+	for name, goAway := range map[string]func(*leafFleet, *Node) (comeBack func()){
+		"pause": func(_ *leafFleet, n *Node) func() { n.Pause(); return n.Resume },
+		"power": func(f *leafFleet, n *Node) func() { n.PowerCut(); return func() { f.start(n) } },
+		"disk":  func(f *leafFleet, n *Node) func() { n.PowerCut(); n.SetDisk(nil); return func() { f.start(n) } },
+		"link":  func(f *leafFleet, n *Node) func() { return f.Partition([]*Node{n}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4})
+			origin := f.members[6]
+			comeBack := goAway(f, origin)
+			newcomer := f.addLeaf()
+			f.start(newcomer)
+			f.mustJoin(newcomer)
+			comeBack()
+			calls := f.finish(f.schedule(20*time.Second, 20, []*Node{origin}, *RangeCall(skipplus.Only(newcomer.ID()))))
+			f.mustNeverDeny([]*Node{newcomer}, calls)
+			if last := calls[len(calls)-1].Answer; !lists(last, newcomer) {
+				t.Errorf("in the end: %+v", last)
+			}
+		})
+	}
+}
+
+func TestOnlyTheSettingMakesAHost(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 2, leaves: 60})
+	former := f.hosts[0]
+	former.Stop()
+	f.RunFor(time.Second)
+	former.Config.Host = nil
+	f.start(former)
+	f.RunFor(time.Minute)
+	cutPower(f.site(1))
+	f.leaves[0].PowerCut()
+	f.RunFor(listensAfter)
+	// Its site is whole without it.
+	f.mustList(allLeaves, false, f.leaves[1:])
+}
+
+func TestANewHostTakesItsShareAndDeniesNobody(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 60})
+	cutPower(f.site(1))
+	added := f.addHost(hostid.Reserved.From + hostid.Sites)
+	f.start(added)
+	f.mustNeverDeny(f.leaves, f.scan(listensAfter+2*time.Minute))
+	if status := added.HostStatus(); !status.Listening || status.Leases < 15 || status.Leases > 45 {
+		t.Errorf("the new host: %+v", status)
+	}
+}
+
+func TestJunkInHostsLeavesAndMembersListsNobodyAndEnds(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 20})
+	list := f.members[0].LeafList()
+	for _, n := range slices.Concat(f.hosts, f.leaves, f.members[3:]) {
+		n.Scramble(pointersTo(slices.Concat(f.members, f.leaves[:4])))
+	}
+	f.leaves[0].PowerCut()
+	f.RunFor(listensAfter + time.Minute)
+	f.mustList(allLeaves, false, f.leaves[1:])
+	for _, n := range f.members {
+		if got := n.LeafList().Leaves.Summary(); got != list.Leaves.Summary() {
+			t.Fatalf("%v lists %+v, and had %+v", n.ID(), got, list.Leaves.Summary())
+		}
+	}
+}

@@ -1,0 +1,287 @@
+package gateway
+
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/host"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
+	"fernmoor.example/fernmoor/internal/protocol/leafsearch"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// ownTags are the bits that no client's tag has, besides that of the watches.
+const ownTags = leafsearch.TagBit | host.TagBit | seekTag
+
+// leaves is the layers that a gateway has only once there is a sign that its fleet has a host. Nil has the methods that the rest calls, and changes nothing.
+type leaves struct {
+	g        *Gateway
+	list     leaflist.List
+	searches leafsearch.Searches
+	// host is nil unless the settings make this gateway one.
+	host *host.Host
+	// blindUntil is when the sign came, if leaves may have been acknowledged before. A request that began earlier has not asked about them.
+	blindUntil base.Checked[base.Time]
+}
+
+// LeafList is a gateway's copy of who the hosts are and which ids are leaves.
+type LeafList = leaflist.Saved
+
+// LeafList returns what to keep on disk of that, at no cost.
+func (g *Gateway) LeafList() LeafList {
+	if g.leaves == nil {
+		return LeafList{}
+	}
+	return g.leaves.list.Saved()
+}
+
+// Hosting returns the status of a host, and what to keep on disk of it. It reports false for any other gateway.
+func (g *Gateway) Hosting() (status host.Status, saved host.Saved, hosts bool) {
+	if g.leaves.hosting() == nil {
+		return status, saved, false
+	}
+	return g.leaves.host.Status(), g.leaves.host.Saved(), true
+}
+
+func (g *Gateway) wireLeaves(saved LeafList) {
+	l := &leaves{g: g}
+	g.leaves = l
+	l.list = leaflist.New(register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, saved)
+	l.searches = leafsearch.New(leafsearch.Parts{
+		Self: &g.self, Pacer: &g.pacer, List: &l.list, Members: &g.searches, Deliver: g.finish,
+		Send: func(to wire.Pointer, m wire.Message) bool { return l.send(pacer.Queries, to, m) },
+	})
+	if g.config.Host != nil {
+		l.host = host.New(host.Parts{
+			Self: &g.self, Port: &g.port, Pacer: &g.pacer, List: &l.list, Lookup: g.lookup, Range: g.list,
+			Spreading: func() bool { return !g.Isolated() && !g.mark.CutOff() },
+			Reply:     func(to wire.Pointer, m wire.Message) { l.send(pacer.Notices, to, m) },
+		}, *g.config.Host)
+	}
+}
+
+// meetLeaves takes in the first sign of a host. A gateway that has been in the fleet all along has that before any leaf is acknowledged.
+func (g *Gateway) meetLeaves() {
+	g.wireLeaves(LeafList{})
+	if g.self.Joined && !watch.JustWoke(&g.watcher) {
+		g.leaves.list.Found()
+	} else {
+		g.leaves.blindUntil.Set(g.self.Now)
+	}
+}
+
+// lookup starts one for a client, or for a leaf's.
+func (g *Gateway) lookup(request search.LookupRequest) {
+	if g.concernsLeaves(skipplus.Only(request.ID)) {
+		g.leaves.searches.Lookup(request)
+	} else {
+		g.searches.Lookup(request)
+	}
+}
+
+// list does the same for a range.
+func (g *Gateway) list(request search.RangeRequest) {
+	if g.concernsLeaves(request.Range) {
+		g.leaves.searches.Range(request)
+	} else {
+		g.searches.Range(request)
+	}
+}
+
+func (g *Gateway) concernsLeaves(ids skipplus.Range) bool {
+	return g.leaves != nil && !g.farewell.begun && g.leaves.searches.Concerns(ids)
+}
+
+// finish hands an answer to the client or the leaf that has asked.
+func (g *Gateway) finish(answer search.Answer) {
+	if answer.Tag&host.TagBit != 0 {
+		g.leaves.host.OnAnswer(&answer)
+		return
+	}
+	answer.CountIn(&g.self.Counters)
+	g.driver.Answer(answer)
+}
+
+// send passes a message between an origin and a host, which may both be this gateway.
+func (l *leaves) send(lane pacer.Lane, to wire.Pointer, m wire.Message) bool {
+	if to.ID == l.g.self.ID {
+		l.hearMember(to, m)
+		return true
+	}
+	return l.g.pacer.Post(lane, to.Address, m)
+}
+
+func (l *leaves) hosting() *host.Host {
+	if l == nil {
+		return nil
+	}
+	return l.host
+}
+
+// briefSenders knows who sends brief datagrams: neighbors, and a host's leaves.
+type briefSenders Gateway
+
+func (b *briefSenders) LastHeader(source netip.AddrPort) (wire.Header, bool) {
+	header, known := b.table.Neighbors.LastHeader(source)
+	if h := b.leaves.hosting(); !known && h != nil {
+		return h.LastHeader(source)
+	}
+	return header, known
+}
+
+// takeFromLeaf reports whether the datagram that is open is a leaf's, and has dealt with it. No layer of the members may take a leaf for a peer.
+func (g *Gateway) takeFromLeaf(from *session.Sender) bool {
+	if !wire.FromLeaf(g.port.Unread()) {
+		return false
+	}
+	h := g.leaves.hosting()
+	if h == nil || g.farewell.begun {
+		return true
+	}
+	message, _ := g.port.NextBare()
+	switch m := message.(type) {
+	case *wire.Hold:
+		h.OnHold(from, m)
+	case *wire.Rung:
+		h.OnRung(from, m)
+	case *wire.Errand:
+		h.OnErrand(from, m)
+	default:
+		g.self.Counters.Malformed++
+	}
+	return true
+}
+
+// dispatchLeaves is shown each message of a member, and reports whether it concerns only these layers.
+// With fresh, the datagram has held a neighbor's newest Sync.
+func (g *Gateway) dispatchLeaves(from *session.Sender, message wire.Message, fresh bool) bool {
+	if g.leaves == nil && leaflist.Announces(message) {
+		g.meetLeaves()
+	}
+	l := g.leaves
+	if l == nil {
+		return false
+	}
+	switch m := message.(type) {
+	case *wire.Listing:
+		l.list.OnListing(from.Address, m, fresh)
+	case *wire.Digest, *wire.Fetch, *wire.Excerpt:
+		l.list.Hear(from, m)
+		return false
+	case *wire.Fellow:
+		if l.host != nil {
+			l.host.OnFellow(from, m)
+		}
+	default:
+		return l.hearMember(from.Pointer, message)
+	}
+	return true
+}
+
+func (l *leaves) hearMember(from wire.Pointer, message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.Tell:
+		l.searches.OnTell(from, m)
+	case *wire.Listed:
+		l.searches.OnListed(from, m)
+	case *wire.Ask:
+		if l.host != nil {
+			l.host.OnAsk(from, m)
+		}
+	case *wire.Browse:
+		if l.host != nil {
+			l.host.OnBrowse(from, m)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// takes is shown each answer of the search among members, and reports whether it was made for a request that may concern leaves.
+func (l *leaves) takes(answer *search.Answer) bool {
+	if l == nil {
+		return false
+	}
+	if answer.Tag&leafsearch.TagBit != 0 {
+		l.searches.OnAnswer(*answer)
+		return true
+	}
+	denies := answer.Outcome == search.NotFound || answer.Outcome == search.Complete
+	if denies && l.blindUntil.Held() && answer.Began <= l.blindUntil.Get() {
+		*answer = search.Answer{Tag: answer.Tag, Reason: search.ReasonRepairing, Members: answer.Members, Details: answer.Details}
+	}
+	return false
+}
+
+// answerAll moves on the requests about leaves and the searches among members, each of which may wait for the other. It returns when it is next needed.
+func (g *Gateway) answerAll() base.Time {
+	l := g.leaves
+	if l == nil {
+		return g.answer()
+	}
+	next := min(l.advance(), g.answer())
+	if l.searches.DueAt() <= g.self.Now {
+		next = min(l.advance(), g.answer())
+	}
+	return min(next, l.searches.DueAt())
+}
+
+func (l *leaves) advance() base.Time {
+	next := min(l.list.Advance(), l.searches.Advance())
+	if l.host != nil {
+		next = min(next, l.host.Advance())
+	}
+	return next
+}
+
+func (l *leaves) accompany() {
+	if l != nil {
+		l.list.Accompany()
+	}
+}
+
+func (l *leaves) wokeLate(late base.Time) {
+	if l == nil {
+		return
+	}
+	if late >= safety.Stall {
+		l.list.Stalled()
+		l.searches.Stalled()
+	}
+	if l.host != nil {
+		l.host.Stalled(late)
+	}
+}
+
+func (l *leaves) cancel(chosen func(tag uint64) bool) {
+	if l != nil {
+		l.searches.Cancel(func(tag uint64) bool { return tag&ownTags == 0 && chosen(tag) })
+	}
+}
+
+func (l *leaves) leave() {
+	if l != nil {
+		l.searches.Stop()
+	}
+}
+
+func (l *leaves) audit() {
+	if l == nil {
+		return
+	}
+	l.list.Audit()
+	l.searches.Audit()
+	if l.host != nil {
+		l.host.Audit()
+	} else if l.g.self.Joined {
+		l.list.Withdraw()
+	}
+}

@@ -1,0 +1,179 @@
+package host
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/agenda"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// A leaf is rung at most every ringGap, however many ask. One answer serves all who came before its ring.
+	ringGap = 200 * time.Millisecond
+	// A ring that is not answered is repeated, after up to longestRingGap.
+	longestRingGap = time.Second
+	// burstCalls is how many a metered leaf's plan saves up.
+	burstCalls = 20
+	// askersPerDatagram caps the askers by the budget.
+	askersPerDatagram = 32
+)
+
+// calls are the questions that wait for leaves to answer. Each ends within about a second.
+type calls struct {
+	byLeaf map[skipplus.ID]*call
+	// rings has each call once, and tells each asker at least once.
+	rings  agenda.Queue[*call]
+	tells  agenda.Queue[*asker]
+	askers int
+	serial uint64
+}
+
+// call is the ringing of one leaf.
+type call struct {
+	leaf   skipplus.ID
+	askers []*asker
+	// witness: it is to be rung once, to test the link.
+	witness bool
+}
+
+// asker is one Ask.
+type asker struct {
+	to       wire.Pointer
+	ticket   wire.Ticket
+	detailed bool
+	// A leaf is found if it has run since then. The asker is forgotten at until.
+	since, until base.Time
+	// open are the leaves that it has not had a final word on, and ringing counts those that have yet to answer.
+	open    []skipplus.ID
+	ringing int
+	// told: it has had its first Tell. ended: and its last.
+	told, ended bool
+}
+
+func (c *calls) ringAt(at base.Time, due *call) {
+	c.serial++
+	c.rings.Push(agenda.Entry[*call]{At: at, Order: c.serial, What: due})
+}
+
+func (c *calls) tellAt(at base.Time, a *asker) {
+	c.serial++
+	c.tells.Push(agenda.Entry[*asker]{At: at, Order: c.serial, What: a})
+}
+
+// OnAsk takes in a question about some leaves.
+func (h *Host) OnAsk(from wire.Pointer, m *wire.Ask) {
+	c, now := &h.calls, h.Self.Now
+	if c.askers >= askersPerDatagram*h.Self.Budget {
+		h.Self.Counters.Shed++
+		h.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
+		return
+	}
+	a := &asker{
+		to: from, ticket: m.Ticket, detailed: m.Detailed, open: slices.Clone(m.IDs),
+		since: now - base.Time(m.WithinMs)*time.Millisecond, until: now + wire.AskLasts,
+	}
+	for _, id := range a.open {
+		if h.stateOf(h.leases.find(id), a) == wire.Calling {
+			call := h.callOf(id)
+			call.askers = append(call.askers, a)
+			a.ringing++
+		}
+	}
+	c.askers++
+	if a.ringing == 0 {
+		c.tellAt(now, a)
+	} else {
+		c.tellAt(now+wire.TellWithin, a)
+	}
+}
+
+func (h *Host) callOf(leaf skipplus.ID) *call {
+	c := &h.calls
+	if c.byLeaf[leaf] == nil {
+		c.byLeaf[leaf] = &call{leaf: leaf}
+		c.ringAt(h.Self.Now, c.byLeaf[leaf])
+	}
+	return c.byLeaf[leaf]
+}
+
+func (h *Host) callWitness(leaf skipplus.ID) { h.callOf(leaf).witness = true }
+
+// affords reports whether the leaf's plan pays for a call now.
+func (l *lease) affords(now base.Time) bool {
+	return l.paidUntil-now <= (burstCalls-1)*l.callEvery()
+}
+
+func (l *lease) callEvery() base.Time { return base.Time(l.terms.CallEveryMs) * time.Millisecond }
+
+// repeatAfter is how long the last ring is given.
+func (e *entry) repeatAfter() base.Time {
+	if e.rings == 0 {
+		return ringGap
+	}
+	first := max(min(e.roundTrip, safety.LongestRoundTrip)*3/2, ringGap)
+	return max(first, min(ringGap<<min(e.rings/2, 3), longestRingGap))
+}
+
+func (h *Host) ringWhatIsDue() {
+	c, now := &h.calls, h.Self.Now
+	for c.rings.Earliest() <= now && h.Pacer.Admits(pacer.Lookups) {
+		call := c.rings.Pop().What
+		call.askers = slices.DeleteFunc(call.askers, func(a *asker) bool { return a.ended })
+		e := h.leases.find(call.leaf)
+		wanted := call.witness || len(call.askers) > 0
+		if !wanted || e == nil || now >= e.until || !e.affords(now) {
+			delete(c.byLeaf, call.leaf)
+			continue
+		}
+		e.rungAt = min(e.rungAt, now)
+		if now-e.rungAt >= e.repeatAfter() {
+			call.witness = false
+			h.ring(e)
+		}
+		// An answer may come sooner than a repeat is due, and leave those who have asked since.
+		c.ringAt(min(e.rungAt+e.repeatAfter(), now+ringGap), call)
+	}
+}
+
+func (h *Host) ring(e *entry) {
+	now := h.Self.Now
+	// A leaf that has not heard this run cannot open a brief datagram.
+	h.send(e.source, &wire.Ring{Stamp: base.Stamp(now)}, e.rings == 0)
+	e.rungAt, e.rings = now, max(e.rings+1, e.rings)
+	if e.callEvery() > 0 {
+		e.paidUntil = max(e.paidUntil, now) + e.callEvery()
+		e.seal()
+	}
+}
+
+// OnRung takes in the answer to a ring.
+func (h *Host) OnRung(from *session.Sender, m *wire.Rung) {
+	e, now := h.hearAgain(from), h.Self.Now
+	if e == nil {
+		return
+	}
+	rungAt := base.StampedAt(now, m.Stamp)
+	e.ranAt, e.roundTrip = max(e.ranAt, rungAt), now-rungAt
+	e.seal()
+	call := h.calls.byLeaf[from.ID]
+	if call == nil {
+		return
+	}
+	call.askers = slices.DeleteFunc(call.askers, func(a *asker) bool {
+		if h.stateOf(e, a) != wire.Running {
+			return false
+		}
+		a.ringing--
+		if a.told || a.ringing == 0 {
+			h.calls.tellAt(now, a)
+		}
+		return true
+	})
+}

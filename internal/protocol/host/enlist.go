@@ -1,0 +1,80 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// declareEvery keeps two hosts with one id from rewriting their entry all the time.
+const declareEvery = 8 * time.Second
+
+// enlisting writes the list, and knows how much of it every member has.
+type enlisting struct {
+	// waiting are the leaves that were heard since the last sweep, and are not listed.
+	waiting []skipplus.ID
+	// stages are the list as it was at each sweep since spread was, the oldest first. They share nearly all their memory.
+	stages []stage
+	// spread is the list as it was long enough ago, and hosts are those of it.
+	spread    leaflist.Saved
+	hosts     leaflist.Hosts
+	declareAt base.Time
+	// founded: this run has looked whether it is the fleet's first host.
+	founded bool
+}
+
+type stage struct {
+	at   base.Time
+	list leaflist.Saved
+}
+
+func (h *Host) enlist() {
+	e, now := &h.enlisting, h.Self.Now
+	if !h.Self.Joined {
+		e.stages = nil
+		return
+	}
+	if !e.founded && h.List.Saved().Empty() && !h.List.Fetching() {
+		h.List.Found()
+	}
+	e.founded = true
+	own := h.entry()
+	listed, _ := h.List.Hosts().Find(own.ID)
+	if listed != own && now >= e.declareAt && base.Usable(own.Address) {
+		e.declareAt = now + declareEvery
+		h.List.Declare(own)
+	}
+	// An entry is for good, so junk must not make one.
+	e.waiting = slices.DeleteFunc(e.waiting, func(id skipplus.ID) bool { return !h.leases.leased(now, id) })
+	slices.Sort(e.waiting)
+	h.List.AddLeaves(slices.Compact(e.waiting))
+	e.waiting = nil
+
+	if !h.Spreading() {
+		e.stages = nil
+		return
+	}
+	e.stages = append(e.stages, stage{now, h.List.Saved()})
+	for now-e.stages[0].at >= safety.ListSpreads {
+		e.spread, e.stages = e.stages[0].list, e.stages[1:]
+	}
+}
+
+// listed reports whether every member knows of a leaf, and otherwise sees to it.
+func (h *Host) listed(id skipplus.ID) bool {
+	e := &h.enlisting
+	if !h.List.Saved().Has(id) && len(e.waiting) < MaxLeases {
+		e.waiting = append(e.waiting, id)
+	}
+	return e.spread.Has(id)
+}
+
+func (e *enlisting) audit(now base.Time) {
+	e.hosts = leaflist.Hosts{}
+	e.declareAt = min(e.declareAt, now+declareEvery)
+	e.stages = slices.DeleteFunc(e.stages, func(s stage) bool { return s.at > now })
+}

@@ -1,0 +1,200 @@
+package host
+
+import (
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// straggleFor is how long datagrams of a leaf's last run may arrive after one of its next.
+	straggleFor = 5 * time.Second
+	// owedRounds is how many rounds of the budget may wait as answers to Holds. A leaf tries again after that.
+	owedRounds = 8
+)
+
+// owed is an answer to a leaf.
+type owed struct {
+	to      netip.AddrPort
+	message wire.Message
+	brief   bool
+}
+
+func (h *Host) mostOwed() int { return owedRounds * h.Self.Budget }
+
+// LastHeader returns that of the last datagram from the leaf at an address.
+func (h *Host) LastHeader(source netip.AddrPort) (wire.Header, bool) {
+	return h.leases.lastHeader(source)
+}
+
+// OnHold takes in a keep-alive or a goodbye.
+func (h *Host) OnHold(from *session.Sender, m *wire.Hold) {
+	if hostid.Reserved.Contains(from.ID) || from.Boot == 0 {
+		return
+	}
+	if !hostid.Serves(h.Self.ID, from.ID) {
+		h.refer(from, m)
+		return
+	}
+	e := h.admit(from, m)
+	if e == nil {
+		return
+	}
+	moved := e.source.IsValid() && e.source != from.Source
+	h.hear(e, from)
+	if m.Goodbye {
+		e.left, e.until = true, h.Self.Now
+	} else {
+		h.renew(e, m)
+		h.answer(e, m, moved)
+	}
+	e.seal()
+}
+
+// admit returns the lease with the sender as its run, or nil if the Hold is not to be heeded.
+func (h *Host) admit(from *session.Sender, m *wire.Hold) *entry {
+	e, now := h.leases.find(from.ID), h.Self.Now
+	switch {
+	case e != nil && e.boot == from.Boot:
+		if e.left || from.Counter <= e.counter {
+			return nil
+		}
+		return e
+	case e != nil && m.Goodbye && now < e.until:
+		if e.former.boot == from.Boot {
+			e.former.until = base.LongAgo
+			e.seal()
+		}
+		return nil
+	case m.Terms.Seconds == 0 && !m.Goodbye:
+		return nil // the next try states them
+	case e == nil:
+		e = h.add(from.ID)
+	case e.former.boot == from.Boot && now-e.firstAt < straggleFor:
+		return nil
+	}
+	if e != nil {
+		e.former = formerRun{boot: e.boot, source: e.source, until: e.until, twin: e.former.boot == from.Boot}
+		e.run = run{boot: from.Boot, source: e.source, firstAt: now, ranAt: base.LongAgo}
+	}
+	return e
+}
+
+func (h *Host) add(id skipplus.ID) *entry {
+	ranking := h.List.Hosts().Rank(id)
+	return h.leases.add(id, ranking.First(h.Self.ID))
+}
+
+// hear notes any datagram of a lease's run that is newer than the last.
+func (h *Host) hear(e *entry, from *session.Sender) {
+	h.leases.setSource(e, from.Source)
+	e.counter, e.heardAt, e.rings = from.Counter, h.Self.Now, 0
+	h.listening.hear(h.Self.Now)
+}
+
+// hearAgain is for any other message than a Hold. It returns nil unless that is news from the run that is known.
+func (h *Host) hearAgain(from *session.Sender) *entry {
+	e := h.leases.find(from.ID)
+	if e == nil || e.boot != from.Boot || e.left || from.Counter <= e.counter {
+		return nil
+	}
+	h.hear(e, from)
+	e.seal()
+	return e
+}
+
+func (h *Host) renew(e *entry, m *wire.Hold) {
+	now := h.Self.Now
+	if m.Terms.Seconds != 0 {
+		e.terms = m.Terms
+	}
+	if m.Described {
+		e.profile, e.described = string(m.Profile), true
+	}
+	e.slow, e.alone = m.Slow, m.Alone
+	e.ranAt = max(e.ranAt, h.leases.sentAfter(now)-h.Self.Lag)
+	e.until = now + min(e.keepalive(), h.config.Keepalive) + safety.Grace
+	if m.Slow {
+		e.until += safety.SlowGrace - safety.Grace
+	} else {
+		e.aloneAt = 0
+	}
+}
+
+func (r *run) keepalive() base.Time { return base.Time(r.terms.Seconds) * time.Second }
+
+func (h *Host) answer(e *entry, m *wire.Hold, moved bool) {
+	held := wire.Held{Turn: m.Turn, Moved: moved, Unlisted: !h.listed(e.id)}
+	if e.keepalive() > h.config.Keepalive {
+		held.Seconds = uint16(h.config.Keepalive / time.Second)
+	}
+	if hosts := h.hostsOf(e.id); wire.DigestOfHosts(hosts) != e.terms.Hosts {
+		held.Hosts = hosts
+	}
+	ranking := h.List.Hosts().Rank(e.id)
+	if ranked := ranking.In(hostid.Site(h.Self.ID)); len(ranked) > 0 {
+		held.Better = ranked[0] != h.Self.ID && !h.misses(ranked[0])
+	}
+	// A leaf that leaves out its terms has heard this run, which has them.
+	h.owe(owed{to: e.source, message: &held, brief: m.Terms.Seconds == 0})
+}
+
+// refer tells a leaf of another region who its hosts are.
+func (h *Host) refer(from *session.Sender, m *wire.Hold) {
+	hosts := h.hostsOf(from.ID)
+	if len(hosts) > 0 && !m.Goodbye {
+		h.owe(owed{to: from.Source, message: &wire.Held{Turn: m.Turn, Unlisted: true, Hosts: hosts}})
+	}
+}
+
+// hostsOf returns a leaf's hosts. It has only those that every member knows, or a lease there could be overlooked.
+func (h *Host) hostsOf(leaf skipplus.ID) []wire.Pointer {
+	known := h.enlisting.spreadHosts()
+	ranking := known.Rank(leaf)
+	var hosts []wire.Pointer
+	for _, id := range ranking.All() {
+		host, _ := known.Find(id)
+		hosts = append(hosts, wire.Pointer{ID: id, Address: host.ForLeaves})
+	}
+	return hosts
+}
+
+func (e *enlisting) spreadHosts() *leaflist.Hosts {
+	e.hosts.Follow(e.spread)
+	return &e.hosts
+}
+
+func (h *Host) owe(answer owed) {
+	if len(h.owed) >= h.mostOwed() {
+		h.Self.Counters.Shed++
+		h.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
+		return
+	}
+	h.owed = append(h.owed, answer)
+}
+
+func (h *Host) sendHelds() {
+	for len(h.owed) > 0 && h.Pacer.Admits(pacer.Lookups) {
+		h.send(h.owed[0].to, h.owed[0].message, h.owed[0].brief)
+		h.owed = h.owed[1:]
+	}
+}
+
+// send sends a leaf one message. The caller has asked the gate.
+func (h *Host) send(to netip.AddrPort, message wire.Message, brief bool) {
+	h.Port.Begin()
+	h.Port.Bare()
+	if brief {
+		h.Port.Shorten()
+	}
+	h.Port.Put(message)
+	h.Pacer.Send(to, pacer.Lookups)
+}

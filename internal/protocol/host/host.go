@@ -1,0 +1,181 @@
+// Package host is the part of a member that serves leaves. It grants leases, calls leaves for those who ask,
+// and says whether the lack of a lease means anything. The rule for not-found is applied by who asks, in package leafsearch.
+//
+// Only a keep-alive renews a lease, and only its lapse or a goodbye ends it.
+package host
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// sweepEvery is how often a host looks at all its leases, and speaks to its fellows.
+const sweepEvery = time.Second
+
+// The troubles of a host.
+const (
+	// WarnMissing: the host at Peer has not been heard lately.
+	WarnMissing base.WarningCode = "host_missing"
+	// WarnDeaf: leaves seem not to reach this host.
+	WarnDeaf base.WarningCode = "host_deaf"
+	// WarnOneSite: all hosts are in one site.
+	WarnOneSite base.WarningCode = "one_site"
+	// WarnOlderMembers: a neighbor runs a release that knows no leaves.
+	WarnOlderMembers base.WarningCode = "older_members"
+)
+
+// Config is a host's settings. The driver validates it.
+type Config struct {
+	// Keepalive is the longest time between keep-alives that it allows.
+	Keepalive time.Duration
+	// Address, if valid, is where leaves reach it. Otherwise they use the members' address.
+	Address netip.AddrPort
+	// Saved is what Host.Saved returned in an earlier run.
+	Saved Saved
+}
+
+// Parts are the layers below.
+type Parts struct {
+	Self  *base.Self
+	Port  *session.Port
+	Pacer *pacer.Pacer
+	List  *leaflist.List
+	// Spreading reports whether what is written to the list now reaches the fleet.
+	Spreading func() bool
+	// Lookup and Range start a request for a leaf.
+	Lookup func(search.LookupRequest)
+	Range  func(search.RangeRequest)
+	// Reply sends an answer to an origin, which may be this very gateway.
+	Reply func(to wire.Pointer, message wire.Message)
+}
+
+// Host is that part.
+type Host struct {
+	Parts
+	config    Config
+	leases    table
+	enlisting enlisting
+	listening listening
+	fellows   fellows
+	calls     calls
+	errands   errands
+	// owed are the answers to leaves that wait for the budget.
+	owed []owed
+	// heldsFirst takes turns, so that neither leaves nor origins can shut the others out.
+	heldsFirst bool
+	sweepAt    base.Time
+}
+
+// New returns a host that is not listening yet.
+func New(parts Parts, config Config) *Host {
+	h := &Host{Parts: parts, config: config, leases: newTable(), sweepAt: parts.Self.Now}
+	h.listening.begin(parts.Self.Now)
+	h.fellows = fellows{byID: map[skipplus.ID]fellow{}, wokeAt: parts.Self.Now}
+	h.calls.byLeaf = map[skipplus.ID]*call{}
+	h.errands = errands{byTag: map[uint64]errand{}, open: map[errand]bool{}}
+	return h
+}
+
+// Advance does the work that is due, and returns when it is next needed.
+func (h *Host) Advance() base.Time {
+	now := h.Self.Now
+	if now >= h.sweepAt || h.sweepAt > now+sweepEvery {
+		h.sweepAt = now + sweepEvery
+		h.sweep()
+	}
+	h.heldsFirst = !h.heldsFirst
+	if h.heldsFirst {
+		h.sendHelds()
+	}
+	h.tellWhatIsDue()
+	h.Pacer.Drain(pacer.Notices, pacer.Lookups)
+	h.sendHelds()
+	h.ringWhatIsDue()
+
+	next := h.calls.rings.Earliest()
+	if len(h.owed) > 0 {
+		next = now
+	}
+	return min(max(next, h.Pacer.OpensAt(pacer.Lookups)), h.calls.tells.Earliest(), h.sweepAt)
+}
+
+func (h *Host) sweep() {
+	h.enlist()
+	seen := h.leases.survey(h.Self.Now, h.listening.witness)
+	h.reviewListening(&seen)
+	h.greetFellows(seen.alone)
+}
+
+// Stalled distrusts the leases after a time in which keep-alives may have been lost, or have lain in the socket.
+func (h *Host) Stalled(late base.Time) {
+	if late >= safety.HostStall {
+		h.listening.begin(h.Self.Now)
+		h.fellows.wokeAt = h.Self.Now
+	}
+	h.leases.noteStall(h.Self.Now, late)
+}
+
+// Audit drops junk, and derives again whose leaves are this host's own.
+func (h *Host) Audit() {
+	hosts := h.List.Hosts()
+	isOwn := func(id skipplus.ID) bool {
+		ranking := hosts.Rank(id)
+		return ranking.First(h.Self.ID)
+	}
+	h.leases.audit(h.Self.Now, isOwn)
+	h.listening.countListed(h.List.Saved(), isOwn)
+	h.enlisting.audit(h.Self.Now)
+	h.fellows.audit(h.Self.Now, hosts)
+	h.owed = h.owed[:min(len(h.owed), h.mostOwed())]
+}
+
+// entry is this host as the list should have it.
+func (h *Host) entry() leaflist.Host {
+	own := wire.Pointer{ID: h.Self.ID, Address: h.Port.Address()}
+	return leaflist.Host{Pointer: own, ForLeaves: cmp.Or(h.config.Address, own.Address)}
+}
+
+// Status is a snapshot of a host.
+type Status struct {
+	// Listening: a leaf that has no lease in its site does not run.
+	Listening bool
+	// Leases counts the leaves that have one, and Own those of them that rank this host first. Expected is what Own should be.
+	Leases, Own, Expected int
+	Warnings              []base.Warning
+}
+
+// Status returns a snapshot as of the last sweep, and changes nothing.
+func (h *Host) Status() Status {
+	l := &h.listening
+	status := Status{Listening: h.listens(), Leases: l.leased, Own: l.own, Expected: l.expected}
+	warn := func(code base.WarningCode, peer netip.AddrPort) {
+		status.Warnings = append(status.Warnings, base.Warning{Code: code, Peer: peer})
+	}
+	hosts := h.List.Hosts().All()
+	for _, other := range hosts {
+		if h.misses(other.ID) {
+			warn(WarnMissing, other.Address)
+		}
+	}
+	if l.deaf && l.expected > 0 {
+		warn(WarnDeaf, netip.AddrPort{})
+	}
+	if !slices.ContainsFunc(hosts, func(other leaflist.Host) bool { return !h.sameSite(other.ID) }) {
+		warn(WarnOneSite, netip.AddrPort{})
+	}
+	if h.List.AmidOlder() {
+		warn(WarnOlderMembers, netip.AddrPort{})
+	}
+	return status
+}

@@ -1,0 +1,186 @@
+package host
+
+import (
+	"maps"
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// MaxLeases caps the table. Those that have lapsed make room.
+	MaxLeases = 1 << 17
+	// goneAfter is how long a leaf must have had no lease before it is no longer expected.
+	goneAfter = 24 * time.Hour
+)
+
+// lease is all that is known of one id.
+type lease struct {
+	id skipplus.ID
+	// run is the one that was last heard. It has no boot number if none has been.
+	run
+	// former is the one before, which may be a twin.
+	former formerRun
+	// aloneAt, unless zero, is a host of the other site that holds the leaf, and says that it has lost this one.
+	aloneAt skipplus.ID
+	// paidUntil is when its plan will have paid for the calls so far.
+	paidUntil base.Time
+}
+
+// run is one boot of a leaf.
+type run struct {
+	boot    uint64
+	counter uint32
+	source  netip.AddrPort
+	terms   wire.Terms
+	profile string
+	// described: the profile has been given. left: it has said goodbye. slow and alone are as in its last Hold.
+	described, left, slow, alone bool
+	// It was first heard at firstAt, and last at heardAt. It surely ran at ranAt or later. Its lease lasts until then.
+	firstAt, heardAt, ranAt, until base.Time
+}
+
+type formerRun struct {
+	boot   uint64
+	source netip.AddrPort
+	until  base.Time
+	// twin: it was heard after the present run had been.
+	twin bool
+}
+
+// entry is a lease with its check, and with what costs only time if it is junk.
+type entry struct {
+	lease
+	check base.Check
+	// own: the leaf ranks this host first.
+	own bool
+	// It was last rung at rungAt. So many rings have gone unanswered, and the last answer took roundTrip.
+	rungAt, roundTrip base.Time
+	rings             uint8
+}
+
+// seal must follow each change of the lease.
+func (e *entry) seal() { e.check = base.CheckOf(e.lease) }
+
+// table has the leases by id, and by the address that their brief datagrams come from.
+type table struct {
+	byID     map[skipplus.ID]*entry
+	bySource map[netip.AddrPort]skipplus.ID
+	// size is that of byID. It holds nothing once a lease has been lost, to junk or for lack of room.
+	size base.Checked[int]
+	// stall is the last one, in which datagrams may have lain in the socket.
+	stall base.Checked[stall]
+}
+
+type stall struct{ from, to base.Time }
+
+func newTable() table {
+	t := table{byID: map[skipplus.ID]*entry{}, bySource: map[netip.AddrPort]skipplus.ID{}}
+	t.size.Set(0)
+	return t
+}
+
+// intact reports whether no lease has been lost since [table.forgive].
+func (t *table) intact() bool { return t.size.Held() && t.size.Get() == len(t.byID) }
+
+func (t *table) forgive() { t.size.Set(len(t.byID)) }
+
+func (t *table) noteLoss() { t.size = base.Checked[int]{} }
+
+// find returns nil if there is no entry, or if that was junk.
+func (t *table) find(id skipplus.ID) *entry {
+	e, ok := t.byID[id]
+	if !ok {
+		return nil
+	}
+	if e == nil || e.id != id || e.check != base.CheckOf(e.lease) {
+		delete(t.byID, id)
+		t.noteLoss()
+		return nil
+	}
+	return e
+}
+
+func (t *table) leased(now base.Time, id skipplus.ID) bool {
+	e := t.find(id)
+	return e != nil && now < e.until
+}
+
+// add returns a new entry, or nil if there is no room.
+func (t *table) add(id skipplus.ID, own bool) *entry {
+	if len(t.byID) >= MaxLeases {
+		t.noteLoss()
+		return nil
+	}
+	intact := t.intact()
+	e := &entry{lease: lease{id: id, paidUntil: base.LongAgo}, own: own, rungAt: base.LongAgo}
+	e.until, e.former.until, e.ranAt = base.LongAgo, base.LongAgo, base.LongAgo
+	e.seal()
+	t.byID[id] = e
+	if intact {
+		t.forgive()
+	}
+	return e
+}
+
+// setSource notes where a leaf's datagrams now come from.
+func (t *table) setSource(e *entry, source netip.AddrPort) {
+	if e.source != source && t.bySource[e.source] == e.id {
+		delete(t.bySource, e.source)
+	}
+	e.source, t.bySource[source] = source, e.id
+}
+
+// lastHeader returns that of the last datagram from an address.
+func (t *table) lastHeader(source netip.AddrPort) (wire.Header, bool) {
+	id, ok := t.bySource[source]
+	if !ok {
+		return wire.Header{}, false
+	}
+	e := t.find(id)
+	if e == nil || e.source != source {
+		return wire.Header{}, false
+	}
+	return wire.Header{Sender: id, Boot: e.boot, Counter: e.counter}, true
+}
+
+func (t *table) noteStall(now, late base.Time) { t.stall.Set(stall{now - late, now}) }
+
+// sentAfter returns a time after which a datagram that is read now was sent.
+func (t *table) sentAfter(now base.Time) base.Time {
+	last := t.stall.Get()
+	if t.stall.Held() && now-last.to < base.Soon {
+		now = last.from
+	}
+	return now - safety.LongestRoundTrip
+}
+
+// audit drops junk, and the leases that have lapsed if the table is nearly full.
+func (t *table) audit(now base.Time, isOwn func(skipplus.ID) bool) {
+	for id := range t.byID {
+		if e := t.find(id); e != nil {
+			e.own = isOwn(id)
+		}
+	}
+	if len(t.byID) > MaxLeases/8*7 {
+		t.dropLapsed(now)
+	}
+	maps.DeleteFunc(t.bySource, func(source netip.AddrPort, id skipplus.ID) bool {
+		e := t.byID[id]
+		return e == nil || e.source != source
+	})
+}
+
+func (t *table) dropLapsed(now base.Time) {
+	intact := t.intact()
+	maps.DeleteFunc(t.byID, func(_ skipplus.ID, e *entry) bool {
+		return max(e.until, e.former.until) <= now && e.aloneAt == 0
+	})
+	if intact {
+		t.forgive()
+	}
+}

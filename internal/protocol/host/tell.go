@@ -1,0 +1,129 @@
+package host
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// listedRoom is what a Listed has for its ids.
+const listedRoom = session.MaxMessageBytes - 48
+
+// stateOf takes nil for a leaf that is not known.
+func (h *Host) stateOf(e *entry, a *asker) wire.LeaseState {
+	now := h.Self.Now
+	switch {
+	case e == nil:
+		return wire.NoLease
+	case now < e.until:
+		return e.leasedState(now, a)
+	case now < e.former.until:
+		return wire.Calling
+	case e.left:
+		return wire.GaveUp
+	}
+	return wire.NoLease
+}
+
+func (e *entry) leasedState(now base.Time, a *asker) wire.LeaseState {
+	known := e.described || !a.detailed
+	switch {
+	case known && e.ranAt >= a.since.Truncate(time.Microsecond):
+		return wire.Running
+	case e.affords(now) || e.rungAt >= max(a.since, now-e.repeatAfter()):
+		return wire.Calling
+	}
+	return wire.Metered
+}
+
+func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {
+	e, now := h.leases.find(id), h.Self.Now
+	word := wire.Lease{ID: id, State: h.stateOf(e, a)}
+	if word.State <= wire.GaveUp {
+		alone := e != nil && e.aloneAt != 0
+		word.Sure = h.listens() && !alone
+	}
+	if e == nil || e.boot == 0 {
+		return word
+	}
+	word.HeardMs = uint32(min((now-e.heardAt)/time.Millisecond+1, math.MaxUint32))
+	switch {
+	case word.State == wire.Running:
+		e.describe(now, a, &word)
+	case word.State == wire.NoLease:
+	case now >= e.former.until:
+		word.Boot = e.boot
+	case now >= e.until:
+		word.Boot = e.former.boot
+	}
+	return word
+}
+
+func (e *entry) describe(now base.Time, a *asker, word *wire.Lease) {
+	if e.terms.Advertised || e.terms.Address == e.source {
+		word.Address = e.terms.Address
+	}
+	if e.former.twin && now < e.former.until {
+		word.Twin = e.former.source
+	}
+	if a.detailed {
+		word.Profile = []byte(e.profile)
+	}
+}
+
+// tellWhatIsDue first gives an asker a word on each of its leaves, and later one on each that has answered since.
+func (h *Host) tellWhatIsDue() {
+	c, now := &h.calls, h.Self.Now
+	for c.tells.Earliest() <= now {
+		a := c.tells.Pop().What
+		if a.ended {
+			continue
+		}
+		var words []wire.Lease
+		a.open = slices.DeleteFunc(a.open, func(id skipplus.ID) bool {
+			word := h.wordOn(id, a)
+			if !a.told || word.State == wire.Running {
+				words = append(words, word)
+			}
+			return word.State != wire.Calling
+		})
+		h.tell(a, words)
+		if len(a.open) == 0 || now >= a.until {
+			a.ended = true
+			c.askers--
+		} else if !a.told {
+			c.tellAt(a.until, a)
+		}
+		a.told = true
+	}
+}
+
+func (h *Host) tell(a *asker, words []wire.Lease) {
+	if len(words) == 0 {
+		return
+	}
+	m := wire.Tell{Ticket: a.ticket, Hosts: h.List.Hosts().Digest(), Missing: h.missing()}
+	room := session.MaxMessageBytes - h.Port.SizeOf(&m)
+	for len(words) > 0 {
+		part := m
+		part.Leases = wire.FittingLeases(words, room)
+		words = words[len(part.Leases):]
+		h.Reply(a.to, &part)
+	}
+}
+
+// OnBrowse answers a question about the list, once that has caught up.
+func (h *Host) OnBrowse(from wire.Pointer, m *wire.Browse) {
+	if !h.List.Whole() {
+		return
+	}
+	list := h.List.Saved()
+	answer := wire.Listed{Ticket: m.Ticket, List: list.Sum()}
+	answer.IDs, answer.Range = wire.FittingIDs(list.Within(m.Range), m.Range, listedRoom)
+	h.Reply(from, &answer)
+}

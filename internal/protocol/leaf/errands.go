@@ -1,0 +1,148 @@
+package leaf
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	maxErrands = 32
+	// An errand is repeated at the other site after errandGap and a round trip, and then each time twice as late, up to longestErrandGap.
+	errandGap, longestErrandGap = 500 * time.Millisecond, 2 * time.Second
+)
+
+// errands are the requests of this leaf's own clients, which its holders make.
+type errands struct {
+	open   []errand
+	serial uint32
+}
+
+type errand struct {
+	tag     uint64
+	message wire.Errand
+	// It began and ends at these times, and is next sent at dueAt.
+	began, deadline, dueAt base.Time
+	tries                  int
+	// told are the gateways that its stream has named.
+	told []skipplus.ID
+}
+
+// Lookup starts a lookup. The answer may be given before it returns.
+func (l *Leaf) Lookup(now base.Time, request search.LookupRequest) {
+	l.begin(now, request.Tag, request.Timeout, request.MaxAge, wire.Errand{Range: skipplus.Only(request.ID)})
+}
+
+// Range starts a range request. A stream names only the living ahead of its verdict. The answer may be given before it returns.
+func (l *Leaf) Range(now base.Time, request search.RangeRequest) {
+	m := wire.Errand{IsRange: true, Detailed: request.Detailed, Range: request.Range, Limit: uint16(min(request.Limit, search.MaxLimit))}
+	m.Streamed = request.Streamed
+	l.begin(now, request.Tag, request.Timeout, request.MaxAge, m)
+}
+
+func (l *Leaf) begin(now base.Time, tag uint64, timeout, maxAge base.Time, m wire.Errand) {
+	l.self.Now = now
+	switch {
+	case l.leaving:
+		l.deliver(search.Answer{Tag: tag, Reason: search.ReasonStopping})
+	case len(l.errands.open) >= maxErrands:
+		l.deliver(search.Answer{Tag: tag, Reason: search.ReasonBusy})
+	default:
+		l.errands.serial++
+		m.Number, m.MaxAgeMs = l.errands.serial, uint32(min(maxAge/time.Millisecond, math.MaxUint32))
+		deadline := now + min(timeout, search.MaxTimeout)
+		l.errands.open = append(l.errands.open, errand{tag: tag, message: m, began: now, deadline: deadline, dueAt: now})
+	}
+}
+
+// runErrands sends and ends those that are due, and returns when it is next needed.
+func (l *Leaf) runErrands() base.Time {
+	now, next := l.self.Now, base.Never
+	l.errands.open = slices.DeleteFunc(l.errands.open, func(e errand) bool {
+		if now >= e.deadline {
+			l.deliver(search.Answer{Tag: e.tag, Reason: l.whyUnanswered()})
+		}
+		return now >= e.deadline
+	})
+	for i := range l.errands.open {
+		e := &l.errands.open[i]
+		if now >= e.dueAt {
+			l.send(e)
+		}
+		next = min(next, e.dueAt, e.deadline)
+	}
+	return next
+}
+
+func (l *Leaf) whyUnanswered() search.Reason {
+	if !l.self.Joined {
+		return search.ReasonNotJoined
+	}
+	return search.ReasonNoHost
+}
+
+// send has the sites take turns, as far as both hold the leaf.
+func (l *Leaf) send(e *errand) {
+	now := l.self.Now
+	s := &l.sites[(int(e.message.Number%hostid.Sites)+e.tries)%hostid.Sites]
+	if s.state != held && l.other(s).state == held || s.state == empty {
+		s = l.other(s)
+	}
+	holder := l.hosts.find(s.holder)
+	if holder == nil || !l.self.Joined {
+		e.dueAt = now + errandGap/4
+		return
+	}
+	// A refusal says more than silence, so it should be back in time.
+	left := e.deadline - now
+	e.message.LeftMs = uint16(max(left-s.roundTrip*5/4, left/2) / time.Millisecond)
+	l.port.post(holder.address(), &e.message, false)
+	e.dueAt = now + s.roundTrip + min(errandGap<<min(e.tries, 2), longestErrandGap)
+	e.tries++
+}
+
+func (l *Leaf) onOutcome(m *wire.Outcome) {
+	i := slices.IndexFunc(l.errands.open, func(e errand) bool { return e.message.Number == m.Number })
+	if i < 0 {
+		return
+	}
+	e := l.errands.open[i]
+	if m.Partial {
+		// Both sites may be streaming.
+		m.Gateways = slices.DeleteFunc(m.Gateways, func(g wire.Gateway) bool { return slices.Contains(e.told, g.ID) })
+		for _, g := range m.Gateways {
+			l.errands.open[i].told = append(l.errands.open[i].told, g.ID)
+		}
+		if len(m.Gateways) == 0 || !e.message.Streamed {
+			return
+		}
+	} else {
+		l.errands.open = slices.Delete(l.errands.open, i, i+1)
+	}
+	answer := search.FromHost(m, e.message.IsRange, e.message.Detailed)
+	answer.Tag, answer.Began = e.tag, e.began
+	l.deliver(answer)
+}
+
+// Cancel ends the requests with the chosen tags, with no answer.
+func (l *Leaf) Cancel(chosen func(tag uint64) bool) {
+	l.errands.open = slices.DeleteFunc(l.errands.open, func(e errand) bool { return chosen(e.tag) })
+}
+
+func (l *Leaf) endErrands() {
+	for _, e := range l.errands.open {
+		l.deliver(search.Answer{Tag: e.tag, Reason: search.ReasonStopping})
+	}
+	l.errands.open = nil
+}
+
+func (l *Leaf) deliver(answer search.Answer) {
+	answer.CountIn(&l.self.Counters)
+	l.driver.Answer(answer)
+}

@@ -1,0 +1,105 @@
+package leaf
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const maxHosts = hostid.Sites * hostid.PerSite
+
+// hosts are those that serve this leaf, in the order in which a host has listed them.
+type hosts []host
+
+type host struct {
+	wire.Pointer
+	// It has last answered from source, with this header.
+	source netip.AddrPort
+	last   wire.Header
+}
+
+// address prefers the one that has worked, as a seed's may where the listed one does not.
+func (h *host) address() netip.AddrPort { return cmp.Or(h.source, h.Address) }
+
+func (all hosts) find(id skipplus.ID) *host {
+	for i := range all {
+		if all[i].ID == id {
+			return &all[i]
+		}
+	}
+	return nil
+}
+
+func (all hosts) lastHeader(source netip.AddrPort) (wire.Header, bool) {
+	for _, h := range all {
+		if h.source == source {
+			return h.last, true
+		}
+	}
+	return wire.Header{}, false
+}
+
+// in returns the ids of one site, the best first.
+func (all hosts) in(leaf skipplus.ID, site int) []skipplus.ID {
+	ids := make([]skipplus.ID, len(all))
+	for i, h := range all {
+		ids[i] = h.ID
+	}
+	ranking := hostid.Rank(leaf, ids)
+	return ranking.In(site)
+}
+
+// Hosts returns what to keep on disk.
+func (l *Leaf) Hosts() []wire.Pointer {
+	pointers := make([]wire.Pointer, len(l.hosts))
+	for i, h := range l.hosts {
+		pointers[i] = h.Pointer
+	}
+	return pointers
+}
+
+func (l *Leaf) learnHosts(pointers []wire.Pointer) {
+	var next hosts
+	for _, p := range pointers[:min(len(pointers), maxHosts)] {
+		known := host{Pointer: p}
+		if old := l.hosts.find(p.ID); old != nil && old.Pointer == p {
+			known = *old
+		}
+		if hostid.Valid(p.ID) && base.Usable(p.Address) {
+			next = append(next, known)
+		}
+	}
+	changed := !slices.Equal(next, l.hosts)
+	l.hosts = next
+	if changed {
+		l.config.Hosts = l.Hosts()
+		l.driver.Notice(base.Event{Kind: base.EventHostsChanged})
+	}
+}
+
+// knock tries the seeds while no site answers, at first quickly. Any host says who this leaf's are. It returns when it is next needed.
+func (l *Leaf) knock() base.Time {
+	now := l.self.Now
+	if slices.ContainsFunc(l.sites[:], func(s site) bool { return s.state == held || s.state == trying }) {
+		l.seedAt, l.seedTries = min(l.seedAt, now), 0
+		return base.Never
+	}
+	if now < l.seedAt {
+		return l.seedAt
+	}
+	for _, seed := range l.config.Seeds {
+		if !slices.ContainsFunc(l.hosts, func(h host) bool { return h.Address == seed }) {
+			l.port.post(seed, &wire.Hold{Terms: l.terms(seed)}, false)
+		}
+	}
+	l.seedAt = now + l.self.Jitter(min(time.Second<<min(l.seedTries/2, 5), safety.SlowTryEvery*4/5))
+	l.seedTries = max(l.seedTries+1, l.seedTries)
+	return l.seedAt
+}

@@ -1,0 +1,224 @@
+// Package leaf is the whole core of a gateway that can only call out, or pays for each byte. It has no table, and routes and
+// witnesses for nobody. It keeps a lease at one host in each of two sites, answers their calls, and asks through them.
+//
+// It is a deterministic state machine, and is driven like a [gateway.Gateway]: one method at a time,
+// with Advance after any batch of calls, and again no later than the time returned.
+package leaf
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Config is all that a leaf knows when it starts. The driver validates it.
+type Config struct {
+	ID      skipplus.ID
+	Network string
+	// Keys are all accepted, and the first one seals.
+	Keys []wire.Key
+	// Seeds are addresses of hosts. Hosts is what Leaf.Hosts returned in an earlier run.
+	Seeds []netip.AddrPort
+	Hosts []wire.Pointer
+	// Advertise, if valid, is the address that answers give. Otherwise that is the machine's own, unless a NAT hides it.
+	Advertise netip.AddrPort
+	// SourceFor returns the address from which the machine now sends to a host. It must not call the leaf.
+	SourceFor func(host netip.AddrPort) netip.AddrPort
+	Keepalive time.Duration
+	Plan      Plan
+	// Profile is returned, unread, with each found answer about this leaf.
+	Profile []byte
+	// Budget is the most datagrams sent in any stretch of time one Round long.
+	Round  time.Duration
+	Budget int
+	// Entropy must be fresh and secret at each start.
+	Entropy [32]byte
+}
+
+// Driver carries out a leaf's decisions, as it does a gateway's. It must not call back into the leaf.
+type Driver interface {
+	Send(to netip.AddrPort, datagram []byte)
+	Answer(search.Answer)
+	Notice(base.Event)
+}
+
+// Leaf is one such gateway.
+type Leaf struct {
+	config  Config
+	driver  Driver
+	entropy rand.ChaCha8
+	self    base.Self
+	port    port
+	hosts   hosts
+	memory
+	// check covers hosts and memory. All of that is soon learned again, so junk in any of it has the leaf begin anew.
+	check   base.Check
+	errands errands
+	leaving bool
+}
+
+// memory is the state of the leases.
+type memory struct {
+	sites [hostid.Sites]site
+	// phase is a time at which a keep-alive is due, at both sites. turn numbers the renewals.
+	phase base.Time
+	turn  uint8
+	// longest, unless zero, is the longest time between keep-alives that a host allows.
+	longest base.Time
+	// The seeds are next tried at seedAt, and have been so many times since a host was held.
+	seedAt    base.Time
+	seedTries uint8
+	// listed: a host has said that every member knows of this leaf.
+	listed bool
+}
+
+// New returns a leaf that has sent nothing yet.
+func New(now base.Time, config Config, driver Driver) *Leaf {
+	l := &Leaf{config: config, driver: driver}
+	l.entropy.Seed(config.Entropy)
+	l.self = base.NewSelf(now, config.ID, config.Network, config.Round, config.Budget, &l.entropy, driver.Notice)
+	l.port = newPort(&l.self, config.Keys, driver.Send)
+	l.errands.serial = l.self.Random.Uint32()
+	l.forget()
+	l.seal()
+	return l
+}
+
+// forget goes back to what the leaf knew at its start.
+func (l *Leaf) forget() {
+	now, random := l.self.Now, &l.self.Random
+	l.memory = memory{phase: now + base.Time(random.Int64N(int64(l.config.Keepalive))), turn: uint8(random.Uint32()), seedAt: now}
+	for i := range l.sites {
+		l.sites[i].number = i
+	}
+	l.hosts = nil
+	l.learnHosts(l.config.Hosts)
+}
+
+// enter begins each call that reads the state. One that changes it ends with seal.
+func (l *Leaf) enter(now base.Time) {
+	l.self.Now = now
+	if l.check != l.sum() {
+		l.forget()
+		l.self.Audit()
+		l.seal()
+	}
+}
+
+func (l *Leaf) seal() { l.check = l.sum() }
+
+func (l *Leaf) sum() base.Check {
+	sum := base.CheckOf(l.memory)
+	for _, h := range l.hosts {
+		sum = 31*sum + base.CheckOf(h)
+	}
+	return sum
+}
+
+// Receive takes in one datagram. It may overwrite the bytes, and does not keep them.
+func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
+	l.enter(now)
+	defer l.seal()
+	source = base.Unmapped(source)
+	header, message := l.port.open(source, datagram, l.hosts.lastHeader)
+	if message == nil || l.leaving || !hostid.Valid(header.Sender) {
+		return
+	}
+	if held, ok := message.(*wire.Held); ok && len(held.Hosts) > 0 {
+		l.learnHosts(held.Hosts)
+	}
+	from := l.hosts.find(header.Sender)
+	if from == nil {
+		return
+	}
+	from.source, from.last = source, header
+	switch m := message.(type) {
+	case *wire.Held:
+		l.onHeld(from.ID, m)
+	case *wire.Ring:
+		l.port.post(source, &wire.Rung{Stamp: m.Stamp}, wire.IsBrief(datagram))
+		if s := l.siteOf(from.ID); s.state == lost {
+			l.renew(s)
+		}
+	case *wire.Outcome:
+		l.onOutcome(m)
+	}
+}
+
+// Advance does the work that is due, sends what the budget allows, and returns when to call it next.
+func (l *Leaf) Advance(now base.Time) base.Time {
+	l.enter(now)
+	defer l.seal()
+	next := now + l.config.Keepalive
+	if !l.leaving {
+		for i := range l.sites {
+			l.review(&l.sites[i])
+		}
+		for i := range l.sites {
+			next = min(next, l.tend(&l.sites[i]))
+		}
+		l.reviewJoin()
+		next = min(next, l.knock(), l.runErrands())
+	}
+	return max(min(next, l.port.flush()), now+time.Millisecond)
+}
+
+// reviewJoin acknowledges the leaf once the members know of it, one site holds it, and the other does too or has had its time.
+func (l *Leaf) reviewJoin() {
+	waits := slices.ContainsFunc(l.sites[:], func(s site) bool { return s.state == trying && !s.tested })
+	if !l.self.Joined && l.listed && l.isHeld() && !waits {
+		l.self.Joined = true
+		l.driver.Notice(base.Event{Kind: base.EventJoined})
+	}
+}
+
+func (l *Leaf) isHeld() bool {
+	return slices.ContainsFunc(l.sites[:], func(s site) bool { return s.state == held })
+}
+
+// Reconnect has the leaf speak at once, since its way to the hosts has just returned or changed.
+func (l *Leaf) Reconnect(now base.Time) {
+	l.enter(now)
+	defer l.seal()
+	l.seedAt = now
+	for i := range l.sites {
+		l.sites[i].told = wire.Terms{}
+		l.renew(&l.sites[i])
+	}
+}
+
+// SetKeys replaces Config.Keys.
+func (l *Leaf) SetKeys(keys []wire.Key) { l.port.sealer.SetKeys(keys) }
+
+// Leave ends all requests and starts saying goodbye. Keep driving the leaf until Left.
+func (l *Leaf) Leave(now base.Time) { l.leave(now, false) }
+
+// LastGasp is Leave for a leaf whose power is failing. If the power holds, the driver starts a new leaf.
+func (l *Leaf) LastGasp(now base.Time) { l.leave(now, true) }
+
+// leave tells each holder twice. Any one that arrives cancels this run's leases at all hosts.
+func (l *Leaf) leave(now base.Time, power bool) {
+	l.enter(now)
+	if l.leaving {
+		return
+	}
+	l.leaving, l.port.waiting = true, nil
+	l.endErrands()
+	for range 2 {
+		for _, s := range l.sites {
+			if holder := l.hosts.find(s.holder); holder != nil {
+				l.port.post(holder.address(), &wire.Hold{Goodbye: true, Power: power}, false)
+			}
+		}
+	}
+}
+
+// Left reports whether the goodbyes are out.
+func (l *Leaf) Left() bool { return l.leaving && len(l.port.waiting) == 0 }

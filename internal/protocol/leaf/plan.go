@@ -1,0 +1,58 @@
+package leaf
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+)
+
+// The range of the time between keep-alives. Carriers' NATs forget a mapping after as little as 30 s.
+const (
+	DefaultKeepalive = 25 * time.Second
+	MinKeepalive     = 10 * time.Second
+	MaxKeepalive     = time.Hour
+)
+
+const (
+	month    = 30 * 24 * time.Hour
+	megabyte = 1e6
+	// These are the sizes of the brief datagrams, and what a full header adds, without those of IP and UDP.
+	holdBytes, ringBytes, fullHeaderBytes = 23, 26, 16
+	ipv4Bytes, ipv6Bytes                  = 28, 48
+	// retryShare is kept for tries that are repeated, and spareBytes for joins, goodbyes and the calls that hosts save up.
+	retryShare, spareBytes = 0.06, 100_000
+	// forgetsAfter is how soon a NAT may forget. Each keep-alive then needs a full header.
+	forgetsAfter = 30 * time.Second
+)
+
+// Plan divides a month's data, counted both ways with IP and UDP headers. Its zero value allows any.
+type Plan struct {
+	// Bytes is the whole, and Reserved what keep-alives and goodbyes take of it. Those never stop.
+	Bytes, Reserved int64
+	// CallEvery is the mean time between calls that the rest pays for, from each site.
+	CallEvery time.Duration
+}
+
+// NewPlan returns an error if the keep-alives do not fit.
+func NewPlan(monthlyMB float64, keepalive time.Duration, ipv6 bool) (Plan, error) {
+	headers := float64(ipv4Bytes)
+	if ipv6 {
+		headers = ipv6Bytes
+	}
+	exchange := 2 * (holdBytes + headers)
+	if keepalive >= forgetsAfter {
+		exchange += fullHeaderBytes
+	}
+	reserved := hostid.Sites*exchange*float64(month/keepalive)*(1+retryShare) + spareBytes
+	whole := monthlyMB * megabyte
+	if !(whole >= reserved) {
+		least := math.Ceil(10*reserved/megabyte) / 10
+		return Plan{}, fmt.Errorf("keep-alives every %v need %.1f MB a month, which is over %v: allow more, or send them less often", keepalive, least, monthlyMB)
+	}
+	callBytes := 2*(ringBytes+headers) + fullHeaderBytes
+	calls := max((whole-reserved)/callBytes/hostid.Sites, 1)
+	every := max(time.Duration(float64(month)/calls), time.Millisecond)
+	return Plan{Bytes: int64(min(whole, math.MaxInt64/2)), Reserved: int64(reserved), CallEvery: every}, nil
+}

@@ -1,0 +1,247 @@
+package leaf
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// Tries are tryGap apart, and half that from hurryAfter on. From the wideTry, counting from 0, each goes to all hosts of the site.
+	tryGap, hurryAfter, wideTry = time.Second, 5 * time.Second, 2
+	// quickSlowTries go to the holder as a site is lost, in case only its answers were.
+	quickSlowTries = 3
+	// A leaf that no site holds tries every strandedGap, which is three times before L4 wants it back. After a long time it slows down.
+	strandedGap, strandedSlowing = 9 * time.Second, 100
+	// unlistedGap is the time between renewals while the members are being told of this leaf.
+	unlistedGap = 4 * time.Second
+	// longestBetterGap is what the time between tries of a better host grows to.
+	longestBetterGap = 15 * time.Minute
+	// shortBinding keep-alives in a row that came from a new address show a NAT that forgets too soon.
+	shortBinding = 3
+)
+
+type state uint8
+
+const (
+	// empty: the site has no host.
+	empty state = iota
+	// trying: a renewal is under way. held: the last was answered. lost: it was not, for the whole grace.
+	trying
+	held
+	lost
+)
+
+// site is the lease in one.
+type site struct {
+	number int
+	state  state
+	holder skipplus.ID
+	// The last renewal has this turn, and began at since. It has had so many tries.
+	turn  uint8
+	since base.Time
+	tries int
+	// dueAt is when the next try or renewal is.
+	dueAt base.Time
+	// tested: some renewal of this run has ended, one way or the other.
+	tested bool
+	// told are the terms that the holder has confirmed, and telling those of the renewal under way.
+	told, telling wire.Terms
+	// moves counts the keep-alives in a row that came from a new address.
+	moves     uint8
+	roundTrip base.Time
+	// better: the holder has named a better host, which is next tried at betterAt.
+	better              bool
+	betterAt, betterGap base.Time
+}
+
+func (l *Leaf) siteOf(host skipplus.ID) *site { return &l.sites[hostid.Site(host)] }
+
+func (l *Leaf) other(s *site) *site { return &l.sites[(s.number+1)%hostid.Sites] }
+
+func (l *Leaf) ranked(s *site) []skipplus.ID { return l.hosts.in(l.self.ID, s.number) }
+
+func (l *Leaf) keepalive() base.Time {
+	return min(l.config.Keepalive, max(cmp.Or(l.longest, MaxKeepalive), MinKeepalive))
+}
+
+// terms are for a datagram to this address.
+func (l *Leaf) terms(to netip.AddrPort) wire.Terms {
+	terms := wire.Terms{
+		Seconds: uint16((l.keepalive() + time.Second - 1) / time.Second), Hosts: wire.DigestOfHosts(l.Hosts()),
+		Address: l.config.Advertise, Advertised: l.config.Advertise.IsValid(),
+		CallEveryMs: uint32(min(l.config.Plan.CallEvery/time.Millisecond, math.MaxUint32)),
+	}
+	if !terms.Advertised {
+		terms.Address = l.config.SourceFor(to)
+	}
+	return terms
+}
+
+// review moves a site to the state that the time and the hosts call for.
+func (l *Leaf) review(s *site) {
+	now, ranked := l.self.Now, l.ranked(s)
+	switch {
+	case len(ranked) == 0:
+		*s = site{number: s.number}
+	case !slices.Contains(ranked, s.holder):
+		s.holder, s.told = ranked[0], wire.Terms{}
+		l.renew(s)
+	case s.state == held && now >= s.dueAt:
+		l.renew(s)
+	case s.state == trying && now-s.since >= safety.Grace && s.tries > wideTry:
+		l.lose(s)
+	}
+}
+
+// renew begins the tries for a lease.
+func (l *Leaf) renew(s *site) {
+	l.turn = l.turn%math.MaxUint8 + 1 // seeds are tried with zero
+	s.state, s.turn, s.since, s.tries, s.dueAt = trying, l.turn, l.self.Now, 0, l.self.Now
+}
+
+// lose goes on slowly. The other site is told at once, so that this one learns what its lapse is worth.
+func (l *Leaf) lose(s *site) {
+	s.state, s.tries, s.dueAt, s.told, s.tested = lost, 0, l.self.Now, wire.Terms{}, true
+	for _, id := range l.ranked(s) {
+		l.hosts.find(id).source = netip.AddrPort{}
+	}
+	switch other := l.other(s); other.state {
+	case held:
+		l.renew(other)
+	case lost:
+		other.dueAt = min(other.dueAt, l.self.Now+strandedGap)
+	default:
+	}
+}
+
+// tend sends what a site is due, and returns when it is next needed.
+func (l *Leaf) tend(s *site) base.Time {
+	now := l.self.Now
+	switch {
+	case s.state == empty:
+		return base.Never
+	case now < s.dueAt:
+	case s.state == trying:
+		l.try(s)
+		s.tries, s.dueAt = s.tries+1, now+s.gapAfter(now)
+	case s.state == lost:
+		l.trySlowly(s)
+	}
+	return s.dueAt
+}
+
+func (s *site) gapAfter(now base.Time) base.Time {
+	switch {
+	case s.tries == 0:
+		return min(max(s.roundTrip*5/4, tryGap), safety.LongestRoundTrip+tryGap/4)
+	case now-s.since < hurryAfter:
+		return tryGap
+	}
+	return tryGap / 2
+}
+
+// try sends the least that is likely to do at first: no terms that the holder has, and a brief header unless the NAT keeps forgetting.
+func (l *Leaf) try(s *site) {
+	holder, ranked := l.hosts.find(s.holder), l.ranked(s)
+	hold := wire.Hold{Turn: s.turn, Alone: l.other(s).state == lost}
+	s.telling = l.terms(holder.address())
+	switch {
+	case s.tries == 0 && s.telling == s.told:
+		l.port.post(holder.address(), &hold, s.moves == 0)
+	case s.tries < wideTry:
+		l.postInFull(holder.ID, hold)
+	default:
+		for _, id := range ranked {
+			l.postInFull(id, hold)
+		}
+	}
+	if s.tries == 0 && s.better && s.holder != ranked[0] && l.self.Now >= s.betterAt {
+		s.betterGap = min(max(2*s.betterGap, l.keepalive()), longestBetterGap)
+		s.betterAt = l.self.Now + s.betterGap - tryGap
+		l.postInFull(ranked[0], hold)
+	}
+}
+
+// trySlowly tries each host in turn, or all at once if the leaf has no other site.
+func (l *Leaf) trySlowly(s *site) {
+	hosts, gap := l.ranked(s), safety.SlowTryEvery
+	alone := l.other(s).state == lost || l.other(s).state == empty
+	switch {
+	case s.tries < quickSlowTries:
+		hosts, gap = []skipplus.ID{s.holder}, tryGap
+	case alone:
+		gap = min(max((l.self.Now-s.since)/strandedSlowing, strandedGap), gap)
+	default:
+		hosts = hosts[s.tries%len(hosts):][:1]
+	}
+	for _, id := range hosts {
+		l.postInFull(id, wire.Hold{Turn: s.turn, Slow: true, Alone: alone})
+	}
+	s.tries, s.dueAt = s.tries+1, l.self.Now+gap
+}
+
+// postInFull adds the terms. Slow tries may go on for days, so they do without the profile.
+func (l *Leaf) postInFull(host skipplus.ID, hold wire.Hold) {
+	to := l.hosts.find(host).address()
+	hold.Terms, hold.Described = l.terms(to), !hold.Slow || len(l.config.Profile) == 0
+	if hold.Described {
+		hold.Profile = l.config.Profile
+	}
+	l.port.post(to, &hold, false)
+}
+
+func (l *Leaf) onHeld(from skipplus.ID, m *wire.Held) {
+	s := l.siteOf(from)
+	ranked := l.ranked(s)
+	if m.Turn != s.turn || s.state == empty || !slices.Contains(ranked, from) {
+		return
+	}
+	l.listed = l.listed || !m.Unlisted
+	if m.Seconds != 0 {
+		l.longest = base.Time(m.Seconds) * time.Second
+	}
+	switch s.state {
+	case lost:
+		// The slow lease would keep a death from being known, and has no profile.
+		s.holder = from
+		l.renew(s)
+	case trying:
+		l.settle(s, from, m)
+	default:
+		if slices.Index(ranked, from) < slices.Index(ranked, s.holder) {
+			s.holder, s.better = from, m.Better
+		}
+	}
+}
+
+// settle ends a renewal. The lease runs from no sooner than that began, so the next is at the first phase after then.
+func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
+	now, period := l.self.Now, l.keepalive()
+	// After a repeat this is too long if a try was lost, which the next renewal sets right.
+	s.roundTrip = now - s.since
+	if s.tries > 1 && s.roundTrip > safety.LongestRoundTrip+tryGap/4 {
+		s.roundTrip = 0
+	}
+	s.state, s.holder, s.told, s.tested, s.better = held, holder, s.telling, true, m.Better
+	s.dueAt = s.since + period - ((s.since-l.phase)%period+period)%period
+	if !l.listed {
+		s.dueAt = min(s.dueAt, now+unlistedGap)
+	}
+	if m.Moved {
+		s.moves = min(s.moves+1, shortBinding)
+	} else {
+		s.moves = 0
+	}
+	if !m.Better {
+		s.betterGap = 0
+	}
+}

@@ -1,0 +1,52 @@
+package leaf
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// The troubles of a leaf.
+const (
+	// WarnSiteLost: no host of the site of Peer answers.
+	WarnSiteLost base.WarningCode = "host_missing"
+	// WarnShortBinding: a NAT forgets the leaf between two keep-alives, so it often cannot be called.
+	WarnShortBinding base.WarningCode = "short_binding"
+)
+
+// Status is a snapshot of a leaf.
+type Status struct {
+	Joined bool
+	// Holders are the hosts that have its leases.
+	Holders []wire.Pointer
+	// Keepalive is the time between keep-alives that is in use.
+	Keepalive base.Time
+	Plan      Plan
+	Counters  base.Counters
+	Warnings  []base.Warning
+}
+
+// Status returns a snapshot, and changes nothing.
+func (l *Leaf) Status(now base.Time) Status {
+	status := Status{
+		Joined: l.self.Joined, Keepalive: l.keepalive(), Plan: l.config.Plan,
+		Counters: l.self.Counters, Warnings: l.self.RaisedWarnings(now),
+	}
+	moving := false
+	for _, s := range l.sites {
+		holder := l.hosts.find(s.holder)
+		switch {
+		case holder == nil:
+		case s.state == lost:
+			status.Warnings = append(status.Warnings, base.Warning{Code: WarnSiteLost, Peer: holder.Address})
+		case s.tested:
+			status.Holders, moving = append(status.Holders, holder.Pointer), moving || s.moves == shortBinding
+		}
+	}
+	if moving {
+		status.Warnings = append(status.Warnings, base.Warning{Code: WarnShortBinding})
+	}
+	if len(status.Holders) == 0 {
+		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnIsolated})
+	}
+	return status
+}

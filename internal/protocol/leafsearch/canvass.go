@@ -1,0 +1,223 @@
+package leafsearch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// A request asks about so many leaves at a time, so that the answers fit the link's queue.
+	window, slowWindow = 256, 48
+	// A host that is calling is asked again after callingGap, and one that has no lease after absentGap.
+	callingGap, absentGap = time.Second, 2 * time.Second
+	// askRoom is what an Ask has for its ids.
+	askRoom = session.MaxMessageBytes - 32
+)
+
+// question is the search for one leaf.
+type question struct {
+	id      skipplus.ID
+	verdict verdict
+	words   words
+	// began is when a host was first asked, and unsureFrom since when the verdict has been that.
+	began, unsureFrom base.Time
+	// lease is the word that has found it. heard is the least time for which any host has not heard it.
+	lease wire.Lease
+	heard base.Time
+	// told is the last that a stream has said of it.
+	told verdict
+}
+
+// canvass judges each open question, and asks what is due. It returns when it is next needed.
+func (ss *Searches) canvass(r *request) base.Time {
+	next, room := base.Never, window
+	if ss.Pacer.Slowed() {
+		room = slowWindow
+	}
+	var due []asking
+	for i := 0; i < len(r.questions) && room > 0; i++ {
+		q := &r.questions[i]
+		if q.verdict.final() {
+			continue
+		}
+		ranking := ss.List.Hosts().Rank(q.id)
+		next = min(next, ss.judge(r, q, &ranking))
+		if q.verdict.final() {
+			continue
+		}
+		room--
+		hosts, widensAt := ss.whomToAsk(q, &ranking)
+		next = min(next, widensAt)
+		for _, host := range hosts {
+			at := ss.askAt(q.words.of(host))
+			if at <= ss.Self.Now {
+				due, at = append(due, asking{host, q}), ss.Self.Now+ss.patience()
+			}
+			next = min(next, at)
+		}
+	}
+	ss.ask(r, due)
+	return next
+}
+
+// judge applies the rule, and returns when time alone may change the verdict.
+func (ss *Searches) judge(r *request, q *question, hosts *hostid.Ranking) base.Time {
+	now, patience, next := ss.Self.Now, ss.patience(), base.Never
+	waitedFor := func(host skipplus.ID) bool {
+		at := ss.hosts.givenUpAt(now, host, patience)
+		if at > now {
+			next = min(next, at)
+		}
+		return at > now || q.words.of(host) == nil
+	}
+	before := q.verdict
+	q.verdict = q.words.judge(now, hosts, waitedFor)
+	if q.verdict != unsure {
+		return next
+	}
+	if before != unsure {
+		q.unsureFrom = now
+	}
+	// Hosts may seem silent because this gateway's own link was. The members' answer shows that it works.
+	markAt := max(q.unsureFrom, r.members.answeredAt)
+	if slices.ContainsFunc(q.words, func(w word) bool { return w.tries > 0 }) {
+		markAt += 2 * patience
+	}
+	if ss.List.Fetching() && len(ss.List.Hosts().All()) == 0 {
+		markAt = now + patience
+	}
+	if now >= markAt {
+		q.verdict = marked
+	}
+	return min(next, markAt)
+}
+
+// whomToAsk begins with one host, adds one of the other site if that does not find the leaf at once, and then all.
+// It also returns when the next of those steps is due.
+func (ss *Searches) whomToAsk(q *question, ranking *hostid.Ranking) (hosts []skipplus.ID, widensAt base.Time) {
+	now, patience := ss.Self.Now, ss.patience()
+	q.began = min(q.began, now)
+	lacks := func(w word) bool { return w.saidAt != base.LongAgo && w.state <= wire.GaveUp }
+	if slices.ContainsFunc(q.words, lacks) || now >= q.began+2*patience {
+		return ranking.All(), base.Never
+	}
+	trusted := func(host skipplus.ID) bool { return !ss.hosts.doubted(now, host, patience) }
+	for turn := range hostid.Sites {
+		ranked := ranking.In((hostid.FirstSite(q.id) + turn) % hostid.Sites)
+		if i := slices.IndexFunc(ranked, trusted); i >= 0 {
+			hosts = append(hosts, ranked[i])
+		}
+	}
+	switch {
+	case len(hosts) == 0:
+		return ranking.All(), base.Never
+	case now >= q.began+patience || slices.ContainsFunc(q.words, func(w word) bool { return w.state >= wire.Calling }):
+		return hosts, q.began + 2*patience
+	}
+	return hosts[:1], q.began + patience
+}
+
+// askAt returns when a host is next asked. The word is nil if it never was.
+func (ss *Searches) askAt(w *word) base.Time {
+	switch {
+	case w == nil:
+		return base.LongAgo
+	case w.tries > 2:
+		return w.askedAt + callingGap
+	case w.tries > 0:
+		return w.askedAt + min(ss.patience(), callingGap)
+	case w.state >= wire.Calling:
+		return w.askedAt + callingGap
+	}
+	return w.askedAt + absentGap
+}
+
+// asking is a question that is due at a host.
+type asking struct {
+	host skipplus.ID
+	*question
+}
+
+// ask sends each host its questions, in as few messages as that takes. Those that find no room stay due.
+func (ss *Searches) ask(r *request, due []asking) {
+	now := ss.Self.Now
+	within := min((r.asked.MaxAge+now-r.began)/time.Millisecond, math.MaxUint32)
+	slices.SortStableFunc(due, func(a, b asking) int { return cmp.Compare(a.host, b.host) })
+	for len(due) > 0 {
+		host, _ := ss.List.Hosts().Find(due[0].host)
+		m := wire.Ask{Ticket: ss.ticket(r), WithinMs: uint32(within), Detailed: r.asked.Detailed}
+		m.IDs, _ = wire.FittingIDs(func(yield func(skipplus.ID) bool) {
+			for _, a := range due {
+				if a.host != host.ID || !yield(a.id) {
+					return
+				}
+			}
+		}, skipplus.WholeLine, askRoom)
+		if !ss.Send(host.Pointer, &m) {
+			r.shed = true
+			return
+		}
+		ss.hosts.noteAsked(now, host.ID)
+		for _, a := range due[:len(m.IDs)] {
+			a.noteAsked(now, host.ID)
+		}
+		due = due[len(m.IDs):]
+	}
+}
+
+func (q *question) noteAsked(now base.Time, host skipplus.ID) {
+	if q.words.of(host) == nil {
+		q.words = append(q.words, word{host: host, saidAt: base.LongAgo})
+	}
+	w := q.words.of(host)
+	w.askedAt, w.tries = now, max(w.tries+1, w.tries)
+}
+
+// OnTell takes in a host's words.
+func (ss *Searches) OnTell(from wire.Pointer, m *wire.Tell) {
+	now, hosts := ss.Self.Now, ss.List.Hosts()
+	ss.hosts.noteHeard(from.ID)
+	ss.hosts.noteMissing(now, m.Missing)
+	r, askedAt := ss.requests.byNumber[m.Ticket.Search], base.StampedAt(now, m.Ticket.Stamp)
+	if r == nil || askedAt < r.began.Truncate(time.Microsecond) {
+		return
+	}
+	// A site's word is sure only if it is from all its hosts, and this gateway may not know them all.
+	sameHosts := m.Hosts == hosts.Digest()
+	if !sameHosts {
+		ss.List.Differs(from.Address)
+	}
+	for _, lease := range m.Leases {
+		q := r.find(lease.ID)
+		if q != nil && (sameHosts || !lease.Sure) {
+			q.hear(from.ID, lease, askedAt)
+		}
+	}
+	ss.wake(r, now)
+}
+
+func (q *question) hear(host skipplus.ID, lease wire.Lease, askedAt base.Time) {
+	w := q.words.of(host)
+	if w == nil || q.verdict == found {
+		return
+	}
+	heard := base.Time(lease.HeardMs) * time.Millisecond
+	switch {
+	case lease.State == wire.Running && !q.verdict.final():
+		q.verdict, q.lease, q.heard = found, lease, heard
+	case askedAt >= w.saidAt:
+		w.tries, w.saidAt = 0, askedAt
+		w.state, w.sure, w.boot = lease.State, lease.Sure, lease.Boot
+		if heard > 0 {
+			q.heard = min(cmp.Or(q.heard, heard), heard)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package leafsearch
+
+import (
+	"cmp"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// request is one lookup or range of a client. A lookup is a range of one id.
+type request struct {
+	asked          search.RangeRequest
+	isRange, trace bool
+	number         uint32
+	// It began and ends at these times, and is next needed at dueAt.
+	began, deadline, dueAt base.Time
+	// shed: a question has found no room in the budget.
+	shed bool
+
+	browsing browsing
+	// Once it is fixed, page is the part of the range that is answered for, and questions has each of its leaves, in order.
+	fixed     bool
+	page      skipplus.Range
+	questions []question
+
+	members members
+}
+
+// members is the search among them.
+type members struct {
+	asked bool
+	// answer came at answeredAt. That is never while it has not, or if it is Retry.
+	answer     *search.Answer
+	answeredAt base.Time
+}
+
+// find returns nil for an id that is not asked about.
+func (r *request) find(id skipplus.ID) *question {
+	i, ok := slices.BinarySearchFunc(r.questions, id, func(q question, id skipplus.ID) int { return cmp.Compare(q.id, id) })
+	if !ok {
+		return nil
+	}
+	return &r.questions[i]
+}
+
+// askMembers starts that search when it is needed. The lookup of a leaf needs it only once a host has failed to find that.
+func (ss *Searches) askMembers(r *request) {
+	if r.members.asked || !r.isRange && len(r.questions) == 1 && ss.expectsLeaf(&r.questions[0]) {
+		return
+	}
+	r.members.asked = true
+	asked := r.asked
+	asked.Tag, asked.Range, asked.Timeout = TagBit|uint64(r.number), r.page, r.deadline-ss.Self.Now
+	if r.isRange {
+		ss.Members.Range(asked)
+	} else {
+		ss.Members.Lookup(search.LookupRequest{Tag: asked.Tag, ID: r.page.From, Timeout: asked.Timeout, Trace: r.trace})
+	}
+}
+
+func (ss *Searches) expectsLeaf(q *question) bool {
+	if q.verdict == found {
+		return true
+	}
+	heard := slices.ContainsFunc(q.words, func(w word) bool { return w.saidAt != base.LongAgo })
+	return q.verdict == open && !heard && ss.Self.Now < q.began+ss.patience()
+}
+
+// OnAnswer takes in an answer whose tag has TagBit. It starts no search.
+func (ss *Searches) OnAnswer(answer search.Answer) {
+	r := ss.requests.byNumber[uint32(answer.Tag)]
+	switch {
+	case r == nil:
+	case answer.Outcome == search.Partial:
+		ss.passOn(r, answer)
+	default:
+		r.members.answer = &answer
+		if answer.Outcome != search.Retry {
+			r.members.answeredAt = ss.Self.Now
+		}
+		ss.wake(r, ss.Self.Now)
+	}
+}
+
+// passOn streams news of members. A member that is gone may run as a leaf, so only the verdict denies those.
+func (ss *Searches) passOn(r *request, news search.Answer) {
+	mayBeLeaf := func(p wire.Pointer) bool { return !r.fixed || !r.page.Contains(p.ID) || r.find(p.ID) != nil }
+	news.Tag = r.asked.Tag
+	news.Silent, news.Waiting = slices.DeleteFunc(news.Silent, mayBeLeaf), slices.DeleteFunc(news.Waiting, mayBeLeaf)
+	if len(news.Members)+len(news.Silent)+len(news.Waiting) > 0 {
+		ss.Deliver(news)
+	}
+}
+
+// stream tells a client what is new of the leaves. One is down only once the members have denied it too.
+func (ss *Searches) stream(r *request) {
+	news := search.Answer{Tag: r.asked.Tag, Outcome: search.Partial, Began: r.began}
+	for i := range r.questions {
+		q := &r.questions[i]
+		switch {
+		case q.told == q.verdict || q.told.final():
+			continue
+		case q.verdict == found:
+			q.list(&news, r.asked.Detailed)
+		case q.verdict.final() && r.members.deny(q.id):
+			news.Silent = append(news.Silent, wire.Pointer{ID: q.id})
+			news.Partitioned = news.Partitioned || q.verdict == marked || r.members.answer.Partitioned
+		case q.told == open && q.verdict == held:
+			news.Waiting = append(news.Waiting, wire.Pointer{ID: q.id})
+		default:
+			continue
+		}
+		q.told = q.verdict
+	}
+	if len(news.Members)+len(news.Silent)+len(news.Waiting) > 0 {
+		ss.Deliver(news)
+	}
+}
+
+// deny reports whether the members have answered for an id, and lack it.
+func (m *members) deny(id skipplus.ID) bool {
+	if m.answeredAt == base.Never || m.answer.More && id >= m.answer.Next {
+		return false
+	}
+	return m.place(id) < 0
+}
+
+// place returns that of an id among the members that were found, or -1.
+func (m *members) place(id skipplus.ID) int {
+	if m.answer == nil {
+		return -1
+	}
+	i, ok := slices.BinarySearchFunc(m.answer.Members, id, func(p wire.Pointer, id skipplus.ID) int { return cmp.Compare(p.ID, id) })
+	if !ok {
+		return -1
+	}
+	return i
+}

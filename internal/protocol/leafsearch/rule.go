@@ -1,0 +1,96 @@
+package leafsearch
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// verdict is what the hosts' words come to.
+type verdict uint8
+
+const (
+	// open: some host has yet to speak. held: one has a lease, and is calling.
+	open verdict = iota
+	held
+	// metered: there is a lease, and no host may call.
+	metered
+	// unsure: no lease is known, but the leaf might run even so. It becomes marked if that lasts.
+	unsure
+	// The rest are final.
+	marked
+	absent
+	found
+)
+
+func (v verdict) final() bool { return v >= marked }
+
+// word is what one host has been asked about a leaf, and has said.
+type word struct {
+	host skipplus.ID
+	// It was last asked at askedAt, and so many times since it last spoke.
+	askedAt base.Time
+	tries   uint8
+	// What it said was asked for at saidAt.
+	saidAt base.Time
+	state  wire.LeaseState
+	sure   bool
+	boot   uint64
+}
+
+// words are those on one leaf.
+type words []word
+
+// of returns nil for a host that has not been asked.
+func (all words) of(host skipplus.ID) *word {
+	for i := range all {
+		if all[i].host == host {
+			return &all[i]
+		}
+	}
+	return nil
+}
+
+// leased reports whether a word is of a lease. A goodbye cancels its run's at every host.
+func (all words) leased(w *word) bool {
+	cancels := func(other word) bool { return other.state == wire.GaveUp && other.boot == w.boot }
+	return w.state >= wire.Calling && !slices.ContainsFunc(all, cancels)
+}
+
+// judge is the rule for not-found. A leaf is absent if each of its hosts that is still waited for has lately said that it has no lease.
+// That is only sure if all hosts of one site have said so, and are sure.
+func (all words) judge(now base.Time, hosts *hostid.Ranking, waitedFor func(host skipplus.ID) bool) verdict {
+	var calling, refusing, awaited, sure bool
+	for site := range hostid.Sites {
+		whole := len(hosts.In(site)) > 0
+		for _, host := range hosts.In(site) {
+			w := all.of(host)
+			switch {
+			case w == nil || now-w.saidAt >= safety.WordLasts:
+				awaited, whole = awaited || waitedFor(host), false
+			case !all.leased(w):
+				whole = whole && w.sure
+			case w.state == wire.Metered:
+				refusing = true
+			default:
+				calling = true
+			}
+		}
+		sure = sure || whole
+	}
+	switch {
+	case calling:
+		return held
+	case awaited:
+		return open
+	case refusing:
+		return metered
+	case sure:
+		return absent
+	}
+	return unsure
+}

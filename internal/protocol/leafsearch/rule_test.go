@@ -1,0 +1,55 @@
+package leafsearch
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+func TestTheRuleForNotFound(t *testing.T) {
+	const now = time.Hour
+	said := map[string]word{
+		"sure":    {saidAt: now, sure: true},
+		"unsure":  {saidAt: now},
+		"old":     {saidAt: now - safety.WordLasts, sure: true},
+		"calls":   {saidAt: now, state: wire.Calling, boot: 1},
+		"calls2":  {saidAt: now, state: wire.Calling, boot: 2},
+		"metered": {saidAt: now, state: wire.Metered, boot: 1},
+		"goodbye": {saidAt: now, state: wire.GaveUp, boot: 1, sure: true},
+	}
+	// The first two hosts are one site, and the last two the other.
+	hosts := []skipplus.ID{hostid.Reserved.From, hostid.Reserved.From + 2, hostid.Reserved.From + 1, hostid.Reserved.From + 3}
+	ranking := hostid.Rank(7, hosts)
+	for story, want := range map[string]verdict{
+		"sure sure unsure unsure":      absent,
+		"sure sure missing missing":    absent,
+		"sure sure unsure awaited":     open,
+		"sure old unsure unsure":       open,
+		"sure unsure sure missing":     unsure,
+		"missing missing missing sure": unsure,
+		"sure sure calls missing":      held,
+		"sure sure metered unsure":     metered,
+		"sure sure metered awaited":    open,
+		"goodbye sure calls missing":   absent,
+		"goodbye sure calls2 missing":  held,
+		"goodbye calls unsure missing": unsure,
+	} {
+		var all words
+		missing := map[skipplus.ID]bool{}
+		for i, name := range strings.Fields(story) {
+			if w, spoke := said[name]; spoke {
+				w.host = hosts[i]
+				all = append(all, w)
+			}
+			missing[hosts[i]] = name == "missing"
+		}
+		if got := all.judge(now, &ranking, func(host skipplus.ID) bool { return !missing[host] }); got != want {
+			t.Errorf("%s: verdict %d, want %d", story, got, want)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package wire
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Errand is a lookup or range of a leaf's own client, which a host makes in the leaf's place.
+type Errand struct {
+	Number  uint32
+	IsRange bool
+	// Detailed asks for a range's profiles.
+	Detailed bool
+	// Streamed asks for the living ahead of the answer.
+	Streamed bool
+	Range    skipplus.Range
+	Limit    uint16
+	// LeftMs is the time that is left. MaxAgeMs is how long ago a leaf may have run, and be found with no call.
+	LeftMs   uint16
+	MaxAgeMs uint32
+}
+
+func (m *Errand) fields(c *codec) {
+	integer(c, &m.Number, 4)
+	c.flags(&m.IsRange, &m.Detailed, &m.Streamed)
+	c.rangeNear(&m.Range, 0)
+	integer(c, &m.Limit, 2)
+	integer(c, &m.LeftMs, 2)
+	integer(c, &m.MaxAgeMs, 4)
+}
+
+// Outcome answers an Errand, with as long a page as one datagram holds.
+type Outcome struct {
+	Number uint32
+	// Definite is false for a refusal, which has a Reason.
+	Definite, Partitioned bool
+	// Partial ends nothing, and has some of the living.
+	Partial bool
+	// More: the page ends before the range does, which goes on at Next.
+	More     bool
+	Next     skipplus.ID
+	Gateways []Gateway
+	Reason   []byte
+}
+
+// Gateway is one that an Outcome has found.
+type Gateway struct {
+	Word
+	// HeardMs is zero for a member, and for a leaf as in a Lease.
+	HeardMs uint32
+}
+
+func (m *Outcome) fields(c *codec) {
+	integer(c, &m.Number, 4)
+	c.flags(&m.Definite, &m.Partitioned, &m.More, &m.Partial)
+	var before skipplus.ID
+	for i := range count(c, &m.Gateways) {
+		m.Gateways[i].fields(c, before)
+		before = m.Gateways[i].ID
+	}
+	c.idNear(&m.Next, 0)
+	c.profile(&m.Reason)
+}
+
+func (g *Gateway) fields(c *codec, before skipplus.ID) {
+	c.idNear(&g.ID, before)
+	leaf, twinned := g.HeardMs != 0, g.Twin.IsValid()
+	if c.reading {
+		*g = Gateway{Word: Word{Pointer: Pointer{ID: g.ID}}}
+	}
+	c.flags(&leaf, &twinned, &g.Given)
+	c.address(&g.Address)
+	optional(c, leaf, &g.HeardMs, 4, 0)
+	if twinned {
+		c.address(&g.Twin)
+	}
+	if g.Given {
+		c.profile(&g.Profile)
+	}
+}
+
+// Fill gives an outcome as many of the first gateways as fit in room bytes, and at least one. If any is left out, the page ends before it.
+func (m *Outcome) Fill(gateways []Gateway, room int) {
+	var c codec
+	var before skipplus.ID
+	fitting := 0
+	for ; fitting < len(gateways); fitting++ {
+		gateways[fitting].fields(&c, before)
+		before = gateways[fitting].ID
+		if fitting > 0 && len(c.bytes) > room {
+			m.More, m.Next = m.Definite, before
+			break
+		}
+	}
+	m.Gateways = slices.Clip(gateways[:fitting])
+}

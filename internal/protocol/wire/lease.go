@@ -1,0 +1,99 @@
+package wire
+
+import (
+	"hash/crc32"
+	"net/netip"
+	"slices"
+)
+
+// These are the messages between a leaf and a host. Each travels in a datagram of its own.
+
+const holdKind, rungKind, errandKind = 76, 67, 74
+
+// FromLeaf reports whether a payload is one that only a leaf sends.
+func FromLeaf(payload []byte) bool {
+	return len(payload) > 0 && slices.Contains([]byte{holdKind, rungKind, errandKind}, payload[0])
+}
+
+// Hold asks a host for a lease, or gives one up.
+type Hold struct {
+	// Turn names the renewal that this is a try of.
+	Turn uint8
+	// Slow: the leaf has lost this site, and will try again only slowly. Alone: it has lost the other site.
+	Slow, Alone bool
+	// Goodbye: it is stopping. Power: that is for lack of power.
+	Goodbye, Power bool
+	// Terms are zero if they are as before.
+	Terms Terms
+	// Described: Profile is given.
+	Described bool
+	Profile   []byte
+}
+
+// Terms are what a host must know of a leaf's run.
+type Terms struct {
+	// Seconds is the time between keep-alives. It is not zero.
+	Seconds uint16
+	// Hosts is the digest of the hosts that the leaf knows.
+	Hosts uint16
+	// Address is the leaf's own. Unless it is Advertised, it holds only if datagrams come from there.
+	Address    netip.AddrPort
+	Advertised bool
+	// CallEveryMs is the mean time between calls that the leaf's plan pays for, or zero for any.
+	CallEveryMs uint32
+}
+
+func (m *Hold) fields(c *codec) {
+	integer(c, &m.Turn, 1)
+	c.flags(&m.Slow, &m.Alone, &m.Goodbye, &m.Power, &m.Described, &m.Terms.Advertised)
+	integer(c, &m.Terms.Seconds, 2)
+	integer(c, &m.Terms.Hosts, 2)
+	c.address(&m.Terms.Address)
+	c.profile(&m.Profile)
+	integer(c, &m.Terms.CallEveryMs, 4)
+}
+
+// Held answers a Hold.
+type Held struct {
+	Turn uint8
+	// Unlisted: some member may not know of the leaf yet.
+	Unlisted bool
+	// Moved: the Hold came from another address than the last.
+	Moved bool
+	// Better: the host that the leaf ranks first in this site runs, and is another.
+	Better bool
+	// Seconds, unless zero, is the longest time between keep-alives that the host allows, which the leaf's is over.
+	Seconds uint16
+	// Hosts, if there are any, replace those that the leaf knows.
+	Hosts []Pointer
+}
+
+func (m *Held) fields(c *codec) {
+	integer(c, &m.Turn, 1)
+	c.flags(&m.Unlisted, &m.Moved, &m.Better)
+	integer(c, &m.Seconds, 2)
+	c.pointers(&m.Hosts)
+}
+
+// DigestOfHosts returns that of a Held's list. It is zero for none.
+func DigestOfHosts(hosts []Pointer) uint16 {
+	if len(hosts) == 0 {
+		return 0
+	}
+	c := codec{}
+	c.pointers(&hosts)
+	return max(uint16(crc32.Checksum(c.bytes, castagnoli)), 1)
+}
+
+// Ring calls a leaf.
+type Ring struct {
+	// Stamp is the host's clock, in microseconds.
+	Stamp uint32
+}
+
+func (m *Ring) fields(c *codec) { integer(c, &m.Stamp, 4) }
+
+// Rung answers a Ring, and repeats its stamp.
+type Rung Ring
+
+func (m *Rung) fields(c *codec) { integer(c, &m.Stamp, 4) }

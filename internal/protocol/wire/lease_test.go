@@ -1,0 +1,28 @@
+package wire
+
+import "fernmoor.example/fernmoor/internal/protocol/skipplus"
+
+func leafSamples() []Message {
+	return []Message{
+		&Hold{Turn: 1},
+		&Hold{Turn: 1, Slow: true, Power: true, Terms: Terms{25, 2, six.Address, true, 3}, Described: true, Profile: []byte("name")},
+		&Held{Turn: 1, Moved: true, Seconds: 2, Hosts: []Pointer{four, six}},
+		&Errand{Number: 1, IsRange: true, Range: skipplus.WholeLine, Limit: 2, LeftMs: 3, MaxAgeMs: 4},
+		&Outcome{Number: 1, Definite: true, More: true, Next: 2, Reason: []byte("why"), Gateways: []Gateway{
+			{Word: Word{Pointer: four, Detail: Detail{true, []byte("name")}, Twin: six.Address}},
+			{Word: Word{Pointer: Pointer{ID: skipplus.MaxID}}, HeardMs: 3},
+		}},
+		&Ring{Stamp: 1},
+		&Rung{Stamp: 1},
+		&Listing{Sum: 1, Current: true},
+		&Fellow{List: 1, Quiet: 2, Listening: true, Range: skipplus.WholeLine, Alone: []skipplus.ID{3, 4}},
+		&Browse{Ticket: Ticket{1, 2}, Range: skipplus.Range{From: 3, To: 4}},
+		&Listed{Ticket: Ticket{1, 2}, List: 3, Range: skipplus.WholeLine, IDs: []skipplus.ID{4, 5}},
+		&Ask{Ticket: Ticket{1, 2}, WithinMs: 3, Detailed: true, IDs: []skipplus.ID{4, skipplus.MaxID}},
+		&Tell{Ticket: Ticket{1, 2}, Hosts: 3, Missing: []skipplus.ID{4}, Leases: []Lease{
+			{ID: 5, State: Running, HeardMs: 6, Address: four.Address, Twin: six.Address, Profile: []byte("name")},
+			{ID: 7, State: GaveUp, Sure: true, Boot: 8},
+			{ID: 9},
+		}},
+	}
+}
