@@ -2,6 +2,7 @@ package outages
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -96,34 +97,40 @@ func (c *center) playAroundAStep(random *rand.Rand) map[fernmoor.ID]*trueOutage 
 	return truth
 }
 
+// judge returns the first fault of a report.
+func (c *center) judge(report *Report, truth map[fernmoor.ID]*trueOutage) error {
+	for _, o := range report.Outages {
+		want := truth[o.Gateway.ID]
+		if want == nil {
+			return fmt.Errorf("listed twice: %+v", o)
+		}
+		delete(truth, o.Gateway.ID)
+		// A length that is not exact may be wrong by a step that a pause could explain.
+		allowed, length := ledger.MaxStandstill, cmp.Or(want.end, c.now).Sub(want.start)
+		if o.Exact {
+			allowed = time.Second
+		}
+		if math.Abs(o.Seconds-length.Seconds()) > allowed.Seconds() {
+			return fmt.Errorf("it lasted %s, and is %+v", length, o)
+		}
+	}
+	for id, o := range truth {
+		covers := func(g Gap) bool { return !g.From.After(o.start) && !g.To.Before(o.end) }
+		if o.end.IsZero() || !slices.ContainsFunc(report.Gaps, covers) {
+			return fmt.Errorf("%d had %v, and the gaps are %v", id, o, report.Gaps)
+		}
+	}
+	return nil
+}
+
 func TestNoStepOfTheClockDoublesHidesOrMisdatesAnOutage(t *testing.T) {
 	for _, skew := range []time.Duration{time.Minute, time.Hour, 20 * 365 * day, -time.Minute, -3 * day, -57 * 365 * day} {
 		for seed := range uint64(30) {
 			c := startCenter(skew)
 			began := c.now
 			truth := c.playAroundAStep(rand.New(rand.NewPCG(seed, 0)))
-			report := c.report(began)
-			for _, o := range report.Outages {
-				want := truth[o.Gateway.ID]
-				if want == nil {
-					t.Fatalf("skew %s, seed %d: listed twice: %+v", skew, seed, o)
-				}
-				delete(truth, o.Gateway.ID)
-				length := cmp.Or(want.end, c.now).Sub(want.start)
-				// Where nothing tells a step from a pause, a length may be wrong by that step, and is not exact.
-				wrongBy := math.Abs(o.Seconds - length.Seconds())
-				if o.Exact && wrongBy > 1 {
-					t.Fatalf("skew %s, seed %d: it lasted %s, and is exact: %+v", skew, seed, length, o)
-				}
-				if wrongBy > ledger.MaxStandstill.Seconds() {
-					t.Fatalf("skew %s, seed %d: it lasted %s, and is %+v", skew, seed, length, o)
-				}
-			}
-			for id, o := range truth {
-				covers := func(g Gap) bool { return !g.From.After(o.start) && !g.To.Before(o.end) }
-				if o.end.IsZero() || !slices.ContainsFunc(report.Gaps, covers) {
-					t.Fatalf("skew %s, seed %d: %d had %v, and the gaps are %v", skew, seed, id, o, report.Gaps)
-				}
+			if err := c.judge(c.report(began), truth); err != nil {
+				t.Fatalf("skew %s, seed %d: %v", skew, seed, err)
 			}
 		}
 	}
