@@ -2,11 +2,13 @@ package statuspage_test
 
 import (
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
+	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/ways/api"
@@ -43,4 +45,45 @@ func TestAPageThatLoadsSlowlyDoesNotAskForJavaScript(t *testing.T) {
 	p.await(`!slow.document.body.innerText.includes("JavaScript")`)
 	release()
 	p.await(`!slow.document.getElementById("unsupported")`)
+}
+
+// partlyWatching watches the ranges that a test gives it.
+type partlyWatching struct {
+	scripted
+	watched *atomic.Pointer[[]fernmoor.Span]
+}
+
+func (d partlyWatching) OutagePage(fernmoor.ID, int, ...fernmoor.Range) fernmoor.Outage {
+	return fernmoor.Outage{Watched: *d.watched.Load()}
+}
+
+func (a *agent) watchPartly(names ...string) (keep func(...fernmoor.Range)) {
+	d := partlyWatching{a.script(namedFleet(names...)), new(atomic.Pointer[[]fernmoor.Span])}
+	keep = func(ranges ...fernmoor.Range) {
+		spans := []fernmoor.Span{}
+		for _, r := range ranges {
+			spans = append(spans, fernmoor.Span(r))
+		}
+		d.watched.Store(&spans)
+	}
+	keep()
+	a.handler.Store(new(api.Handler(api.Config{Directory: d})))
+	return keep
+}
+
+func TestANameIsFoundInANarrowPictureThatTheAgentKeeps(t *testing.T) {
+	p, a := openPage(t)
+	a.watchPartly("Mill", "Quarry")(fernmoor.Prefix(0x0101<<48, 16), fernmoor.Prefix(0x0102<<48, 16))
+	p.find("Quarry", "Check that this is the place")
+	p.click("#result .suggestion a")
+	p.sees("", "result", "Quarry recloser")
+}
+
+func TestANameThatIsAskedForBeforeThePictureHasBegunIsFoundLater(t *testing.T) {
+	p, a := openPage(t)
+	keep := a.watchPartly("Mill", "Quarry 11/33kV")
+	p.find("11/33kV Quarry", "No feeder called 11/33kV Quarry")
+	p.find("Quarry 11/33kV", "No feeder called Quarry 11/33kV")
+	keep(fernmoor.Prefix(0, 0))
+	p.sees("", "result", "Quarry 11/33kV recloser")
 }

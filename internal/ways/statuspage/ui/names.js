@@ -87,5 +87,12 @@ export function readName(text, layout) {
   if (first && first.length + second.length <= idDigits && (kind === "district") !== Boolean(second)) {
     return { places: [{ ...spelledPlace(first, second, layout), unique: true }], guess: !kind };
   }
-  return kind || onlyDigits || /^\p{L}[^/]*$/u.test(name) ? { places: [] } : undefined;
+  return kind || onlyDigits || readsAsWords(name) ? { places: [] } : undefined;
+}
+
+// readsAsWords is false for an id or a prefix with a slip in it. A name may hold a slash, as in "Quarry 11/33kV".
+function readsAsWords(text) {
+  const words = text.match(/\p{L}{3,}/gu) ?? [];
+  const hasWord = words.some((word) => /[^a-f]/.test(word)) && !/^[0-9a-f]{8}/.test(text);
+  return /^\p{L}[^/]*$/u.test(text) || hasWord;
 }

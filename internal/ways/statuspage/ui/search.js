@@ -6,7 +6,7 @@ import { offerChange, watchChanges } from "./change.js";
 import { byId, html, notice, queryLink, redrawIfChanged, showTitle } from "./dom.js";
 import { Follower } from "./follow.js";
 import { linkTo, readLink } from "./link.js";
-import { knowOnly, mayBeName, readName, shownPlaces } from "./names.js";
+import { knowOnly, mayBeName, readName, rememberFeeders, shownPlaces } from "./names.js";
 import { pictureView, titleOf } from "./picture.js";
 import { keepPlaces, returnTo } from "./place.js";
 import { recall } from "./recall.js";
@@ -17,6 +17,8 @@ import { absentNameView, conditionView, followedView, halvesView, lookupView, mo
 const refreshMs = 5000;
 const retryMs = 1000;
 const fillingLooks = 5;
+// To ask for a picture keeps its range watched. So a search for a name asks for few that are not always watched.
+const maxPassingPictures = 4;
 const noAnswer = "The gateway that serves this page did not answer.";
 // A result that has missed its refresh no longer looks sure.
 const staleMs = refreshMs + 3000;
@@ -95,7 +97,9 @@ const isFollowed = ({ follower }) => Boolean(follower?.live && follower.gateways
 
 function isDue(s) {
   // A list of several pages would cost the fleet too much.
-  if (document.hidden || s.pages > 1 || s.answer?.status === "error" || s.verb === "watch" && s.follower) return false;
+  if (document.hidden || s.pages > 1 || s.verb === "watch" && s.follower) return false;
+  if (s.nameMayCome && ageOf(s.askedAt) > refreshMs) return true;
+  if (s.answer?.status === "error") return false;
   if (agentSilent && s.answer) return false;
   if (isFollowed(s)) return Boolean(s.question.id) && (s.version !== s.follower.version || !isSettled(s)) && ageOf(s.askedAt) > retryMs;
   return ageOf(s.askedAt) > (s.failure || s.followedAt ? retryMs : refreshMs);
@@ -126,10 +130,24 @@ const rangeOf = ({ id, prefix, from, to }) => (prefix ? { prefix } : { from: id 
 // fleet is kept from one search to the next, so that only its changes cross the link.
 let fleet;
 
+// learnFromParts looks for the name in the pictures of ranges that the agent watches anyway.
+async function learnFromParts(s, watched) {
+  let passing = 0;
+  for (const { from, to } of watched.filter((range) => range.from !== range.to)) {
+    if (shownPlaces(s.query).length || passing === maxPassingPictures || s.failure) return;
+    const picture = await ask(s, "v1/picture", { from, to, ...s.layout });
+    if (picture?.feeders) rememberFeeders(picture.feeders, picture.layout);
+    if (!picture?.standing) passing++;
+  }
+}
+
 // learnNames takes them from the fleet's picture, but only if the agent watches that anyway, or the token is for one prefix. It returns whether all are known.
 async function learnNames(s) {
   const { watched = [] } = await ask(s, "v1/watch/outage", anyId()) ?? {};
-  if (!widestBits() && !watched.some(({ from, to }) => /^0+ f+$/.test(`${from} ${to}`))) return false;
+  if (!widestBits() && !watched.some(({ from, to }) => /^0+ f+$/.test(`${from} ${to}`))) {
+    await learnFromParts(s, watched);
+    return false;
+  }
   const parameters = { prefix: widest(), ...s.layout };
   if (JSON.stringify(fleet?.parameters) !== JSON.stringify(parameters) || fleet.asking) fleet = new Follower(parameters);
   const follower = fleet;
@@ -149,6 +167,7 @@ async function followName(s) {
   if (!mayBeName(s.query)) return undefined;
   const whole = await learnNames(s);
   if (s.failure) return {};
+  s.nameMayCome = false;
   // A name may begin with a word that is also a verb.
   const shown = shownPlaces(s.query);
   const name = shown.length ? { places: shown } : s.verb && s.verb !== "watch" ? undefined : readName(s.text, s.layout);
@@ -163,12 +182,14 @@ async function followName(s) {
   }
   if (found && s === current) location.replace(places[0].link);
   s.unknownName = !found;
+  // An agent that has just started has yet to open its pictures, or to fill them.
+  s.nameMayCome = !found && !whole && !guess;
   return found ? {} : undefined;
 }
 
 // answerTo has the agent read the text, with the parser that the commands use, and then asks what it means.
 async function answerTo(s) {
-  const named = s.question ? undefined : await followName(s);
+  const named = s.question && !s.nameMayCome ? undefined : await followName(s);
   if (named) return named.answer;
   if (s.verb === "status") return ask(s, `v1/gateways/${encodeURIComponent(s.text)}/status`);
   if (!s.question) {
