@@ -271,6 +271,10 @@ func betterAccount(a, b directory.Dark) directory.Dark {
 		return d.Reason != "silent" || d.First != nil && d.First.Reason != "silent"
 	}
 	switch {
+	case a.Gateway.NeverSeen != b.Gateway.NeverSeen:
+		if a.Gateway.NeverSeen {
+			return b
+		}
 	case a.Gateway.Boot == b.Gateway.Boot && saidGoodbye(a) != saidGoodbye(b):
 		if saidGoodbye(b) {
 			return b

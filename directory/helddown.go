@@ -36,7 +36,8 @@ func (h *heldDown) event() Event {
 	var lists downLists
 	_ = json.Unmarshal([]byte(h.lists), &lists) // It is what packDown encoded.
 	return Event{
-		Kind: EventDown, Time: h.time, Steady: h.steady, After: h.after, Gateway: Member{Record{h.gateway, lists.Profile}, h.boot},
+		Kind: EventDown, Time: h.time, Steady: h.steady, After: h.after,
+		Gateway: Member{Record: Record{h.gateway, lists.Profile}, Boot: h.boot},
 		Reason: h.reason, Conflict: lists.Conflict, Partitioned: h.partitioned,
 	}
 }

@@ -69,6 +69,8 @@ type Feeder struct {
 	// Name is the words with which its gateways' names begin.
 	Name string `json:"name,omitempty"`
 	Counts
+	// NeverSeen counts those of its dark that [Member.NeverSeen] is true of.
+	NeverSeen int `json:"never_seen,omitempty"`
 	// Twins counts those of its living whose id another gateway uses too.
 	Twins int `json:"twins,omitempty"`
 	// Latest is when the last of its dark gateways went.
@@ -86,6 +88,8 @@ type PictureMember struct {
 	// Twin is where another gateway uses the same id.
 	Twin  netip.AddrPort `json:"twin,omitzero"`
 	State MemberState    `json:"state"`
+	// NeverSeen is as in [Member].
+	NeverSeen bool `json:"never_seen,omitempty"`
 	History
 }
 

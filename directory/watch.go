@@ -46,6 +46,9 @@ type Member struct {
 	Record
 	// Boot is a random number that differs after each restart. It is zero if a client knows the run only from a lookup.
 	Boot uint32 `json:"boot"`
+	// NeverSeen, in an outage list or a history, says that the agent has no record of the gateway running. Only some disk or an inventory names it.
+	// It has been dark since before it was watched, or has never been in this fleet.
+	NeverSeen bool `json:"never_seen,omitempty"`
 }
 
 // Event is one step of a watch.

@@ -120,7 +120,7 @@ func TestAnInventoryIsTheListAndIsReloadedWhenAsked(t *testing.T) {
 	must(t, s.fleet[4].Close())
 	must(t, s.fleet[3].Close())
 	s.awaitDark(t, "2")
-	s.outageSays(t, "0/0", 0, `^0000000000000040 .*\n0000000000000777 .*\n2 dark`)
+	s.outageSays(t, "0/0", 0, `^0000000000000040 .*\n0000000000000777  -  never seen .*\n2 dark.*\nNever seen: 1 `)
 
 	s.write(t, "inventory.csv", "id\n0000000000000050\n#REF!\n")
 	must(t, s.Process.Signal(syscall.SIGHUP))

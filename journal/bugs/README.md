@@ -109,7 +109,7 @@ Some came from the fixes above, and were in no release.
 | [A hub with 10,000 dead pointers drained none for 200 s](n-hub-full-of-dead-pointers.md) | fixed |
 | [The independent check still fails at 1,000](n-independent-check-fails.md) | open |
 | [A district that returns after weeks brings expired ids back](n-island-brings-expired-ids-back.md) | fixed |
-| [Two spares brought their bench's ids to the whole fleet](n-spares-spread-their-bench.md) | impossible |
+| [Two spares brought their bench's ids to the whole fleet](n-spares-spread-their-bench.md) | open |
 | [A small fleet that returned among many newcomers dropped its rosters](n-new-site-erases-the-roster.md) | fixed |
 | [The first gateway of a second machine never joined, and gave 127.0.0.1](n-joiner-gives-another-machines-loopback.md) | fixed |
 | [Junk kept a small fleet marked for over a minute](n-junk-word-of-a-seed-lingers.md) | fixed |
@@ -275,7 +275,7 @@ Some came from the fixes above, and were in no release.
 | [A retired gateway stays retired if no disk has its last run](r001-run-that-no-disk-has.md) | impossible |
 | [A leap of the timeline could undo a retirement](r002-leap-undoes-a-retirement.md) | fixed |
 | [A gateway that joined as an agent began to watch could be listed as dark](r004-joiner-at-an-agents-start.md) | fixed |
-| [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | impossible |
+| [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | open |
 | [A blackout could forget a gateway that had joined in the last 30 s](r006-newcomer-within-30-s.md) | fixed |
 | [A gateway that returned and died beyond a cut kept its old date](r008-return-beyond-a-cut.md) | fixed |
 | [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | fixed |
@@ -406,7 +406,7 @@ Some came from the fixes above, and were in no release.
 | [A start on slow disks forgot the dark for good](n-late-disk-forgets-the-dark.md) | fixed |
 | [A link-local address for clients on a missing interface ended the agent](n-link-local-address-for-clients.md) | fixed |
 | [A loaded district with one healthy pair had members denied as its block began](n-loaded-district-denied-as-its-block-begins.md) | fixed |
-| [A gateway that is cut off alone, and dies later, is dated from the cut](n-lone-cut-is-dated-as-a-death.md) | impossible |
+| [A gateway that is cut off alone, and dies later, is dated from the cut](n-lone-cut-is-dated-as-a-death.md) | open |
 | [A long answer that overflowed a queue ruled its agent out](n-long-answer-rules-its-agent-out.md) | fixed |
 | [With a utility's own CA, one blocked pair had lookups refused for 10 to over 33 s](n-long-chain-refused-across-a-blocked-pair.md) | fixed |
 | [With a utility's own CA, a slow gateway jammed as it joined](n-long-chains-jam-a-slow-gateway.md) | fixed |

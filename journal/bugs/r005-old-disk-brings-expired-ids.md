@@ -1,6 +1,6 @@
 # An old disk brings expired ids back as dark
 
-Status: impossible. It is fixed unless no timeline shows that the disk was last in this fleet, as when it is of 0.5.0, or its gateway first runs apart from the fleet.
+Status: open. What remains has a proof, which awaits a second reader. It is fixed unless no timeline shows that the disk was last in this fleet, as when it is of 0.5.0, or its gateway first runs apart from the fleet.
 
 ## Found by
 
@@ -21,6 +21,26 @@ A disk's last sighting is dated on [the fleet's timeline](../returns.md). If the
 A blackout of the whole fleet ends a timeline. So each names the four before it, with their lengths, as the disk of the gateway that began it had them.
 
 Release 0.5.0 had no timeline, and what else its disk holds allows no fix. Take a disk of generation 0 that names a gateway which the fleet lacks. It may be from the fleet's early days, and that id has expired. Or it is from a site that ran before its backhaul, and lost that gateway there. The bytes are the same, and the second must be listed.
+
+An agent that has no record of such an id running lists it as [never seen](n-spares-spread-their-bench.md#what-is-true-of-both).
+
+## Proof for what remains
+
+The outage list is not wrong in either run below. A gateway is dark if it was once in the fleet, cannot be reached and is not retired, and an id that was retired stays so. What breaks is the manual's word that ranges name a stopped gateway as `silent` for up to two weeks.
+
+A disk names gateway X. The fleet's rosters have neither X nor the disk's own gateway, and no timeline of the fleet is on the disk.
+
+- **Run A:** Both were among the fleet's first eight. X died and the other was switched off. Both ids expired, and the fleet grew. X must not be named.
+- **Run B:** The eight began as a site of their own, and X died there. The other was switched off, and the remaining six joined the fleet with new disks. X must be named and listed, as [a site's dead](n-new-site-forgets-its-dead.md).
+
+The disk is the same in both, since it was last written among the same eight. The fleet's state can be the same too: in run A expiry has removed all trace of X, and in run B there never was one. X sends nothing in either. So the runs look alike for ever, and demand different answers.
+No time of day tells the disk's age: its clock may have been wrong, and in run B it may be just as old.
+
+A timeline is the one trace that parts them, and the proof covers only the runs without it: the disk is of 0.5.0, or the fleet has lost that timeline in a blackout under 0.6.0 or from an empty disk.
+
+If the gateway first runs apart from the fleet, its disk did have the timeline. That case is **not covered** by this proof. There the agent would have to tell X from a gateway that ran and died beside it meanwhile, which the roster does not record. See the second patch below.
+
+Run B's answer is given, in every such run.
 
 ## Cost
 

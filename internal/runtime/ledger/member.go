@@ -67,6 +67,11 @@ type member struct {
 
 func (m *member) living() bool { return m.phase == up || m.phase == suspect }
 
+// NeverSeen reports whether no watch has told of a gateway, given its last address and run.
+func NeverSeen(gateway wire.Pointer, run uint32) bool { return run == 0 && !gateway.Address.IsValid() }
+
+func (m *member) neverSeen() bool { return NeverSeen(m.Pointer, m.run) }
+
 func (m *member) twinAddress() netip.AddrPort {
 	if m.twin == nil {
 		return netip.AddrPort{}

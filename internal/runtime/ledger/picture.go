@@ -55,7 +55,8 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 		}
 		if p.Gateways != nil && changed(m) {
 			p.Gateways = append(p.Gateways, Gateway{
-				ID: m.ID, Address: m.Address, Name: m.name(), Twin: m.twinAddress(), State: states[m.phase], History: l.clock.history(m),
+				ID: m.ID, Address: m.Address, Name: m.name(), Twin: m.twinAddress(), State: states[m.phase],
+				NeverSeen: m.neverSeen(), History: l.clock.history(m),
 			})
 		}
 	}
@@ -103,6 +104,9 @@ func (l *Ledger) feederOf(id skipplus.ID, members []*member) Feeder {
 		m.countIn(&feeder.Counts)
 		if m.phase != dark {
 			continue
+		}
+		if m.neverSeen() {
+			feeder.NeverSeen++
 		}
 		latest.add(m.aliveAt, m.darkBy(), m.witnessed && m.recheckedAt == 0)
 		first.add(m.aliveAt, m.at, m.witnessed)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -183,13 +184,19 @@ func doubtOf(outage fernmoor.Outage, picture fernmoor.Picture) error {
 
 func printOutage(w io.Writer, outage fernmoor.Outage) error {
 	lines := bufio.NewWriter(w)
-	for _, dark := range outage.Dark {
+	isNeverSeen := func(dark fernmoor.Dark) bool { return dark.Gateway.NeverSeen }
+	seen := slices.DeleteFunc(slices.Clone(outage.Dark), isNeverSeen)
+	neverSeen := slices.DeleteFunc(slices.Clone(outage.Dark), func(dark fernmoor.Dark) bool { return !isNeverSeen(dark) })
+	for _, dark := range slices.Concat(seen, neverSeen) {
 		fmt.Fprintln(lines, darkLine(dark))
 	}
 	if outage.Since.IsZero() {
 		fmt.Fprintf(lines, "%d dark when last known.\n", len(outage.Dark))
 	} else {
 		fmt.Fprintf(lines, "%d dark. Watching since %s.\n", len(outage.Dark), localTime(outage.Since))
+	}
+	if len(neverSeen) > 0 {
+		fmt.Fprintf(lines, "Never seen: %d of those. Each went dark before it was watched, or was never in this fleet.\n", len(neverSeen))
 	}
 	for _, gap := range outage.Gaps {
 		switch {
@@ -210,6 +217,9 @@ func darkLine(dark fernmoor.Dark) string {
 	}
 	if !dark.RetiredAt.IsZero() {
 		facts += "; retired " + localTime(dark.RetiredAt)
+	}
+	if dark.Gateway.NeverSeen {
+		return fmt.Sprintf("%s  never seen  (%s)", recordLine(dark.Gateway.Record), facts)
 	}
 	return fmt.Sprintf("%s  (%s)", recordLine(dark.Gateway.Record), facts)
 }

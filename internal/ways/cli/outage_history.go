@@ -138,6 +138,7 @@ func outageRemarks(o *outages.Outage) string {
 	if !o.Start.Witnessed {
 		add(true, "began "+dateWords(o.Start))
 	}
+	add(o.Gateway.NeverSeen, "never seen")
 	add(o.EndedBy == fernmoor.EventRetired, "retired")
 	add(o.EndedBy == fernmoor.EventUnlisted, "no longer listed")
 	add(o.EndedBy == outages.Unseen, "returned unseen")

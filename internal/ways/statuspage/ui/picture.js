@@ -18,6 +18,7 @@ const sum = (feeders) => feeders.reduce((total, { up, suspect, dark }) =>
   ({ up: total.up + up, suspect: total.suspect + suspect, dark: total.dark + dark }), { up: 0, suspect: 0, dark: 0 });
 const sizeOf = ({ up, suspect, dark }) => up + suspect + dark;
 const allDark = (feeder) => feeder.dark === sizeOf(feeder);
+const noneSeen = (feeder) => feeder.never_seen === sizeOf(feeder);
 
 // A narrower picture would guess its layout from fewer ids, so links pass this one on.
 const pictureLink = (id, bits, layout, attributes, ...children) =>
@@ -155,8 +156,9 @@ function districts(feeders, follower) {
 const latestFirst = (a, b) => Date.parse(b.time) - Date.parse(a.time) || new Date(b.after ?? 0) - new Date(a.after ?? 0);
 
 // first is what was seen before a gap in the watching.
-function wentWords({ dark, first, latest }) {
+function wentWords({ dark, never_seen: neverSeen, first, latest }) {
   const went = `${dark > 1 ? "The last went" : "It went"} ${dateOf(first ?? latest)}`;
+  if (neverSeen === dark) return `${went}, or was never in this fleet`;
   return first ? `${went}, or ran unseen until as late as ${clock(latest.time)}` : went;
 }
 
@@ -181,7 +183,9 @@ function twinFeeders(feeders, layout) {
 
 function gatewayLists(follower, oneFeeder) {
   const section = (heading, gateways) => (gateways.length ? [html("h3", {}, `${heading} (${gateways.length})`), stateTable(gateways)] : []);
-  return [...twinNotices(follower.inState("up")), ...section("Dark or not answering", follower.inState("suspect", "dark")),
+  const missing = follower.inState("suspect", "dark");
+  return [...twinNotices(follower.inState("up")), ...section("Dark or not answering", missing.filter((gateway) => !gateway.never_seen)),
+    ...section("Never seen", missing.filter((gateway) => gateway.never_seen)),
     ...oneFeeder ? section(follower.live ? "Reachable" : "Reachable when last known", follower.inState("up")) : []];
 }
 
@@ -207,8 +211,9 @@ export function pictureView(follower, range, expanded) {
   const oneFeeder = feeders.length === 1 && follower.gateways;
   const lists = [
     ...follower.gateways ? [] : twinFeeders(feeders, picture.layout),
-    ...oneFeeder ? [] : feederList("Dark feeders", feeders.filter(allDark), picture.layout, expanded),
+    ...oneFeeder ? [] : feederList("Dark feeders", feeders.filter((feeder) => allDark(feeder) && !noneSeen(feeder)), picture.layout, expanded),
     ...oneFeeder ? [] : feederList("Partly dark feeders", feeders.filter((feeder) => feeder.dark && !allDark(feeder)), picture.layout, expanded),
+    ...oneFeeder ? [] : feederList("Feeders never seen", feeders.filter(noneSeen), picture.layout, expanded),
     ...gatewayLists(follower, oneFeeder),
     ...retirements(follower, range, oneFeeder),
   ];

@@ -17,7 +17,7 @@ export function retiredView(answer, range) {
   if (!retired.length) return [head];
   const rows = retired.slice(0, retiredShown).map(({ gateway, ...death }) => [
     html("span", {}, idLink(gateway.id), html("div", { class: "name" }, gateway.name ?? ""), undoButton(gateway.id, "Undo…")),
-    html("span", { class: "words" }, stateWords({ ...death, state: "retired" })),
+    html("span", { class: "words" }, stateWords({ ...death, never_seen: gateway.never_seen, state: "retired" })),
   ]);
   return [head, table(["Gateway", "State"], rows),
     ...rows.length < retired.length ? [html("p", {}, `These are the first ${retiredShown}. Ask for a narrower range to see others.`)] : [],

@@ -19,7 +19,8 @@ const deaths = { left: "Stopped", power: "Lost power", silent: "Went silent" };
 const deathWords = (death) => `${deaths[death.reason] ?? "Went dark"} ${dateOf(death)}`;
 
 // first is what was seen before a gap in the watching, or before a cut that may have hidden the gateway.
-function darkWords({ first, ...death }) {
+function darkWords({ first, never_seen: neverSeen, ...death }) {
+  if (neverSeen) return `No record here of it running. ${deathWords(death)}, or was never in this fleet.`;
   if (!first) return deathWords(death);
   return `${deathWords(first)}. It may have run unseen since then, and gone dark as late as ${clock(death.time)}.`;
 }
