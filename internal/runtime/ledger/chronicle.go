@@ -27,6 +27,8 @@ type chronicle struct {
 	astray bool
 	// passedOver has those whose outages have ended while the inventory lacked them, with the earliest start.
 	passedOver map[skipplus.ID]instant
+	// undecided are the suspects whose long silence has ended before its verdict.
+	undecided hull
 }
 
 // Chronicle has the ledger make an entry for each event in some ranges. The caller must [Ledger.TakeEntries].
@@ -110,7 +112,9 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c, now := &l.chronicle, instantOf(t)
-	if check = check || c.astray || c.droppedAt != 0; check {
+	l.enterUndecided(now)
+	check = check || c.astray || c.droppedAt != 0
+	if check {
 		l.recall(told, now)
 		l.enterPassedOver(now)
 	}

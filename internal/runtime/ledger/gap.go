@@ -11,8 +11,12 @@ import (
 
 // This file tells the history for which times it may lack events.
 
-// maxSingleLapses are kept apart. Any more become one range.
-const maxSingleLapses = 256
+const (
+	// maxSingleLapses are kept apart. Any more become one range.
+	maxSingleLapses = 256
+	// longSuspicion is longer than a verdict takes on good links, where such a silence would have been stored as an outage.
+	longSuspicion = 5 * time.Second
+)
 
 // enterGap follows the end of a break in the watching of a range.
 func (l *Ledger) enterGap(r skipplus.Range, from, now instant) {
@@ -73,6 +77,21 @@ func (l *Ledger) enterUnseen(reason string, r skipplus.Range, from, now instant)
 	for _, part := range Inside(r, l.chronicle.ids) {
 		l.chronicle.add(l.gapOf(reason, part, from, now), now)
 	}
+}
+
+// noteEndOfSuspicion is for a suspect that answers again. On poor links a verdict can take 20 s, so it may have had an outage with no down.
+func (l *Ledger) noteEndOfSuspicion(m *member, now instant) {
+	if m.at.ofThisBoot() && now.since(m.at) >= longSuspicion {
+		l.noteUnseen(m, m.at.lessNotice(), &l.chronicle.undecided)
+	}
+}
+
+// enterUndecided enters one gap for all such suspects since the last.
+func (l *Ledger) enterUndecided(now instant) {
+	if missed := l.chronicle.undecided; missed.any {
+		l.enterUnseen(Unwatched, missed.ids, missed.from, now)
+	}
+	l.chronicle.undecided = hull{}
 }
 
 // passOver notes an outage, and reports true, if only the inventory keeps it from the history.

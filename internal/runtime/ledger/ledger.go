@@ -162,6 +162,9 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	} else if m.cause == silent && l.chronicles(m.ID) {
 		l.revived = append(l.revived, revival{m.ID, gap{m.at, now}})
 	}
+	if m.phase == suspect {
+		l.noteEndOfSuspicion(m, now)
+	}
 	isNews := !m.living() || m.run != event.Run || m.Pointer != event.Gateway
 	if m.phase == dark || m.phase == retired {
 		l.passOver(m.ID, m.aliveAt)
