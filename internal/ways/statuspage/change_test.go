@@ -152,3 +152,41 @@ func TestARetirementThatIsRefusedHalfwaySaysHowFarItGot(t *testing.T) {
 	p.enter("#change-token", "another")
 	p.sees("", "change-outcome", "Retired 2 gateways")
 }
+
+func TestOnlyTheRetirementsThatTheDialogNamedAreUndone(t *testing.T) {
+	g := startGrid(t, "--token-file", secretFile(t, []byte(token)), "--picture", "0/0")
+	p := g.open("#watch 0002000100000000/32")
+	p.enter("#token", token)
+	p.sees("", "result", "3 of 3 reachable")
+	var ids []string
+	for _, gateway := range g.feeders[2] {
+		ids = append(ids, gateway.Status().ID.String())
+		g.must(gateway.Close())
+	}
+	p.sees("", "result", "3 gateways dark")
+	retire := func(id string) {
+		if said, err := g.program("outage", "--retire", id, "--token-file", secretFile(t, []byte(token))).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+	}
+	retire(ids[0])
+	retire(ids[2])
+	p.find("retired 0/0", "2 retired gateways")
+	p.click("#result > [data-change]")
+	retire(ids[1])
+	for _, want := range []string{"these 2 gateways", "Coldwater R1", "Coldwater R3"} {
+		p.sees("undo-named", "change", want)
+	}
+	p.click("#change-confirm")
+	p.sees("", "change-outcome", "Undid the retirement of 2 gateways")
+	p.sees("", "result", "1 retired gateway")
+}
+
+func TestAKeptTokenThatIsRefusedIsSaidToBe(t *testing.T) {
+	g := openGuarded(t, true)
+	g.await(`sessionStorage.setItem("fernmoor-change-token", "withdrawn"), true`)
+	g.find(g.dark, "Retire it")
+	g.click("[data-change]")
+	g.click("#change-confirm")
+	g.sees("", "change-problem", "may have been withdrawn")
+}

@@ -1,11 +1,12 @@
 // Retires gateways, and undoes that. A change is confirmed first, and needs the token even where reading does not.
 
-import { get, post, Unauthorized } from "./api.js";
+import { get, hasToken, post, Unauthorized } from "./api.js";
 import { apart, byId, count, html, notice } from "./dom.js";
 
 const changes = {
   retire: {
     verb: "Retire",
+    question: (whom) => `Retire ${whom}?`,
     effect: "Do this only for gateways that were removed on purpose. The whole fleet takes the change: they no longer count as dark in any control room, unless they run again. You can undo it.",
     counted: "retired",
     done: ({ made, named }) => `Retired ${count(made, "gateway")}${made < named ? ` of ${named}. The rest ran again, or were retired already` : ""}`,
@@ -13,6 +14,7 @@ const changes = {
   },
   unretire: {
     verb: "Undo",
+    question: (whom) => `Undo the retirement of ${whom}?`,
     effect: "The whole fleet takes the change: they count as dark again, with the dates that they had.",
     counted: "unretired",
     done: ({ made }) => `Undid the retirement of ${count(made, "gateway")}`,
@@ -20,17 +22,18 @@ const changes = {
   },
 };
 
-// changeButton asks a question before it changes a range.
-export const changeButton = (change, { from, to }, question, label) =>
-  html("button", { type: "button", class: "plain", "data-change": change, "data-from": from, "data-to": to, "data-question": question }, label);
-
-// retireButton is for the very gateways that it is given. A range would take in one that goes dark before the change is confirmed.
-export function retireButton(gateways, label) {
+// changeButton asks before it changes the very gateways that it is given. A range would take in one that joins them before the change is confirmed.
+function changeButton(change, gateways, label) {
   const [from, to] = [gateways[0].id, gateways[gateways.length - 1].id];
-  const button = changeButton("retire", { from, to }, from === to ? `Retire ${from}?` : `Retire these ${gateways.length} gateways?`, label);
-  button.dataset.gateways = JSON.stringify(gateways.map(({ id, name }) => ({ id, name })));
-  return button;
+  const question = changes[change].question(from === to ? from : `these ${gateways.length} gateways`);
+  return html("button", {
+    type: "button", class: "plain", "data-change": change, "data-from": from, "data-to": to, "data-question": question,
+    "data-gateways": JSON.stringify(gateways.map(({ id, name }) => ({ id, name }))),
+  }, label);
 }
+
+export const retireButton = (gateways, label) => changeButton("retire", gateways, label);
+export const undoButton = (gateways, label) => changeButton("unretire", gateways, label);
 
 // runsOf returns the fewest ranges that hold some gateways, which are in order, and no other id.
 function runsOf(gateways) {
@@ -43,8 +46,6 @@ function runsOf(gateways) {
   return runs;
 }
 
-export const undoButton = (id, label) => changeButton("unretire", { from: id, to: id }, `Undo the retirement of ${id}?`, label);
-
 // The change that waits to be confirmed.
 let pending;
 // The change that was sent last. Its outcome is told on the page, since its dialog may be closed by then.
@@ -54,10 +55,10 @@ const checkMs = 2000;
 const checks = 30;
 const mayStillHappen = "The gateway that serves this page has not answered. The change may still be made.";
 
-export function offerChange({ change, from, to, question, gateways = "[]" }) {
+export function offerChange({ change, from, to, question, gateways }) {
   const named = JSON.parse(gateways);
   // made counts the changes so far, over all tries, and ranges are those that are left.
-  pending = { change, from, to, ranges: named.length ? runsOf(named) : [{ from, to }], named: named.length, made: 0 };
+  pending = { change, from, to, ranges: runsOf(named), named: named.length, made: 0 };
   byId("change-gateways").replaceChildren(...named.map(({ id, name = "" }) => html("li", {}, html("span", { class: "mono" }, id), " ", apart(name))));
   byId("change-question").textContent = question;
   byId("change-effect").textContent = changes[change].effect;
@@ -108,6 +109,11 @@ function keepToken(token) {
   dispatchEvent(new CustomEvent("tokenaccepted", { detail: token }));
 }
 
+function tokenProblem(typed, sent) {
+  if (typed) return "That token was refused.";
+  return sent || hasToken() ? "Your token was refused, and may have been withdrawn. Give another." : "A change needs this gateway's API token.";
+}
+
 // send returns what was done, or else the problem, and whether that leaves the outcome open. It notes why a change that was taken is not confirmed.
 async function send(asked, typed) {
   const token = typed ?? sessionStorage.getItem(tokenKey) ?? undefined;
@@ -131,7 +137,7 @@ async function send(asked, typed) {
     byId("change-token-field").hidden = false;
     byId("change-token").value = "";
     byId("change-token").focus();
-    return { problem: error.message || (typed ? "That token was refused." : "A change needs this gateway's API token.") };
+    return { problem: error.message || tokenProblem(typed, token) };
   }
 }
 
@@ -149,7 +155,7 @@ export function watchChanges(changed) {
     byId("change-confirm").disabled = sending = false;
     changed();
     if (open) followUp(sent, problem, changed);
-    else if (asked.made && problem) tell(sent, `Only ${count(asked.made, "gateway")} of ${asked.named} retired`, problem);
+    else if (asked.made && problem) tell(sent, `Only ${count(asked.made, "gateway")} of ${asked.named} ${changes[asked.change].counted}`, problem);
     else if (done && asked.doubt) tell(sent, done, asked.doubt);
     else if (done || asked !== pending) tell(sent, done ?? problem);
     if (asked !== pending) return;

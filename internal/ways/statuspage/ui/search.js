@@ -272,7 +272,7 @@ function resultView(s) {
   if (answer.places) return namesView(answer);
   if (s.unknownName && answer.status === "error") return unreadableView(s.text, answer);
   if (verb === "status") return conditionView(answer);
-  if (verb === "retired" && question) return retiredView(answer, question.range);
+  if (verb === "retired" && question) return retiredView(answer);
   const [dark] = follower?.inState("dark", "retired") ?? [];
   if (s.unknownName && answer.status === "not_found" && !dark) return absentNameView(s.text, answer);
   if (!question || question.id) return lookupView(answer, dark, verb ? `${verb} ` : "");

@@ -108,7 +108,7 @@ const gatewayTerms = (gateway) => [
 // dark is the gateway as a picture has it, if it is dark or retired.
 export function lookupView(answer, dark, verb) {
   if (answer.status === "not_found" && dark) {
-    const change = dark.state === "retired" ? undoButton(dark.id, "Undo its retirement…")
+    const change = dark.state === "retired" ? undoButton([dark], "Undo its retirement…")
       : retireButton([dark], "Retire it from the picture…");
     return [refusal(answer), ...remarks({ ...answer, silent: [] }), stateTable([withAddress(dark, answer.silent)]), change];
   }
