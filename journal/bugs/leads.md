@@ -4,7 +4,7 @@ Testers, all of them models, saw these or found them by reading. None has been f
 
 - With a utility's own CA, a stolen revoker's entries may not lapse when it is replaced. Revocations that are set aside may not change the group key.
 - A bulk revocation through a slow agent kept the key changing for three minutes, with 1 to 11% retries.
-- An undoing at a center on 0.5.0, trims under a rollback, and damage to a history line that holds a shared profile have not been tried from outside. Nor have clocks that step.
+- Clocks that step have been [tried only in the ledger](n-first-setting-of-the-clock.md), and not on a real agent.
 - `TestAFleetWithCertificatesRecoversFromJunk` had one seed that never settled on a draft, and none of 158 afterwards.
 - With 40 of 96 tied by one pair, 49 of 52 ranges across the block were refused after 30 s, in one run on a busy machine. Rejoins beside a bridge took up to 35 s, against 24 on 0.6.0.
 - With half of the fleet on 0.5.0, `walls` 70782472 denies; it fails on 0.5.0 alone too.
@@ -67,6 +67,6 @@ These are leads only:
 
 - Of 6,249 fresh searches on a1ac54e8, 7 denied. Their seeds are 774100 followed by 05023, 43058, 54048, 38025, 48001, 49063 and 38045.
 - After two changes of the authority that revoked 10 of 24, the rest stayed marked `partitioned`.
-- Under 8% loss, one cut of 9 s was missing from a history, with no gap.
+- On slow, lossy links a cut of 9 s can [still be in no gap](n-long-suspicion-leaves-no-gap.md), if its suspicion comes late. A report that said how long the gateway has been silent would mend that.
 - `audit` took a comment below a CSV header for a bad row, once.
 - One saved case of [a stale watch](r068-watch-stays-stale.md) fails 31 of 40 replays.

@@ -25,5 +25,9 @@ Storing all events whole, and packing the file only once it has 95 MB ([patch](.
 
 On paper: a denser line. A profile of 256 bytes that cannot be packed, the other fields and a key for 0.6.1 take over 400 bytes, and 100 MB allow 381.
 
+## Tried from outside
+A real agent got a full history of 3,000 gateways with names of 250 bytes, which changed now and then. It ran this release, 0.6.1, 0.6.1 through a trimming, this release, this release through a trimming, and 0.6.1 again.
+At each step, none of about 260,000 events had lost its name, the last step's cursor went on, and the history had as many dark as the list. The file had 164 MB, and 89 MB once 0.6.1 had given 151,973 events a key.
+
 ## Test
 In runtime/store, `TestEachEventHasItsOwnProfileThoughAllAreLong`, `TestOneDamagedLineTakesNoProfileFromOthers` and `TestAHistoryWithKeysOpensWholeAndIsWrittenWholeAtItsTrimming`.

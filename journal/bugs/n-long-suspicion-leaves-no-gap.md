@@ -1,0 +1,28 @@
+# On poor links, a cut of 9 s was in no event and no gap
+
+Status: fixed. A silence of which the agent hears for under 5 s still leaves no trace: see the cost.
+
+## Found by
+A model testing the history under 8% loss, once.
+
+## How it showed
+Among 16 real agents with round trips of 0.7 s and 12% loss, we cut one gateway off for 9 s, six times. Five of the cuts were missing from the history, with no gap. No lookup had denied the gateway.
+
+## Cause
+On such links a verdict takes 9 to 19 s. The gateway was only a suspect, and the history stores no suspicion. A crash with a restart before the verdict left only an `up`.
+
+## Fix
+A suspect that answers again after 5 s or more leaves a gap for its id. Those of one second share a gap. On good links a verdict follows within 3 s of the suspicion, so this adds nothing there.
+
+## Cost
+An event for each such silence.
+
+In the same test, four of six cuts then had a gap. In the other two the agent heard of the suspicion only 8.5 s into the cut, and it lasted 1.4 and 2 s. Those look like the brief suspicions that loss brings all day, since a report does not say how long the gateway has been silent.
+
+## Tried in vain
+To repeat it on fast links. With 8% loss among 24 agents, all 12 cuts of one gateway and all 12 of a feeder were stored. So were 24 of 24 with 15% loss.
+
+On paper: a `down` and an `up` after the fact. The suspicion may be due to the neighbors' links, so that could call a running gateway dark.
+
+## Test
+`TestALongSilenceThatEndsBeforeItsVerdictLeavesAGapForItsGateway` in runtime/ledger.
