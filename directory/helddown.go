@@ -38,7 +38,7 @@ func (h *heldDown) event() Event {
 	return Event{
 		Kind: EventDown, Time: h.time, Steady: h.steady, After: h.after,
 		Gateway: Member{Record: Record{h.gateway, lists.Profile}, Boot: h.boot},
-		Reason: h.reason, Conflict: lists.Conflict, Partitioned: h.partitioned,
+		Reason:  h.reason, Conflict: lists.Conflict, Partitioned: h.partitioned,
 	}
 }
 
