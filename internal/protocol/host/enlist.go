@@ -10,8 +10,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// declareEvery keeps two hosts with one id from rewriting their entry all the time.
-const declareEvery = 8 * time.Second
+const (
+	// declareEvery keeps two hosts with one id from rewriting their entry all the time.
+	declareEvery = 8 * time.Second
+	// foundAfter is time for several greetings of other hosts.
+	foundAfter = 4 * sweepEvery
+)
 
 // enlisting writes the list, and knows how much of it every member has.
 type enlisting struct {
@@ -23,8 +27,8 @@ type enlisting struct {
 	spread    leaflist.Saved
 	hosts     leaflist.Hosts
 	declareAt base.Time
-	// founded: this run has looked whether it is the fleet's first host.
-	founded bool
+	// joinedAt is the last sweep before the join.
+	joinedAt base.Time
 }
 
 type stage struct {
@@ -35,13 +39,16 @@ type stage struct {
 func (h *Host) enlist() {
 	e, now := &h.enlisting, h.Self.Now
 	if !h.Self.Joined {
-		e.stages = nil
+		e.stages, e.joinedAt = nil, now
 		return
 	}
-	if !e.founded && h.List.Saved().Empty() && !h.List.Fetching() {
+	// With an empty disk, it is the fleet's first host only if neither neighbors nor fellows say otherwise.
+	if h.List.Unheard() {
+		if now-e.joinedAt < foundAfter {
+			return
+		}
 		h.List.Found()
 	}
-	e.founded = true
 	own := h.entry()
 	listed, _ := h.List.Hosts().Find(own.ID)
 	if listed != own && now >= e.declareAt && base.Usable(own.Address) {
@@ -75,6 +82,6 @@ func (h *Host) listed(id skipplus.ID) bool {
 
 func (e *enlisting) audit(now base.Time) {
 	e.hosts = leaflist.Hosts{}
-	e.declareAt = min(e.declareAt, now+declareEvery)
+	e.declareAt, e.joinedAt = min(e.declareAt, now+declareEvery), min(e.joinedAt, now)
 	e.stages = slices.DeleteFunc(e.stages, func(s stage) bool { return s.at > now })
 }

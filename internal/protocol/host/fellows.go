@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -111,9 +112,10 @@ func (h *Host) OnFellow(from *session.Sender, m *wire.Fellow) {
 	}
 	other, now := h.fellows.byID[from.ID], h.Self.Now
 	other.heardAt, other.unsure = now, m.Unsure
-	if h.sharesLink(from.ID) {
-		h.listening.hearInSite(now - m.Quiet.Duration())
-	} else if !h.sameSite(from.ID) {
+	if quiet := m.Quiet.Duration(); h.sharesLink(from.ID) && quiet < safety.HostQuiet {
+		h.listening.hearInSite(now - quiet)
+	}
+	if !h.sameSite(from.ID) {
 		other.alone = h.noteAlone(from.ID, other.alone, m)
 	}
 	h.fellows.byID[from.ID] = other

@@ -49,11 +49,13 @@ func (h *Host) OnHold(from *session.Sender, m *wire.Hold) {
 		return
 	}
 	moved := e.source.IsValid() && e.source != from.Source
-	h.hear(e, from)
 	if m.Goodbye {
 		e.left, e.until = true, h.Self.Now
 	} else {
 		h.renew(e, m)
+	}
+	h.hear(e, from)
+	if !m.Goodbye {
 		h.answer(e, m, moved)
 	}
 	e.seal()
@@ -97,7 +99,10 @@ func (h *Host) add(id skipplus.ID) *entry {
 func (h *Host) hear(e *entry, from *session.Sender) {
 	h.leases.setSource(e, from.Source)
 	e.counter, e.heardAt, e.rings = from.Counter, h.Self.Now, 0
-	h.listening.hear(h.Self.Now)
+	// Only a lease can go overdue, and so show if this was the last sign.
+	if h.Self.Now < e.until {
+		h.listening.hear(h.Self.Now)
+	}
 }
 
 // hearAgain is for any other message than a Hold. It returns nil unless that is news from the run that is known.

@@ -116,9 +116,10 @@ func (h *Host) reviewSilence(seen *survey) {
 	} else {
 		l.unsureFrom = min(l.unsureFrom, now)
 	}
-	if now-max(l.unsureFrom, l.siteHeardAt) >= safety.HostQuiet {
-		l.silent = true
-	}
+	unanswered := now-max(l.unsureFrom, l.siteHeardAt) >= safety.HostQuiet
+	// Leaves that have yet to get a lease cannot go overdue, so until then some other must keep coming.
+	idle := !h.listens() && now-l.siteHeardAt > h.config.Keepalive+safety.Grace
+	l.silent = l.silent || unanswered || idle
 	wanted := l.unsure() || h.fellowUnsure()
 	if !wanted || now-l.heardAt < sweepEvery || seen.next == nil {
 		return

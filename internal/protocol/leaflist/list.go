@@ -65,7 +65,9 @@ type List struct {
 	// parsed is what the register of hosts says.
 	parsed    Hosts
 	compareAt base.Time
-	trust     trust
+	// differed: some other list has.
+	differed bool
+	trust    trust
 }
 
 // New returns a list that is not current, whatever the disk held.
@@ -129,6 +131,7 @@ func (l *List) Compare(with netip.AddrPort, sum uint32) {
 // Differs takes in a sign that another gateway's list does. Whichever lacks something then fetches it.
 func (l *List) Differs(to netip.AddrPort) {
 	now := l.parts.Self.Now
+	l.differed = true
 	if now < l.compareAt {
 		return
 	}
@@ -164,6 +167,9 @@ func (l *List) Hear(from *session.Sender, message wire.Message) {
 
 // Fetching reports whether the list is known to lack something.
 func (l *List) Fetching() bool { return l.hosts.Fetching() || l.leaves.Fetching() }
+
+// Unheard reports whether nothing in this run has shown that the fleet has a list.
+func (l *List) Unheard() bool { return !l.differed && l.Saved().Empty() && !l.Fetching() }
 
 // Advance sends what is due, and returns when it is next needed.
 func (l *List) Advance() base.Time {

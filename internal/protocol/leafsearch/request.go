@@ -35,6 +35,9 @@ type members struct {
 	// answer came at answeredAt. That is never while it has not, or if it is Retry.
 	answer     *search.Answer
 	answeredAt base.Time
+	// told are those that a stream has named as living. With toldAll, they include all of the answer.
+	told    map[skipplus.ID]bool
+	toldAll bool
 }
 
 // find returns nil for an id that is not asked about.
@@ -52,6 +55,9 @@ func (ss *Searches) askMembers(r *request) {
 		return
 	}
 	r.members.asked = true
+	if r.asked.Streamed {
+		r.members.told = map[skipplus.ID]bool{}
+	}
 	asked := r.asked
 	asked.Tag, asked.Range, asked.Timeout = TagBit|uint64(r.number), r.page, r.deadline-ss.Self.Now
 	if r.isRange {
@@ -89,6 +95,9 @@ func (ss *Searches) OnAnswer(answer search.Answer) {
 func (ss *Searches) passOn(r *request, news search.Answer) {
 	mayBeLeaf := func(p wire.Pointer) bool { return !r.fixed || !r.page.Contains(p.ID) || r.find(p.ID) != nil }
 	news.Tag = r.asked.Tag
+	for _, member := range news.Members {
+		r.members.told[member.ID] = true
+	}
 	news.Silent, news.Waiting = slices.DeleteFunc(news.Silent, mayBeLeaf), slices.DeleteFunc(news.Waiting, mayBeLeaf)
 	if len(news.Members)+len(news.Silent)+len(news.Waiting) > 0 {
 		ss.Deliver(news)
@@ -98,6 +107,7 @@ func (ss *Searches) passOn(r *request, news search.Answer) {
 // stream tells a client what is new of the leaves. One is down only once the members have denied it too.
 func (ss *Searches) stream(r *request) {
 	news := search.Answer{Tag: r.asked.Tag, Outcome: search.Partial, Began: r.began}
+	r.members.listUntold(&news, r.asked.Detailed)
 	for i := range r.questions {
 		q := &r.questions[i]
 		switch {
@@ -117,6 +127,23 @@ func (ss *Searches) stream(r *request) {
 	}
 	if len(news.Members)+len(news.Silent)+len(news.Waiting) > 0 {
 		ss.Deliver(news)
+	}
+}
+
+// listUntold adds the members that only their answer has named. They need not wait for the leaves.
+func (m *members) listUntold(news *search.Answer, detailed bool) {
+	if m.answer == nil || m.toldAll {
+		return
+	}
+	m.toldAll = true
+	for i, member := range m.answer.Members {
+		if m.told[member.ID] {
+			continue
+		}
+		news.Members = append(news.Members, member)
+		if detailed {
+			news.Details = append(news.Details, detailOf(m.answer, i))
+		}
 	}
 }
 

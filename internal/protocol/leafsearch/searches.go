@@ -135,13 +135,13 @@ func (ss *Searches) step(r *request) {
 		next = min(next, ss.canvass(r))
 	}
 	ss.askMembers(r)
-	if r.asked.Streamed {
-		ss.stream(r)
-	}
 	if r.ready() || ss.Self.Now >= r.deadline {
 		ss.end(r)
 		ss.Deliver(r.answer())
 		return
+	}
+	if r.asked.Streamed {
+		ss.stream(r)
 	}
 	ss.wake(r, min(max(next, ss.Self.Now+time.Millisecond), r.deadline))
 }

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/judge/record"
 	"fernmoor.example/fernmoor/internal/lab/judge/report"
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // A host needs so many keep-alives in 25 s to tell a death from the loss of its link: fewPerHost if it can call other leaves, and else densePerHost.
@@ -131,7 +132,12 @@ func (j *leafJudge) judgeMark(r *record.Request, a *record.Attempt, f *finding) 
 	if j.truth.upset.touch(during.since(membersRecover)) || !j.mayAsk(f.origin, during) {
 		return
 	}
-	for _, leaf := range j.deniedBy(r, a) {
+	denied := j.deniedBy(r, a)
+	if a.More && j.roles[f.origin].IsLeaf() {
+		// The host may have cut the page to a datagram, and kept the mark of the whole.
+		denied = append(denied, j.leavesIn(skipplus.Range{From: a.Next, To: r.Range.To})...)
+	}
+	for _, leaf := range denied {
 		if !j.surelyListensFor(f.origin, leaf, 0, during) && !j.surelyListensFor(f.origin, leaf, 1, during) {
 			return
 		}

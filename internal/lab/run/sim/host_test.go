@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 func TestLosingAHostAndThenItsSiteMarksNothing(t *testing.T) {
@@ -179,6 +180,17 @@ func TestAMemberThatWasAwayDoesNotDenyANewLeaf(t *testing.T) {
 				t.Errorf("in the end: %+v", last)
 			}
 		})
+	}
+}
+
+func TestAHostWithAnEmptyDiskDoesNotTakeItselfForTheFirst(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4})
+	f.Degrade(f.hosts[:1], link.Profile{Loss: 0.2})
+	for range 30 {
+		f.hosts[0].PowerCut()
+		f.hosts[0].SetDisk(nil)
+		f.start(f.hosts[0])
+		f.mustNeverDeny(f.leaves, f.finish(f.schedule(4*time.Second, 10, f.hosts[:1], *RangeCall(allLeaves))))
 	}
 }
 

@@ -79,7 +79,7 @@ func TestADeadLeafIsUnconfirmedUntilItsLeaseLapsesAndThenDenied(t *testing.T) {
 	dead.PowerCut()
 
 	var streamed int
-	call := RangeCall(allLeaves)
+	call := RangeCall(skipplus.Range{From: f.members[len(f.members)-2].ID(), To: allLeaves.To})
 	call.Heard = func(at time.Duration, partial search.Answer) {
 		if at-diedAt < time.Second {
 			streamed += len(partial.Members)
@@ -89,7 +89,7 @@ func TestADeadLeafIsUnconfirmedUntilItsLeaseLapsesAndThenDenied(t *testing.T) {
 	if answer.Reason != search.ReasonLeafSilent || !slices.Equal(answer.Leased, []skipplus.ID{dead.ID()}) {
 		t.Errorf("its feeder got %v (%s), with %v unconfirmed", answer.Outcome, answer.Reason, answer.Leased)
 	}
-	if survivors := len(f.leaves) - 1; len(answer.Members) != survivors || streamed != survivors {
+	if survivors := 2 + len(f.leaves) - 1; len(answer.Members) != survivors || streamed != survivors {
 		t.Errorf("of %d survivors, %d were streamed in a second and %d listed", survivors, streamed, len(answer.Members))
 	}
 	f.RunTo(diedAt + leaseLasts)
