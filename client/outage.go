@@ -258,6 +258,7 @@ func dateDeaths(dark []directory.Dark, records []record, cut bool) {
 			unretiredAt = later(unretiredAt, account.UnretiredAt)
 		}
 		dark[i].UnretiredAt = unretiredAt
+		dark[i].OrderUnknown = slices.ContainsFunc(accounts, func(d directory.Dark) bool { return d.OrderUnknown })
 		if cut {
 			latest := slices.MaxFunc(accounts, func(a, b directory.Dark) int { return a.Time.Compare(b.Time) })
 			dark[i] = widenAcrossCut(dark[i], latest)

@@ -168,18 +168,18 @@ Near half, the warning goes by [an estimate](being-cut-off.md), and can be wrong
 ## The register
 
 Every gateway has a copy of the *register* of [retirements](../docs/record.md#retirements). It has a version for each id, which is odd while that is retired. Each decision adds one, and copies merge by taking the higher.
-So no clock orders anything, and an old copy overrules nothing. An operator's decision on a copy that has yet to catch up adds a thousand more, so that it does not yield to older ones.
+So no clock orders anything, and an old copy overrules nothing. An operator's undoing also sets three bits of its version, which all later ones keep. So a retirement that has only [crossed](crossing-decisions.md) it shows that.
 
 A gateway that finds itself retired undoes that, as does one that hears it or finds it. Behind a cut, its neighbors may hear it long before they learn that it is retired.
-So each keeps when it last heard its last 192 neighbors, and an entry travels with its *age*: how long its holders have had it, by their steady clocks. A neighbor that has heard the gateway within that time undoes the retirement.
+So each keeps when it last heard its last 192 neighbors, and an entry travels with its *age*: how long its holders have had it, by their steady clocks. A neighbor that has heard the gateway within that time undoes the retirement. A new retirement starts up to 5 s old, but younger than the outage that it ends.
 
 A fleet that has a standing picture or any retirement also shares a *timeline*: a steady clock that one gateway begins, and that each passes on with a Sync about once a minute. Retirements and sightings are stored with their times on it, which gives them their ages back after a restart.
 A sighting over 5 s after a retirement, on the same timeline, undoes that. A timeline outlasts a process but no power cut, so gateways that all lose power begin another.
 
 A change is told to three neighbors, three times. Behind that, one Sync in eight shows a digest, and the copy whose versions add up to less fetches what it lacks. An empty register sends nothing.
-Each entry has a checksum, so junk is dropped and fetched again. Among gateways of release 0.5.0, which have no register, one also tells the last few that it has heard and that have one, and tries its neighbors' neighbors.
+Each entry has a checksum, so junk is dropped and fetched again.
 
-Of two decisions that cross, the one stands whose agent had yet to learn the fleet's retirements after its start, and otherwise the one whose agent has decided more often. A fetch carries about 20 retirements a datagram, or 150 that were made together.
+A fetch carries about 20 retirements a datagram, or 150 that were made together.
 
 ## The budget
 

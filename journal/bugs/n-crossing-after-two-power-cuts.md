@@ -1,6 +1,6 @@
 # The earlier of two decisions can stand if each side of a cut loses power
 
-Status: impossible. It is fixed where the two agents' clocks are right.
+Status: fixed. The order cannot be known, so the gateway is listed.
 
 ## Found by
 
@@ -16,19 +16,14 @@ Nobody is left on the timeline of the later decision, so only the versions order
 
 ## Fix
 
-Where two decisions are on different timelines, and no age tells their order, their dates do. A retirement must be 5 s later. A gateway that can tell otherwise gives the later one a version from `beyondDates` on, so a wrong clock overrules no order that anybody knows.
-A run that comes to light from a disk is now dated from its retirement, and not by the day of that.
-
-No fix exists if the clocks are wrong too. Swap the order of the two decisions, make the power cuts longer or shorter to match, and shift one clock by as much: every disk and datagram is the same.
+0.6.1 went by the dates, so wrong clocks could hide the gateway. Swap the order of the two decisions, make the power cuts longer or shorter to match, and shift one clock by as much: every disk and datagram is the same.
+So now [the undoing stands](../crossing-decisions.md), and the list says why.
 
 ## Cost
 
-In that case a wrong clock now chooses, where the number of decisions did.
-
-## Tried in vain
-
-[Letting an undoing win](../returns.md), which lost confirmed retirements.
+With right clocks, a retirement that was the later must be made again.
+The dates still decide if the undoing was made under 0.6.1, or if a retirement has its marks by chance: 1 in 455 after one other undoing.
 
 ## Test
 
-In protocol/register, `TestTheLaterDecisionStandsIfEachSideOfACutLosesPower`, `TestNoDateOverrulesAnOrderThatIsKnown` and `TestARunThatComesToLightLateIsNotDatedAfterTheNextRetirement` pass. `TestTheLaterDecisionStandsIfEachSideLosesPowerAndTheClocksAreWrongToo` is marked.
+In protocol/register, `TestOfDecisionsThatNoClockOrdersTheUndoingStandsAndSaysWhy`, `TestNoOldDiskUndoesARetirementThatCameOfItsUndoing` and `TestAnOrderThatWasKnownOutlastsABlackout`.

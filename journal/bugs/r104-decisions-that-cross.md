@@ -1,6 +1,6 @@
 # Of two decisions that crossed, the earlier stood, or neither
 
-Status: fixed. [Two power cuts](n-crossing-after-two-power-cuts.md) leave only the clocks to tell the order.
+Status: fixed. [Two power cuts](n-crossing-after-two-power-cuts.md) leave no clock to tell the order, and the gateway is then listed.
 
 ## Found by
 

@@ -40,11 +40,6 @@ func (g *Gateway) RetirementsCompared() bool { return g.retirements.Compared() }
 // RetirementsFetching reports whether it is asking another copy for what it lacks, or is about to.
 func (g *Gateway) RetirementsFetching() bool { return g.retirements.Fetching() }
 
-// RetirementsBehind reports whether the copy may be a backup's, or is known to lack something now.
-func (g *Gateway) RetirementsBehind() bool {
-	return !g.retirements.CaughtUp() || !g.retirements.Compared() || g.retirements.Fetching()
-}
-
 // RetirementsStored takes the driver's word that its disk has a copy of that register, written and synced.
 func (g *Gateway) RetirementsStored(table register.Table) { g.retirements.Stored(table) }
 
@@ -56,6 +51,12 @@ func (g *Gateway) TakeRetirementsWanted() bool { return g.retirements.TakeWanted
 func (g *Gateway) WriteRetirements(now base.Time, entries ...register.Entry) {
 	g.setClock(now)
 	g.retirements.Write(entries...)
+}
+
+// WriteAgedRetirements is WriteRetirements for entries with a [register.AgeAtBirth].
+func (g *Gateway) WriteAgedRetirements(now base.Time, entries ...wire.AgedEntry) {
+	g.setClock(now)
+	g.retirements.WriteAged(entries...)
 }
 
 // SetDate gives the time of day, in Unix milliseconds, for the notes of that register.

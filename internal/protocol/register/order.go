@@ -6,22 +6,31 @@ import (
 )
 
 // Copies merge by their versions, as in every release. But of two decisions that have crossed, the higher may be the earlier.
-// Whoever has both in hand, and can tell so, gives the later one a version above the other's. It keeps its note, and so its time.
+// Whoever has both in hand gives the one that is to stand a version above the other's. It keeps its note, and so its time.
 //
-// Moments and ages tell that. Dates count only where nothing else is left: under release 0.5.0, and once power cuts have ended the timelines.
+// The later stands where moments or ages show the order, or where it has come of the other: see marks.go. Otherwise the undoing stands, since a retirement could hide an outage.
+// So no date ever lets a retirement overrule an undoing, but among those that release 0.5.0 has left.
 
 // beyondDates begins the versions of decisions that follow one with a later date. A clock was wrong then, so no date overrules them.
 const beyondDates = 0xf800_0000
 
 // Following returns a decision that is known to be later than another, in a form that outlasts that one whatever their dates say.
 func Following(earlier, e Entry) Entry {
-	if date := DateOf(e); (date == 0 || date >= DateOf(earlier)) && !undatedAgainst(earlier, e) {
+	date := DateOf(e)
+	datesAgree := date == 0 || date >= DateOf(earlier)
+	if datesAgree && !undatedAgainst(earlier, e) {
 		return e
 	}
-	if e.Version = max(e.Version, beyondDates+e.Version%2); IsInherited(e) {
-		return Copied(Retirement(e.Key, e.Version, DateOf(e)))
+	e.Version = pastDates(e.Version)
+	if IsInherited(e) {
+		return Copied(Retirement(e.Key, e.Version, date))
 	}
 	return e
+}
+
+// pastDates returns a version that says the same, and that no date overrules.
+func pastDates(version uint64) uint64 {
+	return withMarks(max(version, beyondDates+version%2), version)
 }
 
 // Settled returns the one that stands of two decisions that have crossed, as far as their dates tell.
@@ -35,9 +44,10 @@ func Settled(a, b Entry) Entry {
 	return b
 }
 
-// above returns an entry with the lowest version that says the same, and is higher than another's.
+// above returns an entry with the lowest version that says the same, is higher than another's, and has the marks of both.
 func above(other, e Entry) Entry {
-	e.Version = other.Version + 1 + (other.Version+1+e.Version)%2
+	next := withMarks(other.Version, e.Version) + 1
+	e.Version = next + (next+e.Version)%2
 	return e
 }
 
@@ -50,42 +60,96 @@ func undatedAgainst(undoing, retirement Entry) bool {
 	return undoing.Note == "" && !IsRetired(undoing.Version) && RankDate(undoing.Version) != 0 && len(retirement.Note) == earlierRetirementNote
 }
 
-// isLater reports whether the lower of two entries is to stand. A retirement must be so beyond doubt to overrule an undoing, since it could hide an outage.
-func (r *Retirements) isLater(lower, higher item) bool {
-	if goByDates(lower.Entry, higher.Entry) {
-		switch date := DateOf(lower.Entry); {
-		case undatedAgainst(lower.Entry, higher.Entry):
-			// One from a disk has lost its age. So it counts only against a retirement that has come after it, and in this run.
-			return higher.madeBy > max(lower.madeBy, 0) && r.latestDate(lower) > DateOf(higher.Entry)
-		case DateOf(higher.Entry) == 0:
-			return date > r.latestDate(higher) && date <= r.dateAt(r.Self.Now)
-		default:
-			return date > DateOf(higher.Entry)
+// settle returns the entry that is to stand of two, and which of them it has come of. That is the higher itself if nothing need change.
+func (r *Retirements) settle(lower, higher item) (Entry, item) {
+	switch {
+	case goByDates(lower.Entry, higher.Entry):
+		if r.isLaterUnderEarlierRelease(lower, higher) {
+			return above(higher.Entry, lower.Entry), lower
 		}
+		return higher.Entry, higher
+	case r.isSurelyLater(lower, higher):
+		return proved(lower.Entry, higher.Entry, higher.Entry), lower
+	case !r.isSurelyLater(higher, lower):
+		return settleUnordered(lower, higher)
+	case lacksMarks(higher.Version, lower.Version):
+		return proved(higher.Entry, lower.Entry, higher.Entry), higher
 	}
-	return r.isSurelyLater(lower, higher) || !r.isSurelyLater(higher, lower) && isLaterByDate(lower.Entry, higher.Entry)
+	return higher.Entry, higher
 }
 
-// isLaterByDate is the last resort for decisions on two timelines. Whoever knows better gives the other a version that no date overrules.
-func isLaterByDate(lower, higher Entry) bool {
-	lead := DateOf(lower) - DateOf(higher)
+// proved returns the later of two entries in a form that outlasts both. Unless they share a timeline, others may be unable to tell their order.
+// So it then also outranks what those make of the two.
+func proved(later, earlier, higher Entry) Entry {
+	both := withMarks(withMarks(higher.Version, earlier.Version), later.Version)
+	if !onOneTimeline(later, earlier) {
+		both = pastDates(both) + 2
+	}
+	return above(Entry{Version: both}, later)
+}
+
+// settleUnordered is settle where no clock shows the order.
+func settleUnordered(lower, higher item) (Entry, item) {
+	crossed, later := lacksMarks(higher.Version, lower.Version), seemsLater(lower.Entry, higher.Entry)
+	alike := IsRetired(lower.Version) == IsRetired(higher.Version)
+	switch {
+	case alike && later:
+		return above(higher.Entry, lower.Entry), lower
+	case alike:
+		e := higher.Entry
+		e.Version = withMarks(e.Version, lower.Version)
+		return e, higher
+	case !crossed && !later:
+		return higher.Entry, higher
+	}
+	undoing := lower
 	if IsRetired(lower.Version) {
-		lead -= timelineMargin.Milliseconds()
+		undoing = higher
 	}
-	return onTwoTimelines(lower, higher) && higher.Version < beyondDates && DateOf(higher) != 0 && lead > 0
+	both := pastDates(withMarks(higher.Version, lower.Version))
+	return above(Entry{Version: both}, unordered(undoing.Entry)), undoing
 }
 
-func onTwoTimelines(a, b Entry) bool {
+// isLaterUnderEarlierRelease reports whether the lower of two entries is the later, where release 0.5.0 has left only dates.
+func (r *Retirements) isLaterUnderEarlierRelease(lower, higher item) bool {
+	date := DateOf(lower.Entry)
+	switch {
+	case undatedAgainst(lower.Entry, higher.Entry):
+		// One from a disk has lost its age. So it counts only against a retirement that has come after it, and in this run.
+		return higher.madeBy > max(lower.madeBy, 0) && r.latestDate(lower) > DateOf(higher.Entry)
+	case DateOf(higher.Entry) == 0:
+		return date > r.latestDate(higher) && date <= r.dateAt(r.Self.Now)
+	}
+	return date > DateOf(higher.Entry)
+}
+
+// seemsLater reports whether the lower of two entries has the later moment or date. It has then crossed the other, which would otherwise be beyond dates.
+func seemsLater(lower, higher Entry) bool {
+	first, known := momentOf(lower)
+	second, both := momentOf(higher)
+	switch {
+	case !known || !both:
+		return false
+	case first.Timeline == second.Timeline:
+		return IsRetired(lower.Version) && first.Seconds > second.Seconds && !IsUnordered(higher)
+	}
+	return higher.Version < beyondDates && DateOf(higher) != 0 && DateOf(lower) > DateOf(higher)
+}
+
+func onOneTimeline(a, b Entry) bool {
 	first, known := momentOf(a)
 	second, both := momentOf(b)
-	return known && both && first.Timeline != second.Timeline
+	return known && both && first.Timeline == second.Timeline
 }
 
 // isSurelyLater goes by moments and ages.
 func (r *Retirements) isSurelyLater(one, rival item) bool {
-	made, known := momentOf(one.Entry)
-	if other, both := momentOf(rival.Entry); known && both && made.Timeline == other.Timeline {
-		return made.surelyAfter(other) || made.Seconds > other.Seconds && IsRetired(rival.Version)
+	made, _ := momentOf(one.Entry)
+	if onOneTimeline(one.Entry, rival.Entry) {
+		other, _ := momentOf(rival.Entry)
+		// What follows a retirement within the margin hides nothing more.
+		followsRetirement := made.Seconds > other.Seconds && IsRetired(rival.Version)
+		return made.surelyAfter(other) || followsRetirement
 	}
 	at, known := r.timeOf(made)
 	return known && r.tickAt(at-timelineMargin) > rival.madeBy
@@ -113,16 +177,12 @@ func (r *Retirements) rivals(entries iter.Seq2[Entry, tick]) (lower []item) {
 	return lower
 }
 
-// reinstate follows that merging, and brings back those that are the later.
+// reinstate follows that merging, and settles each of those with the entry that is now held.
 func (r *Retirements) reinstate(rivals []item) {
 	r.spread(r.merge(func(yield func(Entry, tick) bool) {
 		for _, lower := range rivals {
-			held := r.table.item(lower.Key)
-			e := above(held.Entry, lower.Entry)
-			if onTwoTimelines(held.Entry, e) {
-				e = Following(held.Entry, e)
-			}
-			if r.isLater(lower, held) && r.config.Admits(e) && !yield(e, lower.madeBy) {
+			e, source := r.settle(lower, r.table.item(lower.Key))
+			if r.config.Admits(e) && !yield(e, source.madeBy) {
 				return
 			}
 		}

@@ -1,13 +1,11 @@
 package register_test
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -101,48 +99,97 @@ func TestAnUndoingWithNoDateOverrulesOnlyARetirementThatIsNewToTheFleet(t *testi
 	})
 }
 
-// crossPowerCuts has the side that decides last make one decision fewer. It reports whether the last one stands.
-func (f fleet) crossPowerCuts(first int, clock func() int64) bool {
-	decide := func(at *sim.Node, times int) {
-		for range times {
-			at.WriteRetirements(register.Retirement(firstAbsent, register.Reversed(at.Retirements().Get(firstAbsent).Version), clock()))
+// decide retires a gateway or undoes that, as an operator does, so many times.
+func (f fleet) decide(at *sim.Node, times int, clock func() int64) {
+	for range times {
+		f.RunFor(time.Second)
+		held := at.Retirements().Get(firstAbsent).Version
+		version := register.Reversed(held)
+		if register.IsRetired(held) {
+			version = register.Unretired(held, clock())
 		}
+		at.WriteRetirements(register.Retirement(firstAbsent, version, clock()))
 	}
-	f.addCenter()
-	parts := f.cutOff(*gateways / 2)
-	f.blackOut(parts.near)
-	f.RunFor(healsWithin)
-	decide(parts.near[0], first)
-	f.RunFor(healsWithin)
-	decide(parts.far[0], first-1)
-	last := parts.far[0].Retirements().Get(firstAbsent)
-	f.blackOut(parts.far)
-	parts.heal()
-	f.RunFor(4 * healsWithin)
-	f.mustAgree("after the heal", 0)
-	return parts.near[0].Retirements().Get(firstAbsent).Note == last.Note
 }
 
-func TestTheLaterDecisionStandsIfEachSideOfACutLosesPower(t *testing.T) {
+// Each side of a cut loses power, the first before it decides and the other afterwards. Nothing but their dates then orders their decisions.
+func TestOfDecisionsThatNoClockOrdersTheUndoingStandsAndSaysWhy(t *testing.T) {
 	t.Parallel()
-	for name, first := range map[string]int{"a_retirement": 2, "an_undoing": 3} {
+	const day = 24 * 3600 * 1000
+	for name, c := range map[string]struct {
+		first, last int
+		// skew is that of the last side's clock.
+		skew      int64
+		unordered bool
+	}{
+		"a_later_retirement":                    {first: 2, last: 1, unordered: true},
+		"a_later_undoing":                       {first: 3, last: 2, unordered: true},
+		"a_later_undoing_with_an_early_date":    {first: 3, last: 2, skew: -day, unordered: true},
+		"the_same_after_many_decisions":         {first: 5, last: 2, skew: -day, unordered: true},
+		"the_same_against_a_lower_retirement":   {first: 1, last: 2, skew: -day, unordered: true},
+		"a_later_undoing_that_nothing_disputes": {first: 1, last: 2},
+	} {
 		t.Run(name, func(t *testing.T) {
 			eachFleet(t, func(f fleet) {
-				if !f.crossPowerCuts(first, func() int64 { return date + f.Now().Milliseconds() }) {
-					t.Error("the earlier stands")
+				f.addCenter()
+				parts := f.cutOff(*gateways / 2)
+				f.blackOut(parts.near)
+				f.RunFor(healsWithin)
+				f.decide(parts.near[0], c.first, func() int64 { return date + f.Now().Milliseconds() })
+				f.RunFor(healsWithin)
+				f.decide(parts.far[0], c.last, func() int64 { return date + f.Now().Milliseconds() + c.skew })
+				f.blackOut(parts.far)
+				parts.mustEndRetired(firstAbsent, false)
+				if e := parts.near[0].Retirements().Get(firstAbsent); register.IsUnordered(e) != c.unordered {
+					t.Errorf("it ends as %x, with the note %x", e.Version, e.Note)
 				}
 			})
 		})
 	}
 }
 
-func TestTheLaterDecisionStandsIfEachSideLosesPowerAndTheClocksAreWrongToo(t *testing.T) {
+// A spare's disk has each state in turn, and every decision is on a timeline of its own.
+func TestNoOldDiskUndoesARetirementThatCameOfItsUndoing(t *testing.T) {
 	eachFleet(t, func(f fleet) {
-		var shown error
-		if !f.crossPowerCuts(3, func() int64 { return date }) {
-			shown = errors.New("the earlier retirement stands")
+		f.addCenter()
+		var disks []register.Table
+		for i := range int64(5) {
+			f.decide(f.Nodes()[0], 1, func() int64 { return date - i }) // The clock runs backwards.
+			if held := f.Nodes()[0].Retirements(); len(disks) > 0 {
+				f.Nodes()[0].WriteRetirements(register.Following(disks[i-1].Get(firstAbsent), held.Get(firstAbsent)))
+			}
+			disks = append(disks, f.Nodes()[0].Retirements())
+			f.RunFor(spreadsWithin)
+			f.blackOut(f.Nodes())
+			f.RunFor(healsWithin)
 		}
-		knownbug.Sometimes(t, "n-crossing-after-two-power-cuts", shown)
+		for i, disk := range disks {
+			spare := f.Nodes()[1+i]
+			spare.PowerCut()
+			spare.SetRetirements(disk)
+			spare.Start()
+		}
+		f.RunFor(healsWithin)
+		f.mustAgree("in the end", 0, disks[len(disks)-1].Get(firstAbsent))
+	})
+}
+
+// The retirement is the later, and lacks the marks of the undoing. Those who could tell the order have all lost power by the time that an old disk comes.
+func TestAnOrderThatWasKnownOutlastsABlackout(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		clock := func() int64 { return date + f.Now().Milliseconds() }
+		f.addCenter()
+		parts := f.cutOff(*gateways / 2)
+		f.decide(parts.far[0], 2, clock)
+		old := parts.far[0].Retirements()
+		f.blackOut(parts.near)
+		f.RunFor(healsWithin)
+		f.decide(parts.near[0], 3, clock)
+		parts.mustEndRetired(firstAbsent, true)
+		f.blackOut(f.Nodes())
+		parts.far[1].SetRetirements(old)
+		parts.far[1].Start()
+		parts.mustEndRetired(firstAbsent, true)
 	})
 }
 

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -30,10 +31,9 @@ const firstRank, firstDecision = 1 << 30, 0xf000_0000
 func IsRetired(version uint64) bool { return version%2 == 1 }
 
 // Reversed returns the version that retires a gateway which is not retired, or undoes its retirement.
-func Reversed(version uint64) uint64 { return max(version, firstDecision+version%2) + 1 }
-
-// Overruling is Reversed for a copy that may be far behind, as a backup's is. It also outranks the last thousand decisions that the copy has missed.
-func Overruling(version uint64) uint64 { return Reversed(version) + 1000 }
+func Reversed(version uint64) uint64 {
+	return withMarks(max(version, firstDecision+version%2)+1, version)
+}
 
 // Ceiling is the highest version that may be admitted under a group key which was made after so many revocations. It is an undoing, and it rises.
 // So a member that uses up an id's versions keeps no gateway retired, and those above are free again once it is shut out.
@@ -105,10 +105,37 @@ func momentOf(e Entry) (m Moment, known bool) {
 		return m, false
 	}
 	both := binary.BigEndian.Uint64([]byte(e.Note[dateBytes:]))
-	if m = (Moment{uint32(both >> 32), uint32(both)}); IsReturn(e) {
+	m = Moment{uint32(both >> 32), uint32(both)}
+	if IsReturn(e) {
 		m.Seconds = ^m.Seconds
 	}
+	if m.Timeline != 0 {
+		m.Timeline |= 1
+	}
 	return m, true
+}
+
+// The names of timelines are odd. An even one in an undoing's note is that with its last bit cleared, and says that it is unordered.
+const (
+	lastByteOfName = dateBytes + 3
+	// noTimeline stands in where the undoing had none.
+	noTimeline = 3
+)
+
+// unordered returns an undoing in the form that says so.
+func unordered(e Entry) Entry {
+	m, _ := momentOf(e)
+	if len(e.Note) < dateBytes {
+		e.Note = Retirement(0, 0, 0).Note
+	}
+	e.Note, m.Timeline = e.Note[:dateBytes], cmp.Or(m.Timeline, noTimeline)&^1
+	return withMoment(e, m)
+}
+
+// IsUnordered reports whether an undoing stands only because it has crossed a retirement, and no clock shows which was the later.
+func IsUnordered(e Entry) bool {
+	m, _ := momentOf(e)
+	return m.Timeline != 0 && e.Note[lastByteOfName]%2 == 0
 }
 
 // DateOf returns the date that [Retirement] was given, or zero.

@@ -1,12 +1,16 @@
 package register_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
@@ -183,5 +187,34 @@ func TestAnEchoThatAQueueHasDelayedUndoesNoRetirement(t *testing.T) {
 			f.RunFor(2 * spreadsWithin)
 			f.mustAgree("after its last echoes", 0, retired...)
 		}
+	})
+}
+
+// The gateway thaws just as it is retired, and stops as soon as a neighbor has it again.
+func TestAMomentsRunJustAfterARetirementEndsIt(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.addCenter()
+		for i := range 8 {
+			gone, center := f.Nodes()[10*i], f.Nodes()[*gateways-1]
+			gone.Pause()
+			f.RunFor(healsWithin)
+			e := register.Retirement(gone.ID(), register.Reversed(0), date)
+			center.Drive(func(now base.Time, g *gateway.Gateway) {
+				g.WriteAgedRetirements(now, wire.AgedEntry{Entry: e, Age: register.AgeAtBirth(e, healsWithin)})
+			})
+			gone.Resume()
+			for len(f.holdersOf(gone)) == 0 {
+				f.RunFor(10 * time.Millisecond)
+			}
+			f.RunFor(300 * time.Millisecond)
+			gone.Stop()
+			f.mustAgree("after a moment's run", spreadsWithin, undone(e))
+		}
+	})
+}
+
+func (f fleet) holdersOf(n *sim.Node) []*sim.Node {
+	return slices.DeleteFunc(slices.Clone(f.Up()), func(other *sim.Node) bool {
+		return !slices.ContainsFunc(other.Status().Neighbors, func(held gateway.Neighbor) bool { return held.ID == n.ID() })
 	})
 }

@@ -130,17 +130,39 @@ func (r *Retirements) dateAt(at base.Time) int64 {
 
 // Write also dates each new decision on the timeline.
 func (r *Retirements) Write(entries ...Entry) {
-	entries = slices.DeleteFunc(slices.Clone(entries), func(e Entry) bool { return e.Version > MaxVersion })
+	aged := make([]wire.AgedEntry, len(entries))
+	for i, e := range entries {
+		aged[i].Entry = e
+	}
+	r.WriteAged(aged...)
+}
+
+// WriteAged is Write, with ages from [AgeAtBirth].
+func (r *Retirements) WriteAged(entries ...wire.AgedEntry) {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e wire.AgedEntry) bool { return e.Version > MaxVersion })
 	for i, e := range entries {
 		if len(e.Note) == freshNote {
-			entries[i] = r.placed(e, r.present())
+			entries[i].Entry = r.placed(e.Entry, r.present())
 		}
 	}
-	rivals := r.rivals(r.ageless(entries))
+	rivals := r.rivals(r.aged(entries))
 	r.asOneChange(func() {
-		r.Register.Write(entries...)
+		r.spread(r.merge(r.aged(entries)))
 		r.reinstate(rivals)
 	})
+}
+
+// AgeAtBirth returns the age with which an entry starts, if its maker has had that gateway as dark for so long.
+//
+// No clock shows whether a run came just before a retirement or just after it. If the maker has not seen that run, the gateway is to be listed.
+// So a new retirement starts as old as the timeline's margin, but younger than the outage that it ends.
+func AgeAtBirth(e Entry, darkFor time.Duration) uint64 {
+	if !IsRetired(e.Version) || len(e.Note) != freshNote {
+		return 0
+	}
+	// Whole seconds keep the entries of one request alike.
+	age := min(darkFor.Truncate(time.Second)-time.Second, timelineMargin)
+	return uint64(max(age, 0) / wire.AgeUnit)
 }
 
 func (r *Retirements) present() Moment {

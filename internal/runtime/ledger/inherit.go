@@ -87,7 +87,7 @@ func (l *Ledger) takeInherited(entries []register.Entry, now instant) {
 	}
 }
 
-// SetAside is a retirement that has yielded to an undoing of an earlier release, which may or may not be the later.
+// SetAside is a retirement that has yielded to an undoing, which may or may not be the later.
 type SetAside struct {
 	ID        skipplus.ID
 	RetiredAt time.Time
@@ -97,7 +97,8 @@ type SetAside struct {
 func (l *Ledger) noteSetAside(m *member, e register.Entry) {
 	held := l.register.Get(m.ID)
 	undated := register.IsInherited(e) || e.Note == "" && (register.IsInherited(held) || register.RankDate(m.version) != 0)
-	if undated && m.phase == retired && !register.IsRetired(e.Version) {
+	doubted := undated || register.IsUnordered(e)
+	if doubted && m.phase == retired && !register.IsRetired(e.Version) {
 		l.setAside = append(l.setAside, SetAside{m.ID, l.clock.time(m.retiredAt)})
 	}
 }

@@ -67,8 +67,8 @@ type Ledger struct {
 	returning map[skipplus.ID]instant
 	// cleared are for [Ledger.TakeCleared].
 	cleared []skipplus.ID
-	// behind: that copy may lack some of the fleet's decisions. lagging: it does.
-	behind, lagging bool
+	// lagging: that copy lacks some of the fleet's decisions.
+	lagging bool
 	// inventory is in order, and empty if there is none.
 	inventory []skipplus.ID
 	chronicle chronicle

@@ -20,6 +20,8 @@ type Death struct {
 	Checked time.Time
 	// UnretiredAt is when its last retirement ended, by the clock of whoever ended it. It may be zero.
 	UnretiredAt time.Time
+	// Unordered says that it was also retired, and that no clock shows whether that came before or after.
+	Unordered bool
 }
 
 func (l *Ledger) unretiredAt(m *member) time.Time {
@@ -134,7 +136,11 @@ func (l *Ledger) Deaths(state State, start skipplus.ID, ranges []skipplus.Range)
 				continue
 			}
 			event := watch.Event{Kind: watch.Down, Gateway: m.Pointer, Run: m.run, Profile: m.profile}
-			if !yield(Death{event, l.clock.history(m), l.clock.time(max(m.darkBy(), l.watchedUntil(m.ID))), l.unretiredAt(m)}) {
+			death := Death{
+				Event: event, History: l.clock.history(m), Checked: l.clock.time(max(m.darkBy(), l.watchedUntil(m.ID))),
+				UnretiredAt: l.unretiredAt(m), Unordered: l.unordered(m),
+			}
+			if !yield(death) {
 				return
 			}
 		}

@@ -77,13 +77,6 @@ func (l *Ledger) Unretire(r skipplus.Range, t time.Time) (count int) {
 	return count
 }
 
-// SetBehind says whether the register may lack decisions that the fleet has made. Those made here must not then yield to them.
-func (l *Ledger) SetBehind(behind bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.behind = behind
-}
-
 // SetLagging says whether the register is known to lack some. No list is complete meanwhile.
 func (l *Ledger) SetLagging(lagging bool) {
 	l.mu.Lock()
@@ -93,15 +86,15 @@ func (l *Ledger) SetLagging(lagging bool) {
 
 // decide retires a gateway, or undoes that, for an operator.
 func (l *Ledger) decide(m *member, now instant) {
-	next := register.Reversed
-	if l.behind {
-		next = register.Overruling
+	date, version := l.clock.unixMilli(now), register.Reversed(m.version)
+	if !register.IsRetired(version) {
+		version = register.Unretired(m.version, date)
 	}
 	entry := register.Retirement
 	if l.unproven(m) {
 		entry = register.Unproven
 	}
-	e := entry(m.ID, next(m.version), l.clock.unixMilli(now))
+	e := entry(m.ID, version, date)
 	if endsUnproven(e) && len(l.inventory) == 0 {
 		// It is not dark here, so this ledger too drops it when it next follows the register.
 		l.made = append(l.made, register.Following(l.register.Get(m.ID), e))
@@ -233,6 +226,28 @@ func (l *Ledger) Decisions() (entries []register.Entry) {
 	}
 	l.unshared = len(entries) > 0
 	return entries
+}
+
+// Aged gives some of those their [register.AgeAtBirth].
+func (l *Ledger) Aged(entries []register.Entry, t time.Time) []wire.AgedEntry {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	aged := make([]wire.AgedEntry, len(entries))
+	for i, e := range entries {
+		aged[i].Entry = e
+		for _, m := range l.within(skipplus.Only(e.Key)) {
+			since := max(m.darkBy(), thisBoot)
+			aged[i].Age = register.AgeAtBirth(e, instantOf(t).since(since))
+		}
+	}
+	return aged
+}
+
+// unordered reports whether a gateway is dark only because no clock shows that its retirement was the later. A run since then ends that doubt.
+func (l *Ledger) unordered(m *member) bool {
+	e := l.register.Get(m.ID)
+	ranSince := l.clock.unixMilli(m.heardAt()) > register.DateOf(e)+NoticeWithin.Milliseconds()
+	return m.phase == dark && register.IsUnordered(e) && !ranSince
 }
 
 // Run says that a gateway ran at a time of the steady clock.

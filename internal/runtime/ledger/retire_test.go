@@ -85,6 +85,27 @@ func TestAnIDThatWasNeverInstalledIsNotDarkWhereverItIsUnretired(t *testing.T) {
 	}
 }
 
+func TestAnUndoingThatNoClockOrdersSaysSoUntilTheGatewayRunsAgain(t *testing.T) {
+	b := newBench(t, 1)
+	b.note(watch.Down, 1)
+	_, _ = b.Retire(all, b.now)
+	retirement := b.Decisions()[0]
+	undoing := register.Retirement(1, retirement.Version+1, b.now.UnixMilli())
+	undoing.Note += "\x00\x00\x00\x02\x00\x00\x00\x00" // an even timeline
+	table, _ := register.Table{}.With(slices.Values([]register.Entry{undoing}))
+	b.Follow(table, b.now)
+	if dark := slices.Collect(b.Deaths(Dark, 0, nil)); len(dark) != 1 || !dark[0].Unordered || len(b.TakeSetAside()) != 1 {
+		t.Errorf("got %+v", dark)
+	}
+	b.run(100)
+	b.note(watch.Up, 1)
+	b.run(100)
+	b.note(watch.Down, 1)
+	if dark := slices.Collect(b.Deaths(Dark, 0, nil)); len(dark) != 1 || dark[0].Unordered {
+		t.Errorf("after another run, got %+v", dark)
+	}
+}
+
 func TestAWatchTestifiesToARunUntilShortlyBeforeItsEnd(t *testing.T) {
 	b := newBench(t, 1)
 	b.run(100)

@@ -221,6 +221,7 @@ func TestTwoCentersAgreeAndWhatARestoredOneDecidesStands(t *testing.T) {
 	must(t, c.agents[1].Close())
 	c.configs[1].DataDir, c.configs[1].Faults = backup, node.Faults{Link: link.Profile{Loss: 1}}
 	c.start(1)
+	time.Sleep(7 * time.Second) // No clock orders decisions that are under 5 s apart.
 	c.mustTake(c.agents[1].Retire)
 	must(t, (*node.Node)(c.agents[1]).Kill())
 	c.configs[1].Faults = node.Faults{}

@@ -94,9 +94,9 @@ func (n *Node) decide(what string, r skipplus.Range, abandoned func() bool, appl
 
 // change succeeds only once the next start would find what it has done.
 func (n *Node) change(what string, r skipplus.Range, abandoned func() bool, apply func() (int, error)) (int, error) {
-	running, behind := false, false
+	running := false
 	n.turn(func() {
-		running, behind = !n.closing, n.core.RetirementsBehind() || n.heritage.doubted() != nil
+		running = !n.closing
 		n.planTending()
 	})
 	if !running {
@@ -111,7 +111,6 @@ func (n *Node) change(what string, r skipplus.Range, abandoned func() bool, appl
 	count, made := 0, false
 	logged := func() {
 		decide.Do(func() {
-			n.memory.ledger.SetBehind(behind)
 			if abandoned != nil && abandoned() {
 				refusal = ErrAbandoned
 			} else if count, refusal = apply(); refusal == nil {
@@ -143,7 +142,8 @@ func (n *Node) change(what string, r skipplus.Range, abandoned func() bool, appl
 // writeRetirements is a [store.Fleet]. It works after the stop too, for the last save.
 func (n *Node) writeRetirements(entries []register.Entry) (table register.Table) {
 	if _, held := n.heritage.holdBack(entries...); !held && len(entries) > 0 {
-		n.call(func() { n.core.WriteRetirements(n.now, entries...) })
+		aged := n.memory.ledger.Aged(entries, steadyNow())
+		n.call(func() { n.core.WriteAgedRetirements(n.now, aged...) })
 	}
 	n.mu.Lock()
 	table = n.retirements()
@@ -189,7 +189,7 @@ func (n *Node) testifyToRuns() {
 
 func (n *Node) logSetAside() {
 	for _, r := range n.memory.ledger.TakeSetAside() {
-		n.log.Warn("a retirement is set aside, since an earlier release has an undoing or a return that may be later: retire the gateway again if it is gone for good",
+		n.log.Warn("a retirement is set aside, since an undoing or a return may be later: retire the gateway again if it is gone for good",
 			"gateway", r.ID, "retired", r.RetiredAt)
 	}
 }

@@ -378,7 +378,7 @@ func (b *playedBuild) note(event watch.Event) {
 }
 
 func (b *playedBuild) decide(id skipplus.ID, retire bool) {
-	if b.SetBehind(b.center.cutOff && b.center.oneIn(2)); retire {
+	if retire {
 		_, _ = b.Retire(skipplus.Only(id), b.center.now) // The judge finds a failure.
 	} else {
 		b.Unretire(skipplus.Only(id), b.center.now)

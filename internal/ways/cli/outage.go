@@ -218,6 +218,9 @@ func darkLine(dark fernmoor.Dark) string {
 	if !dark.RetiredAt.IsZero() {
 		facts += "; retired " + localTime(dark.RetiredAt)
 	}
+	if dark.OrderUnknown {
+		facts += "; both retired and unretired, and no clock shows which came last"
+	}
 	if dark.Gateway.NeverSeen {
 		return fmt.Sprintf("%s  never seen  (%s)", recordLine(dark.Gateway.Record), facts)
 	}

@@ -1,6 +1,10 @@
 package sim
 
-import "fernmoor.example/fernmoor/internal/protocol/register"
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+)
 
 // Retirements returns the gateway's copy of that register. It is empty if the gateway is off, or of a release that has none.
 func (n *Node) Retirements() register.Table {
@@ -17,6 +21,13 @@ func (n *Node) WriteRetirements(entries ...register.Entry) {
 			g.WriteRetirements(n.clock(), entries...)
 			n.disk.retirements = g.Retirements()
 		})
+	}
+}
+
+// Drive calls into a running gateway of this release, as its driver would.
+func (n *Node) Drive(call func(now base.Time, g *gateway.Gateway)) {
+	if g := n.current(); g != nil {
+		n.control(func() { call(n.clock(), g) })
 	}
 }
 
