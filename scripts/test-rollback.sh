@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: test-rollback.sh COMMIT [TEST FLAG]...
-# Plays the outage record's random histories with the real record of COMMIT, in place of its stand-in.
+# Plays the outage record's random histories with rollbacks to the real record of COMMIT, which is of release 0.6.1 or later.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 commit=$1 out=out/_rollback module=$(go list -m)

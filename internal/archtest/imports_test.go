@@ -30,6 +30,7 @@ var layers = [][]string{
 	{"internal/runtime/recorder"},
 	{"internal/runtime/store"},
 	{"internal/runtime/ledger"},
+	{"internal/runtime/earlier"},
 	{"internal/runtime/authority", "internal/runtime/transport", "internal/runtime/profile", "internal/runtime/link"},
 	{"directory"},
 	{"internal/protocol/gateway"},

@@ -10,77 +10,87 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/earlier"
 )
 
-// This file reads what only earlier releases wrote.
+// This file passes what only earlier releases wrote to package earlier, and takes in what that makes of it.
 
-// Release 0.5.0 stored ranks as ranges, which it alone knew to be none. The end of rankRange's watching is half the highest rank.
-var (
-	rankRange    = skipplus.Range{From: skipplus.MaxID - 2, To: skipplus.MaxID - 1}
-	carriedRange = skipplus.Range{From: skipplus.MaxID - 4, To: skipplus.MaxID - 3}
-)
-
-// readRanks reports whether a range is one of those. A true one was not watched in 1970.
+// readRanks reports whether a range only stands for the ranks of release 0.5.0.
 func (r *loader) readRanks(ids skipplus.Range, s span) bool {
-	if ids != rankRange && ids != carriedRange || s.until >= 1<<31 {
-		return false
-	}
-	if ids == rankRange {
-		r.topRank = 2 * uint64(s.until)
-	}
-	return true
-}
-
-// Releases 0.3.0 and 0.4.0 did not number their decisions, and kept no trace of a retirement that had ended.
-// So the file that an upgrade finds is their last word, on who is not retired too. Any other is a backup, which cannot retire those again.
-// These versions come after all the ranks that the file has carried along, and before all that is decided from now on.
-const (
-	retiredInABackup = 3
-	darkAtUpgrade    = 4
-	retiredAtUpgrade = 5
-
-	// latestRank keeps a wrong clock from reaching the versions of this release.
-	latestRank = 0xe000_0000
-)
-
-// lastRank returns the file's last date as release 0.5.0 would rank it, or zero if that is in the future.
-func (r *loader) lastRank(present clock) uint64 {
-	date := cmp.Or(r.written, &present).unixMilli(r.ledger.latest())
-	if date > present.unixMilli(r.now) {
-		return 0
-	}
-	return uint64(min(max(date/msPerSecond, 0), latestRank)) &^ 1
+	topRank, is := earlier.ReadRanks(ids, int64(s.until))
+	r.topRank = cmp.Or(topRank, r.topRank)
+	return is
 }
 
 // numberDecisions gives versions to those that have none. known is the register.
 func (r *loader) numberDecisions(source Source, sound bool, known register.Table, present clock) {
-	unnumbered, lastRank := sound && r.ledger.network == 0, r.lastRank(present)
-	lastWord := unnumbered && (!source.Restored || r.topRank != 0)
-	cleared := sync.OnceValue(func() (table register.Table) {
-		if source.Cleared != nil {
-			table = source.Cleared()
-		}
-		return table
-	})
+	numbering := earlier.Numbering{
+		Unnumbered: sound && r.ledger.network == 0, Restored: source.Restored, TopRank: r.topRank, Known: known,
+		LastDate: cmp.Or(r.written, &present).unixMilli(r.ledger.latest()), Today: present.unixMilli(r.now),
+		Cleared: sync.OnceValue(func() (table register.Table) {
+			if source.Cleared != nil {
+				table = source.Cleared()
+			}
+			return table
+		}),
+	}
 	for _, m := range r.ledger.members {
-		switch standing := known.Get(m.ID).Version; {
-		case m.version != 0 && r.topRank != 0:
-			r.ranked = append(r.ranked, m)
-		case m.version != 0:
-		case m.phase == retired && lastWord:
-			m.version = max(r.topRank, lastRank) + retiredAtUpgrade
-		case m.phase == retired && cleared().Get(m.ID).Version != 0:
-			m.phase, m.retiredAt = dark, 0
-		case m.phase == retired:
-			m.version = retiredInABackup
-		case m.run == 0: // A record that never saw it run may have begun after its retirement.
-		case lastWord && m.living():
+		if m.version != 0 {
+			if r.topRank != 0 {
+				r.ranked = append(r.ranked, m)
+			}
+			continue
+		}
+		version, cleared := numbering.Number(earlier.Gateway{ID: m.ID, Retired: m.phase == retired, Living: m.living(), Run: m.run})
+		m.version = version
+		if cleared {
 			r.cleared = append(r.cleared, m.ID)
-		case lastWord:
-			m.version = r.topRank + darkAtUpgrade
-		case unnumbered && register.IsRetired(standing) && standing < lastRank:
-			// The upgrade may have been made on an older backup. Dates are believed where that can only list a gateway as dark.
-			m.version = standing + 1
+		} else if version == 0 && m.phase == retired {
+			m.phase, m.retiredAt = dark, 0
+		}
+	}
+}
+
+// inherit returns the entries for what release 0.5.0 has decided. Standing says that the agent has a standing picture.
+func (r *loader) inherit(known register.Table, source Source, standing bool) []register.Entry {
+	l := r.ledger
+	file := earlier.Ranked{Shared: r.shared, LastDate: l.clock.unixMilli(l.latest())}
+	file.WrittenBy = r.writtenBy(file.LastDate, source, standing)
+	for _, m := range r.ranked {
+		g := earlier.Gateway{ID: m.ID, Version: m.version, Retired: m.phase == retired, Run: m.run}
+		g.RetiredAt, g.RanAt = l.clock.unixMilli(m.retiredAt), l.clock.unixMilli(l.ranAt(m))
+		if m.phase == dark && m.witnessed {
+			g.DiedAt = l.clock.unixMilli(m.at)
+		}
+		file.Gateways = append(file.Gateways, g)
+	}
+	entries, setAside := file.Import(known)
+	for _, id := range setAside {
+		l.setAside = append(l.setAside, SetAside{id, l.clock.time(l.within(skipplus.Only(id))[0].retiredAt)})
+	}
+	return entries
+}
+
+// writtenBy returns a date that no undoing in the file is later than. One adds no date, so that is the file's own time.
+// Where copying has changed that, the last date that is noted serves, if a watch has kept that up.
+func (r *loader) writtenBy(noted int64, source Source, standing bool) int64 {
+	watched := standing || len(r.ledger.rangesWhere(func(s *span) bool { return s.keptUntil != 0 })) > 0
+	modified := max(noted, min(source.Modified.UnixMilli(), r.ledger.clock.unixMilli(r.now)))
+	switch {
+	case !watched || r.ledger.cutAt != 0, !source.Begun.IsZero() && source.Begun.UnixMilli() <= noted:
+		return modified
+	case source.Crashed:
+		return min(modified, noted+maxRangePause.Milliseconds())
+	}
+	return noted
+}
+
+// takeInherited follows the merging of their file.
+func (l *Ledger) takeInherited(entries []register.Entry, now instant) {
+	l.made = append(l.made, entries...)
+	for _, e := range entries {
+		if i, found := l.search(e.Key); found {
+			l.follow(l.members[i], e, now)
 		}
 	}
 }

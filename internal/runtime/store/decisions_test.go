@@ -41,8 +41,14 @@ type build interface {
 	crash()
 }
 
-// startEarlier starts release 0.5.0 on a center's folder.
-var startEarlier = func(c *center) build { return &earlierBuild{c.startBuild(false)} }
+// sharingBuild is one that has a register, as all have since release 0.6.0.
+type sharingBuild interface {
+	build
+	write(entries []register.Entry) register.Table
+}
+
+// startLast starts the last release on a center's folder. It is nil unless scripts/test-rollback.sh has added that release's code.
+var startLast func(c *center) sharingBuild
 
 // set has a bit for each decision.
 type set struct{ bits big.Int }
@@ -212,9 +218,13 @@ func (c *center) store(last bool) {
 
 func (c *center) start(earlier bool) {
 	c.log("%s starts, rolled back: %t", c.name, earlier)
-	if c.earlier = earlier; earlier {
-		c.build = startEarlier(c)
-	} else {
+	c.earlier = earlier && startLast == nil
+	switch {
+	case c.earlier:
+		c.build = &earlierBuild{c.startBuild(false)}
+	case earlier:
+		c.build, c.checkpoint = startLast(c), union(c.checkpoint, c.register)
+	default:
 		c.build, c.checkpoint = c.startBuild(true), union(c.checkpoint, c.register)
 	}
 	for id := range skipplus.ID(playedIDs) {
@@ -288,7 +298,7 @@ func (c *center) restore() {
 func (p *play) spread() {
 	for range 2 {
 		for _, c := range p.centers {
-			if b, current := c.build.(*playedBuild); current && !c.cutOff {
+			if b, shares := c.build.(sharingBuild); shares && !c.earlier && !c.cutOff {
 				p.fleet = b.write(slices.Collect(p.fleet.All()))
 				p.fleetKnows, p.reached = union(p.fleetKnows, c.checkpoint), union(p.reached, c.reached)
 				c.checkpoint, c.reached = p.fleetKnows, p.reached
