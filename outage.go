@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 // Outage returns who is dark in some ranges, or anywhere, and since when. It starts no watch.
@@ -93,9 +94,9 @@ func decide(change func(Range, func() bool) (int, error), r Range, abandoned fun
 		return 0, err
 	}
 	count, err := change(r, abandoned)
-	_, taken := errors.AsType[*node.UnconfirmedError](err)
+	_, taken := errors.AsType[*recorder.UnconfirmedError](err)
 	switch {
-	case taken, errors.Is(err, node.ErrUnwatched), errors.Is(err, node.ErrUnfetched), errors.Is(err, node.ErrAbandoned):
+	case taken, errors.Is(err, recorder.ErrUnwatched), errors.Is(err, recorder.ErrUnfetched), errors.Is(err, node.ErrAbandoned):
 		return count, &RetryError{Reason: err.Error(), After: retryAfter, Taken: taken}
 	case err != nil && count == 0:
 		retry, is := errors.AsType[*RetryError](watchError(err))

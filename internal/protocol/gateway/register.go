@@ -28,6 +28,9 @@ func (g *Gateway) dateDisk(earlier register.Witnessed) {
 	}
 }
 
+// Joined reports whether its join is acknowledged.
+func (g *Gateway) Joined() bool { return g.self.Joined }
+
 // CutOff reports whether it marks its answers by its own count or its neighbors'.
 func (g *Gateway) CutOff() bool { return g.mark.CutOff() }
 

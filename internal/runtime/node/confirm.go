@@ -8,34 +8,39 @@ import (
 )
 
 // confirmRevocations returns nil once the gateway has reached its fleet, and others have stored all revocations that it holds now.
-func (n *Node) confirmRevocations() error { return n.confirm(recorder.Subject{Revocations: true}) }
-
-// confirm drives a [recorder.Confirmation] to its end.
-func (n *Node) confirm(subject recorder.Subject) error {
+func (n *Node) confirmRevocations() error {
+	subject := recorder.Subject{Revocations: true}
 	c, core := recorder.NewConfirmation(Clock(), subject), n.inTurn()
 	defer func() { n.Cancel(core.tags...) }()
-	for {
-		running := false
-		n.turn(func() {
-			running = !n.closing
-			c.Step(n.now, subject.Surroundings(n.now, n.core))
-		})
+	for n.whileRunning(func() { c.Step(n.now, subject.Surroundings(n.now, n.core)) }) {
 		ready := c.Ready()
-		switch {
-		case !running:
-			return ErrStopping
-		case ready.Done:
+		if ready.Done {
 			return ready.Err
 		}
-		for _, witness := range ready.Ask {
-			core.Inquire(subject.Question(witness), func(a search.Answer) {
-				c.Step(Clock(), recorder.Answered{Witness: witness, Condition: a.Condition})
-			})
+		core.askWitnesses(subject, ready, func(a recorder.Answered) { c.Step(Clock(), a) })
+	}
+	return ErrStopping
+}
+
+// whileRunning is a turn that does nothing once the node has begun to stop, and reports whether it has run.
+func (n *Node) whileRunning(work func()) (running bool) {
+	n.turn(func() {
+		running = !n.closing
+		if running {
+			work()
 		}
-		select {
-		case take := <-core.answers:
-			take()
-		case <-time.After(ready.WakeAt - Clock()):
-		}
+	})
+	return running
+}
+
+// askWitnesses returns after the next answer to any question, or when the recorder wants to wake.
+func (t *inTurn) askWitnesses(subject recorder.Subject, ready recorder.ConfirmReady, answered func(recorder.Answered)) {
+	for _, witness := range ready.Ask {
+		t.Inquire(subject.Question(witness), func(a search.Answer) { answered(recorder.Answered{Witness: witness, Condition: a.Condition}) })
+	}
+	select {
+	case take := <-t.answers:
+		take()
+	case <-time.After(ready.WakeAt - Clock()):
 	}
 }

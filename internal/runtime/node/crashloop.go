@@ -33,7 +33,7 @@ func (d *disk) countRun() (err error) {
 	// Counting no further spares the flash of a gateway that loops for days.
 	if short < loopingRuns {
 		d.loop.runs = short + 1
-		err = d.note(runsFile, d.saveRuns())
+		err = d.health.Note(store.RunsFile, d.saveRuns())
 	}
 	d.loop.sync = time.AfterFunc(runsSyncPause, func() { _ = d.write((*store.Folder).SyncRuns) })
 	d.loop.outlast = time.AfterFunc(steadyRun, d.clearRuns)

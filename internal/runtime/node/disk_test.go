@@ -9,27 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
-
-func TestAStarvedNodePutsOffItsSaveOnlySoOften(t *testing.T) {
-	n := &Node{disk: &disk{timer: time.NewTimer(time.Hour)}}
-	defer n.disk.timer.Stop()
-	if n.putOffSave() {
-		t.Error("a node that is on time put off its save")
-	}
-	n.lag.until = time.Hour
-	for range 2 {
-		putOff := 0
-		for putOff <= maxPutOffs && n.putOffSave() {
-			putOff++
-		}
-		if putOff != maxPutOffs {
-			t.Errorf("a save was put off %d times, want %d", putOff, maxPutOffs)
-		}
-	}
-}
 
 func TestANewFleetSizeIsSavedThoughThePeersWouldWaitAnHour(t *testing.T) {
 	const saved = "fernmoor fleet 1 50 0\n"
@@ -46,7 +30,8 @@ func TestANewFleetSizeIsSavedThoughThePeersWouldWaitAnHour(t *testing.T) {
 	defer n.Close()
 	n.call(func() { // as if the core had just counted
 		_ = os.Remove(path)
-		n.disk.pause, n.disk.savedFleet = lastSavePause, gateway.FleetMemory{}
+		n.disk.saver.Saved.Fleet = gateway.FleetMemory{}
+		n.putOffSaves()
 		n.disk.fleet.Store(new(gateway.FleetMemory))
 	})
 	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
@@ -65,46 +50,13 @@ func TestASeedsNameCountsBeforeItIsResolved(t *testing.T) {
 	}
 }
 
-func TestARosterThatHasOnlyAgedIsSavedDailyAndAtAStop(t *testing.T) {
-	saved := gateway.Roster{Generation: 1, Age: time.Hour}
-	one, _ := saved.Known.With(1)
-	for name, c := range map[string]struct {
-		keepsake
-		want bool
-	}{
-		"the same at a stop": {keepsake{roster: saved, last: true}, false},
-		"older":              {keepsake{roster: gateway.Roster{Generation: 1, Age: 5 * time.Hour}}, false},
-		"older at a stop":    {keepsake{roster: gateway.Roster{Generation: 1, Age: 2 * time.Hour}, last: true}, true},
-		"days older":         {keepsake{roster: gateway.Roster{Generation: 1, Age: 48 * time.Hour}}, true},
-		"a new generation":   {keepsake{roster: gateway.Roster{Generation: 2}}, true},
-		"a new id":           {keepsake{roster: gateway.Roster{Generation: 1, Known: one}}, true},
-		"a renewed id":       {keepsake{roster: gateway.Roster{Generation: 1, Renewed: one}}, true},
-	} {
-		if got := c.outdates(saved); got != c.want {
-			t.Errorf("%s: saved is %v", name, got)
-		}
-	}
-}
-
-func TestAStarvedNodePutsOffNoSaveOfANewSizeOrNeighbor(t *testing.T) {
-	for name, news := range map[string]func(*Node){
-		"size": func(n *Node) {
-			n.disk.fleet.Store(&gateway.FleetMemory{Size: 50})
-			n.noticeFleet()
-		},
-		"neighbor": func(n *Node) {
-			n.disk.newcomers = newcomers{}
-			n.noticeNeighbor(n.id)
-		},
-	} {
-		dir := t.TempDir()
-		_ = os.WriteFile(filepath.Join(dir, "fleet"), []byte("fernmoor fleet 1 60 0\n"), 0o600)
-		n := startWithOneDark(t, dir)
-		n.turn(func() {
-			n.lag.until, n.disk.pressing = n.now+time.Hour, false
-			if news(n); n.putOffSave() {
-				t.Errorf("the save of a new %s was put off", name)
-			}
-		})
+// putOffSaves has the recorder forget what it has planned, and then wait an hour with the peers, as it does late in a run.
+func (n *Node) putOffSaves() {
+	n.recording.Recorder = recorder.New(n.recording.Config)
+	n.recording.Step(n.now, recorder.RosterLoaded{Roster: n.core.Roster()})
+	n.recording.Step(n.now, recorder.Event{Kind: base.EventRateChanged})
+	for range 6 {
+		n.recording.Ready(n.recording.WakeAt())
+		n.recording.Step(n.now, recorder.Event{Kind: base.EventJoined})
 	}
 }

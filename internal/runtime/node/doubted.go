@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 // doubtedAtOnce lookups leave most of the budget to clients. A pass is short, since all count as dark in the end, asked for or not.
@@ -33,8 +34,8 @@ func (n *Node) askAfterDoubted() {
 		}
 		askers.Wait()
 		n.turn(func() {
-			m.compared = rosterMark{}
-			n.updateLedger(false)
+			n.record(recorder.ExpectedChanged{})
+			n.updateLedger()
 		})
 	}()
 }

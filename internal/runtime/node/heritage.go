@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
@@ -165,7 +166,7 @@ func (n *Node) takeBackFiles(tags []uint32) {
 // recallLineage has the disk's turn. It holds back the legacy's roster if the folder is in doubt.
 func (n *Node) recallLineage(l *legacy) {
 	h, stored := &n.heritage, n.disk.folder.LoadLineage()
-	n.disk.savedLineage = stored
+	n.disk.saver.Saved.Lineage = stored
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(stored.Tags) == 0 || stored.Has(h.present.Tags) || l.roster.Known.Len() <= 1 {
@@ -234,9 +235,9 @@ func (n *Node) acceptFolder(d *doubt) {
 		n.core.AdoptRoster(n.now, d.roster)
 		n.core.RecallWitnessed(n.now, d.witnessed)
 		n.core.WriteRetirements(n.now, slices.Collect(d.retirements.All())...)
-		n.memory.compared = rosterMark{}
+		n.record(recorder.ExpectedChanged{})
 		n.noticeRegister()
-		n.saveSoon()
+		n.record(recorder.FolderChanged{})
 	})
 }
 
@@ -245,7 +246,7 @@ func (n *Node) takeBackStrays() {
 	_, lineage, _ := n.heritage.read()
 	// The next start tries again.
 	_ = n.disk.write(func(folder *store.Folder) error { return folder.SortRetirements(lineage) })
-	n.turn(n.planTending)
+	n.report(recorder.ListChanged{})
 }
 
 // rejectFolder puts the files aside, and goes on with any that were put aside under one of the fleet's tags, or else with none.
@@ -262,7 +263,8 @@ func (n *Node) rejectFolder(foreign *doubt, fleetTags []uint32) error {
 		n.takeBackFiles(fleetTags)
 		next := &doubt{lineage: folder.LoadLineage(), witnessed: folder.LoadSightings(machineClock())}
 		next.roster, _ = folder.LoadRoster(n.network) // The fleet's is at hand.
-		d.savedFleet, d.savedRoster, d.savedLineage = gateway.FleetMemory{}, gateway.Roster{}, store.Lineage{}
+		saved := &d.saver.Saved
+		saved.Fleet, saved.Roster, saved.Lineage = gateway.FleetMemory{}, gateway.Roster{}, store.Lineage{}
 		fleet, _ := folder.LoadFleet() // It can be counted again.
 		n.call(func() {
 			// Back under those files' own key, it must not expect the size of the fleet that it has left.

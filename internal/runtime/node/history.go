@@ -32,7 +32,7 @@ func (n *Node) Recorded() []skipplus.Range {
 func (n *Node) CatchUpHistory() (complete bool) {
 	n.ReadLedger(func(known *ledger.Ledger, now time.Time) { complete = known.Trust(n.memory.standing, now).Complete() })
 	// A disk that fails is tried at the pace of the saves, and not of the clients.
-	return n.disk.failing.Load()&outageFile == 0 && n.useHistory(func() error { return errors.Join(n.followDoubt(), n.saveHistory(false)) }) == nil && complete
+	return !n.disk.health.Failing(store.OutageFile) && n.useHistory(func() error { return errors.Join(n.followDoubt(), n.saveHistory()) }) == nil && complete
 }
 
 // History is [store.History.Read]. Readers that are far behind take turns, so a crowd of them costs about what one does.
@@ -76,13 +76,13 @@ func (n *Node) useHistory(use func() error) error {
 }
 
 // saveHistory has the disk's turn.
-func (n *Node) saveHistory(last bool) error {
+func (n *Node) saveHistory() error {
 	d := n.disk
 	if !n.memory.ledger.Chronicled() {
 		return nil
 	}
 	before := d.record.History.Last()
-	err := d.record.History.Save(n.setClock(), last)
+	err := d.record.History.Save(n.setClock(), false)
 	if d.record.History.Last() != before {
 		d.wakeReaders()
 	}

@@ -174,7 +174,7 @@ func (n *Node) saveKeyring() error {
 				s.key = held.Key
 			}
 		}
-		return d.note(keyringFile, err)
+		return d.health.Note(store.KeyringFile, err)
 	})
 	n.call(func() {
 		if n.core.Revoke(n.now, lost...); err == nil {

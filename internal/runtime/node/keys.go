@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 // MaxKeys is the most keys that a node accepts at once.
@@ -45,7 +46,7 @@ func (n *Node) SetKeys(keys []wire.Key) error {
 		n.keys = slices.Clone(keys)
 		n.core.SetKeys(n.keys)
 		if n.noteKeys(); n.disk != nil {
-			n.saveSoon()
+			n.record(recorder.FolderChanged{})
 		}
 	})
 	return nil

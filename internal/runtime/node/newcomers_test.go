@@ -2,7 +2,6 @@ package node
 
 import (
 	"testing"
-	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -40,19 +39,7 @@ func TestANewNeighborIsSoonOnDiskHoweverLongThePeersWouldWait(t *testing.T) {
 	if err = first.Close(); err != nil {
 		t.Fatal(err)
 	}
-	began := time.Now()
-	await(t, "no save is under way, and the rest after the last is over", func() (idle bool) {
-		n.turn(func() {
-			d := n.disk
-			if idle = !d.newcomers.resting && (!d.planned || d.timer.Stop()); idle {
-				d.planned, d.pause, d.rateNoticed = false, lastSavePause, true
-			}
-		})
-		return idle
-	})
-	if rest := time.Since(began); rest > patient/2 {
-		t.Errorf("a second newcomer would have waited for %v", rest)
-	}
+	n.turn(n.putOffSaves)
 	start(Config{ID: 3, Seeds: seeds})
 	awaitOnDisk(3)
 }

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
@@ -124,27 +125,22 @@ func (n *Node) notice(event base.Event) {
 		n.log.Error("withdrew from the directory, because another gateway has this id")
 	case base.EventNeighborAdded:
 		n.logPeer(slog.LevelDebug, "neighbor added", event.Peer)
-		n.noticeNeighbor(event.Peer.ID)
-		n.noticeSighting()
 	case base.EventNeighborRemoved:
 		n.logPeer(slog.LevelDebug, "neighbor removed", event.Peer)
-		n.noticeSighting()
 	case base.EventPeerLost:
 		n.logPeer(slog.LevelInfo, "neighbor stopped answering", event.Peer)
 	case base.EventRateChanged:
-		n.noticeRate()
+		n.record(recorder.Event(event))
 		return
 	case base.EventRegisterChanged:
 		n.noticeRegister()
 		n.noticeKeyring(firstSavePause)
 		return
 	case base.EventRosterChanged:
-		n.noticeRoster()
-		n.saveNewcomers()
-		n.planSave()
+		n.record(recorder.Event(event))
 		return // It is no observation.
 	}
-	n.planSave()
+	n.record(recorder.Event(event))
 	n.publish(Observation{Kind: eventKinds[event.Kind], ID: event.Peer.ID, Address: event.Peer.Address})
 }
 

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
@@ -39,7 +40,7 @@ type legacy struct {
 
 // openDisk returns what it has found by the end of its patience. Unless that is all, the rest comes through later.
 func (n *Node) openDisk(dir string, skipLock bool) (found legacy, later <-chan legacy) {
-	d := &disk{pause: firstSavePause}
+	d := new(disk)
 	d.fleet.Store(new(gateway.FleetMemory))
 	n.disk = d
 	n.memory.recalling.Store(true)
@@ -80,13 +81,15 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 		progress <- legacy{refused: err}
 		return
 	} else if err != nil {
-		d.failing.Or(peersFile)
+		d.health.Fail(store.PeersFile)
 		n.log.Warn("cannot write the data folder: going on without", "error", err)
 	}
+	d.saver = store.Saver{Folder: d.folder, Network: n.network, Clock: machineClock(), Health: &d.health}
+	saved := &d.saver.Saved
 	if l.peers, err = d.folder.Load(); err != nil {
 		n.log.Warn("the peers file is damaged: going on with what is left", "error", err, "peers", len(l.peers.All))
 	} else {
-		d.saved = l.peers
+		saved.Peers = l.peers
 	}
 	l.keyring = n.recallKeyring()
 	progress <- l
@@ -100,7 +103,7 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 		n.log.Warn("the roster is lost: fetching it from the neighbors", "error", err)
 	}
 	l.rate, l.witnessed, l.read = d.folder.LoadRate(), d.folder.LoadSightings(machineClock()), true
-	d.savedFleet, d.savedRoster, d.savedRate = l.fleet, l.roster, l.rate
+	saved.Fleet, saved.Roster, saved.Rate = l.fleet, l.roster, l.rate
 	if errors.Is(err, store.ErrForeignRoster) {
 		// The size names no network. Recalled, it would let this gateway found a fleet behind a silent seed. The next save clears it.
 		l.fleet = gateway.FleetMemory{}
@@ -114,13 +117,9 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 		l.retirements = register.Table{}
 	}
 	l.kept, l.recalled, l.recorded = n.memory.ledger.Kept(), true, !n.memory.ledger.Empty()
-	isNew := len(l.peers.All) == 0 && !l.recorded && l.retirements.Summary().Len == 0
-	l.unfetched = isNew || d.folder.Unfetched()
+	l.unfetched = d.record.Unfetched(len(l.peers.All) > 0)
 	progress <- l
 
-	if isNew {
-		_ = d.folder.MarkUnfetched() // Then no peers can be saved either, and the folder stays new.
-	}
 	if err = d.countRun(); err != nil {
 		n.log.Warn("cannot count this run", "error", err)
 	}
@@ -136,7 +135,7 @@ func (n *Node) inherit(core *gateway.Config, l legacy) {
 	core.Retirements, core.Witnessed, core.Keyring = l.retirements, l.witnessed, l.keyring
 	core.Withholds = func() bool { return n.heritage.doubted() != nil }
 	n.disk.fleet.Store(new(l.fleet))
-	n.disk.newcomers.stored, n.memory.rosterIDs = l.roster, l.roster.Known.Len()
+	n.record(recorder.RosterLoaded{Roster: l.roster})
 	n.remembers = len(l.peers.All) > 0 || !l.read
 	// With no seed, it would take itself for a new fleet, and deny all the one that its disk knows of.
 	if !l.read && len(core.Seeds) == 0 {
@@ -158,8 +157,7 @@ func (n *Node) Remembers() bool {
 func (n *Node) takeUpRecord(l legacy) {
 	if n.dateRegister(); l.recalled {
 		n.memory.recalling.Store(false)
-		n.memory.runsDue, n.memory.recalledAt = true, Clock()
-		n.memory.everFetched = !l.unfetched
+		n.record(recorder.RecordLoaded{Unfetched: l.unfetched})
 		n.takeUpKept(l.kept)
 		if d := n.heritage.doubted(); d != nil {
 			n.log.Info("the data folder was kept under another key or authority: asking the fleet whether it is theirs")
@@ -168,7 +166,7 @@ func (n *Node) takeUpRecord(l legacy) {
 	}
 	if len(n.memory.kept) > 0 || l.recorded {
 		n.tendKept()
-		n.planTending()
+		n.record(recorder.ListChanged{})
 	}
 }
 
@@ -179,11 +177,11 @@ func (n *Node) awaitLegacy(later <-chan legacy, seedless bool) {
 			switch {
 			case n.closing:
 			case l.refused != nil:
-				n.disk.failing.Or(peersFile)
+				n.disk.health.Fail(store.PeersFile)
 				n.log.Error("going on without the data folder", "error", l.refused)
 			case l.recalled:
 				n.takeUpRecord(l)
-				n.saveSoon()
+				n.record(recorder.FolderChanged{})
 			case !l.read:
 				n.core.Introduce(n.now, l.peers.All)
 				n.core.RecallHeard(l.peers.Heard)

@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/link"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
@@ -279,7 +280,7 @@ func TestARestoredCenterTakesNoBackupForTheFleetsRetirements(t *testing.T) {
 	c.mustChange(c.agents[0].Retire)
 	c.configs[1].Faults = node.Faults{Link: link.Profile{Loss: 1}}
 	c.start(1)
-	if count, err := (*node.Node)(c.agents[1]).Unretire(fernmoor.Prefix(stopped, 64)); !errors.Is(err, node.ErrUnfetched) {
+	if count, err := (*node.Node)(c.agents[1]).Unretire(fernmoor.Prefix(stopped, 64)); !errors.Is(err, recorder.ErrUnfetched) {
 		t.Errorf("with no link, it has undone %d: %v", count, err)
 	}
 	if !c.agents[1].RetiredPage(0, 1).Unfetched {

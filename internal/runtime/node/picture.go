@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 // A watch costs the whole fleet something, so a picture's range stays watched in proportion
@@ -108,9 +109,10 @@ func (n *Node) keepStanding(ranges []skipplus.Range, inventory []skipplus.ID) {
 func (n *Node) SetInventory(ids []skipplus.ID) {
 	n.turn(func() {
 		m := &n.memory
-		m.inventoried, m.compared = len(ids) > 0, rosterMark{}
+		m.inventoried = len(ids) > 0
+		n.record(recorder.ExpectedChanged{})
 		m.scribe.post(func() { m.ledger.SetInventory(ids) })
-		n.updateLedger(false)
+		n.updateLedger()
 	})
 }
 

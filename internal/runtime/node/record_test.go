@@ -88,7 +88,7 @@ func TestASaveThatFailsIsSoonTriedAgain(t *testing.T) {
 	if err = os.Remove(dir); err != nil {
 		t.Fatal(err)
 	}
-	await(t, "it is saved", func() bool { return n.disk.failing.Load()&outageFile == 0 })
+	await(t, "it is saved", func() bool { return !n.disk.health.Failing(store.OutageFile) })
 }
 
 func TestADiskThatHangsIsWarnedOfAndHoldsUpNeitherChangeNorStop(t *testing.T) {
@@ -125,7 +125,7 @@ func TestTheProtocolNeverWaitsForTheLedger(t *testing.T) {
 	for range n.memory.ledger.Deaths(ledger.Dark, 0, nil) {
 		returns(t, "a turn", func() {
 			n.turn(func() {
-				n.updateLedger(true)
+				n.updateLedger()
 				_, _ = n.keep(skipplus.Only(3))
 				feed.add(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: 3}, Run: 1})
 				feed.add(watch.Event{Kind: watch.Down, Gateway: wire.Pointer{ID: 3}, Run: 1})

@@ -7,126 +7,96 @@ import (
 	"sync"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
-const (
-	// runsInATurn keep the core from other work for well under a millisecond.
-	runsInATurn = 256
-	// A retirement waits up to lookTakes for a watch, which leaves a client half of its usual time.
-	lookTakes, lookEvery = 5 * time.Second, 20 * time.Millisecond
-)
-
-// ErrUnwatched says that it is not yet known which gateways of a range are dark now.
-var ErrUnwatched = errors.New("nothing is changed: the agent cannot yet tell which of those gateways are dark now. Try again once 'fernmoor outage' has a live list of them")
-
-// ErrUnfetched says that it is not yet known which gateways are retired.
-var ErrUnfetched = errors.New("nothing is changed: the agent has yet to fetch the fleet's retirements")
+// runsInATurn keep the core from other work for well under a millisecond.
+const runsInATurn = 256
 
 // ErrAbandoned says that nobody waits for a change any longer. Made now, it would overrule later ones, and take in later deaths.
 var ErrAbandoned = errors.New("nothing is changed: the caller has given up")
 
-// UnconfirmedError says that this gateway has taken a decision, and that no other machine is known to have stored it.
-type UnconfirmedError struct{ cause error }
-
-func (e *UnconfirmedError) Error() string {
-	return fmt.Sprintf("this agent has taken the decision, but no other machine has confirmed it: %v. "+
-		"It spreads by itself, unless this agent's disk is lost first. Repeat this to have it confirmed", e.cause)
-}
-
-var errFolderInDoubt = errors.New("it does not yet know whether its data folder is this fleet's")
-
 // Retire is [ledger.Ledger.Retire], logged, spread, and saved here and on another machine.
-// An [*UnconfirmedError] says that only the last is in doubt. After any other error, the count says whether it was taken.
+// A [*recorder.UnconfirmedError] says that only the last is in doubt. After any other error, the count says whether it was taken.
 func (n *Node) Retire(r skipplus.Range) (int, error) { return n.RetireUnless(r, nil) }
 
 // RetireUnless is Retire, but for [ErrAbandoned] if abandoned is true after all waits. That may be nil.
 func (n *Node) RetireUnless(r skipplus.Range, abandoned func() bool) (int, error) {
-	if !n.mayDecide() {
-		return 0, ErrUnfetched
-	}
-	done, err := n.lookAgain(r)
-	defer done()
-	if err != nil {
-		return 0, err
-	}
-	return n.decide("retired dark gateways", r, abandoned, func() (int, error) { return n.memory.ledger.Retire(r, n.setClock()) })
+	return n.decide(recorder.Request{IDs: r}, abandoned)
 }
 
-// Unretire is like Retire, for [ledger.Ledger.Unretire]. If it finds none, and the fleet may have some, it fails with [ErrUnfetched].
+// Unretire is like Retire, for [ledger.Ledger.Unretire].
 func (n *Node) Unretire(r skipplus.Range) (int, error) { return n.UnretireUnless(r, nil) }
 
 // UnretireUnless is like RetireUnless.
 func (n *Node) UnretireUnless(r skipplus.Range, abandoned func() bool) (int, error) {
-	if !n.mayDecide() {
-		return 0, ErrUnfetched
-	}
-	heard := n.AwaitRetirements()
-	return n.decide("undid the retirement of gateways", r, abandoned, func() (count int, err error) {
-		if count = n.memory.ledger.Unretire(r, n.setClock()); count == 0 && !heard {
-			err = ErrUnfetched
-		}
-		return count, err
-	})
+	return n.decide(recorder.Request{IDs: r, Undo: true}, abandoned)
 }
 
-// decide makes a change, and has another machine store the range's retirements. It does so even if it has changed none, which confirms an earlier try.
-func (n *Node) decide(what string, r skipplus.Range, abandoned func() bool, apply func() (int, error)) (int, error) {
-	count, err := n.change(what, r, abandoned, apply)
-	if err != nil {
-		return count, err
+// decide drives a [recorder.Decision] to its end.
+func (n *Node) decide(request recorder.Request, abandoned func() bool) (int, error) {
+	d, core := n.recording.Decide(request), n.inTurn()
+	var feed *Feed
+	defer func() {
+		n.Cancel(core.tags...)
+		if feed != nil {
+			feed.Close()
+		}
+	}()
+	for {
+		var ready recorder.DecisionReady
+		if !n.whileRunning(func() { ready = d.Ready(n.now) }) {
+			d.Step(Clock(), recorder.Failed{Err: ErrStopping})
+			ready = d.Ready(Clock())
+		}
+		switch {
+		case ready.Done:
+			return ready.Count, ready.Err
+		case ready.Watch:
+			var err error
+			if feed, err = n.Watch([]skipplus.Range{request.IDs}); err != nil {
+				d.Step(Clock(), recorder.Failed{Err: err})
+			}
+		case ready.Look:
+			var looked recorder.Looked
+			n.ReadLedger(func(known *ledger.Ledger, now time.Time) { looked.Outdated = known.Outdated(request.IDs, now) })
+			d.Step(Clock(), looked)
+		case ready.Make != nil:
+			count, err := n.change(*ready.Make, abandoned)
+			d.Step(Clock(), recorder.Made{Count: count, Err: err})
+		default:
+			core.askWitnesses(d.Subject(), ready.ConfirmReady, func(a recorder.Answered) { d.Step(Clock(), a) })
+		}
 	}
-	held, inDoubt := n.heritage.holdBack()
-	if !inDoubt {
-		err = n.confirm(recorder.Subject{Retirements: r})
-	} else if held.CopyOf(r) != (wire.Copy{}) {
-		err = errFolderInDoubt
-	}
-	if err != nil {
-		return count, &UnconfirmedError{err}
-	}
-	return count, nil
 }
 
 // change succeeds only once the next start would find what it has done.
-func (n *Node) change(what string, r skipplus.Range, abandoned func() bool, apply func() (int, error)) (int, error) {
-	running := false
-	n.turn(func() {
-		running = !n.closing
-		n.planTending()
-	})
-	if !running {
-		return 0, ErrStopping
-	}
+func (n *Node) change(change recorder.Change, abandoned func() bool) (int, error) {
+	n.report(recorder.ListChanged{})
 	if n.disk != nil && n.disk.hung() {
 		return 0, fmt.Errorf("nothing is changed: %w", errHung)
 	}
 	// Either the change is made or it is given up. Made later, it would take in gateways that have died since.
-	var decide sync.Once
+	var once sync.Once
 	var refusal error
 	count, made := 0, false
-	logged := func() {
-		decide.Do(func() {
-			if abandoned != nil && abandoned() {
-				refusal = ErrAbandoned
-			} else if count, refusal = apply(); refusal == nil {
-				made = true
-				n.log.Warn(what, "from", r.From, "to", r.To, "count", count)
-			}
-		})
+	apply := func() {
+		if abandoned != nil && abandoned() {
+			refusal = ErrAbandoned
+			return
+		}
+		count, refusal = change.Apply(n.memory.ledger, n.setClock())
+		made = refusal == nil
+		if made {
+			n.logChange(change.Request, count)
+		}
 	}
-	if n.disk == nil {
-		n.shareUnsaved()
-		logged()
-		n.shareUnsaved()
-		return count, refusal
-	}
-	err := awaitDisk(hungAfter, func() error { return n.saveOutage(false, logged) })
-	decide.Do(func() {})
+	err := awaitDisk(hungAfter, func() error { return n.saveOutage(false, func() { once.Do(apply) }) })
+	once.Do(func() {})
 	switch {
 	case refusal != nil:
 		err = refusal
@@ -137,6 +107,27 @@ func (n *Node) change(what string, r skipplus.Range, abandoned func() bool, appl
 		err = fmt.Errorf("nothing is changed: %w", err)
 	}
 	return count, err
+}
+
+func (n *Node) logChange(request recorder.Request, count int) {
+	what := "retired dark gateways"
+	if request.Undo {
+		what = "undid the retirement of gateways"
+	}
+	n.log.Warn(what, "from", request.IDs.From, "to", request.IDs.To, "count", count)
+}
+
+// AwaitRetirements reports whether this run has heard the fleet's retirements. Just after the start it waits for them.
+func (n *Node) AwaitRetirements() bool {
+	for {
+		n.mu.Lock()
+		fetched, stopped := n.recording.Fetched(Clock()), n.stopped
+		n.mu.Unlock()
+		if fetched.ThisRun || !fetched.Starting || stopped {
+			return fetched.ThisRun
+		}
+		time.Sleep(recorder.LookEvery)
+	}
 }
 
 // writeRetirements is a [store.Fleet]. It works after the stop too, for the last save.
@@ -165,13 +156,7 @@ func (n *Node) noticeRegister() {
 		table, now := n.retirements(), steadyNow()
 		m.scribe.post(func() { m.ledger.Follow(table, now) })
 	}
-	if n.core != nil && n.core.TakeRetirementsWanted() && n.disk != nil && !n.memory.hurrying {
-		n.memory.hurrying = true
-		go func() { _ = n.saveOutage(false, nil) }() // It is logged.
-	}
-	n.memory.runsDue = true
-	n.planTending()
-	n.noticeSighting()
+	n.record(recorder.Event{Kind: base.EventRegisterChanged})
 }
 
 func (n *Node) dateRegister() { n.core.SetDate(Clock(), n.memory.timeOfDay().UnixMilli()) }
@@ -192,34 +177,4 @@ func (n *Node) logSetAside() {
 		n.log.Warn("a retirement is set aside, since an undoing or a return may be later: retire the gateway again if it is gone for good",
 			"gateway", r.ID, "retired", r.RetiredAt)
 	}
-}
-
-// lookAgain has a watch vouch for a range, if the ledger has only what was last seen there. The caller must call done.
-// It fails with [ErrUnwatched] if that takes too long, unless this gateway reaches no other: then all are dark to it.
-func (n *Node) lookAgain(r skipplus.Range) (done func(), err error) {
-	outdated := func() (is bool) {
-		n.ReadLedger(func(known *ledger.Ledger, now time.Time) { is = known.Outdated(r, now) })
-		return is
-	}
-	if !outdated() {
-		return func() {}, nil
-	}
-	feed, err := n.Watch([]skipplus.Range{r})
-	if err != nil {
-		return func() {}, err
-	}
-	for deadline := Clock() + lookTakes; outdated(); time.Sleep(lookEvery) {
-		late := Clock() > deadline
-		n.mu.Lock()
-		alone := !n.seen.joined && late || n.seen.joined && n.seen.stable == 0
-		err = feed.err
-		n.mu.Unlock()
-		if alone || err != nil {
-			break
-		}
-		if late {
-			return feed.Close, ErrUnwatched
-		}
-	}
-	return feed.Close, err
 }

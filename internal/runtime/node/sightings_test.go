@@ -34,21 +34,6 @@ func TestTheTimelineOutlastsAKilledProcess(t *testing.T) {
 	}
 }
 
-func TestEndlessSightingsSpareTheFlashUnlessCutOff(t *testing.T) {
-	for cutOff, want := range map[bool]int{false: 4, true: 300} {
-		var s sightings
-		inTheSecondHour := 0
-		for now := firstSightingPause; now <= 2*time.Hour; now += firstSightingPause {
-			if s.maySave(now, cutOff) && now > time.Hour {
-				inTheSecondHour++
-			}
-		}
-		if calm := 3 * time.Hour; inTheSecondHour != want || !s.maySave(calm, false) || !s.maySave(calm+firstSightingPause, false) {
-			t.Errorf("cut off: %v: %d saves an hour, want %d, and then two soon after a calm", cutOff, inTheSecondHour, want)
-		}
-	}
-}
-
 // A neighbor may be retired beyond the cut at any time, and then lose power together with this witness.
 func TestSightingsAreSavedAgainAndAgainDuringACut(t *testing.T) {
 	t.Parallel()
@@ -67,7 +52,7 @@ func TestSightingsAreSavedAgainAndAgainDuringACut(t *testing.T) {
 	await(t, "a sighting from long after the last change is saved", func() (saved bool) {
 		_ = n.disk.write(func(f *store.Folder) error {
 			seen := f.LoadSightings(machineClock()).Sightings
-			saved = len(seen) > 0 && time.Duration(seen[0].Seconds)*time.Second > cutOffSightingPause
+			saved = len(seen) > 0 && time.Duration(seen[0].Seconds)*time.Second > 12*time.Second
 			return nil
 		})
 		return saved

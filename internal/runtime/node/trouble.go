@@ -2,6 +2,7 @@ package node
 
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/runtime/store"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
@@ -28,7 +29,7 @@ func (n *Node) troubles() (warnings []base.Warning) {
 	if n.callersTroubles != nil {
 		warnings = n.callersTroubles()
 	}
-	if n.disk != nil && (n.disk.failing.Load() != 0 || n.disk.hung()) {
+	if n.disk != nil && (n.disk.health.Failing(store.AnyFile) || n.disk.hung()) {
 		warnings = append(warnings, base.Warning{Code: WarnCannotSave})
 	}
 	if n.disk != nil && n.disk.loop.looping.Load() {

@@ -46,12 +46,6 @@ func TestAFleetThatHasShrunkKeepsItsFoldersAtANewKey(t *testing.T) {
 	}
 }
 
-func TestAFolderInDoubtKeepsItsFleetsSize(t *testing.T) {
-	if (keepsake{interim: true}).replaces(gateway.FleetMemory{Size: 6}, gateway.FleetMemory{Size: 19}) {
-		t.Error("it takes that of the fleet which it visits")
-	}
-}
-
 func startLone(t *testing.T, dir string, key wire.Key) *Node {
 	t.Helper()
 	n, err := Start(Config{ID: 1, Network: "lone", Keys: []wire.Key{key}, Listen: "127.0.0.1:0", DataDir: dir, Seeds: []string{"127.0.0.1:9"}})

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 const (
@@ -93,7 +94,7 @@ func (n *Node) openFeed(ranges []skipplus.Range, filled chan struct{}) *Feed {
 	ranges = slices.Clone(ranges)
 	n.memory.scribe.post(func() { f.notes = n.memory.ledger.Open(ranges) })
 	n.feeds.open[f] = true
-	n.planTending()
+	n.record(recorder.ListChanged{})
 	n.stir()
 	if err := n.core.Watch(n.now, watch.Request{Tag: f.tag, Ranges: ranges, Emit: f.add}); err != nil {
 		f.end(err)

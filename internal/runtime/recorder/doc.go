@@ -1,6 +1,7 @@
-// Package recorder decides what a gateway stores, and when it confirms that to a client.
+// Package recorder decides what a gateway stores and when, what its outage list is told, and when a decision is confirmed to a client.
 //
-// Like the protocol's core, it has no goroutine, lock, clock or file. Each of its parts is a state machine:
-// a driver tells it what has happened with Step, and learns from Ready what to do and when to step it again.
-// The agent is one such driver, and the simulator another.
+// Like the protocol's core, it has no goroutine, lock, clock or file. A driver tells it what has happened with Step,
+// and learns from Ready what to do and when to ask again. The agent is one such driver, and the simulator another.
+//
+// A [Recorder] lasts for a run. Each retirement or undoing has a [Decision] of its own, and each revocation a [Confirmation].
 package recorder

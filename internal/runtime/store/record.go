@@ -31,6 +31,8 @@ type Record struct {
 	decided    bool
 	// found: the register's files have brought something that the fleet has yet to be shown.
 	found bool
+	// unfetched: the folder has that mark.
+	unfetched bool
 	// interim is nil unless the folder is in doubt.
 	interim *interim
 }
@@ -108,15 +110,6 @@ func (r *Record) Save(now time.Time, last bool) (err error) {
 		r.restsUntil, r.decided = now.Add(max(registerRest, restPerEntry*time.Duration(table.Summary().Len))), r.decided && err != nil
 	}
 	return errors.Join(err, r.outage.saveCleared(), r.outage.Save(now, last))
-}
-
-// Hurry has the next Save leave nothing for later, since another gateway waits for it.
-func (r *Record) Hurry() { r.decided = true }
-
-// Stored returns the retirements that the disk has for the fleet, as of the last Save. It reports false if some are unsaved.
-func (r *Record) Stored() (register.Table, bool) {
-	table := r.retirements.Table()
-	return table, r.interim == nil && r.retirements.Has(table)
 }
 
 // Pending reports whether Save has left something for later.

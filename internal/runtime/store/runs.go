@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -46,9 +45,4 @@ func (f *Folder) SyncRuns() error {
 }
 
 // ClearRuns sets the count to 0.
-func (f *Folder) ClearRuns() error {
-	if err := os.Remove(filepath.Join(f.dir, runsName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
+func (f *Folder) ClearRuns() error { return f.remove(runsName) }

@@ -1,11 +1,7 @@
 package store
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 )
@@ -31,8 +27,5 @@ func (f *Folder) saveTie(tie base.Tie) error {
 	if tie.Known {
 		return f.replace(tieName, seal(fmt.Sprintf(tieFormat, uint64(tie.ID), tie.Turn)))
 	}
-	if err := os.Remove(filepath.Join(f.dir, tieName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return f.remove(tieName)
 }

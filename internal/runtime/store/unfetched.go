@@ -10,18 +10,23 @@ import (
 // An empty file marks a folder that has never had the fleet's retirements. One from an earlier release lacks it, and counts as having had them.
 const unfetchedName = "unfetched"
 
-// Unfetched reports whether the folder has that mark.
-func (f *Folder) Unfetched() bool {
-	_, err := os.Stat(filepath.Join(f.dir, unfetchedName))
-	return err == nil
+// Unfetched follows Load, and reports whether the folder is such a one. It marks a new one, which has no peers and no record.
+func (r *Record) Unfetched(hasPeers bool) bool {
+	path := filepath.Join(r.outage.folder.dir, unfetchedName)
+	if !hasPeers && r.ledger.Empty() && r.retirements.Table().Summary().Len == 0 {
+		// The folder stays new until it has peers. Saving those syncs the mark too, or else fails as this has.
+		_ = createEmpty(path)
+		r.unfetched = true
+	} else {
+		_, err := os.Stat(path)
+		r.unfetched = err == nil
+	}
+	return r.unfetched
 }
 
-// MarkUnfetched needs no sync of its own: the folder counts as new until it has peers, and saving those syncs it.
-func (f *Folder) MarkUnfetched() error { return createEmpty(filepath.Join(f.dir, unfetchedName)) }
-
-// ClearUnfetched removes the mark.
-func (f *Folder) ClearUnfetched() error {
-	err := os.Remove(filepath.Join(f.dir, unfetchedName))
+// remove takes a file that is missing for one that is removed.
+func (f *Folder) remove(name string) error {
+	err := os.Remove(filepath.Join(f.dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -1,0 +1,90 @@
+package recorder
+
+import (
+	"cmp"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+)
+
+// Sightings say when each neighbor was last heard, which can end a retirement that was made beyond a cut.
+const (
+	// They are saved firstSightingPause after a change, which lets a new neighbor be heard. While changes go on, the pause doubles, to spare the flash.
+	// A gateway has dozens of witnesses, so one of them still saves soon.
+	firstSightingPause, lastSightingPause = 3 * time.Second, 15 * time.Minute
+	// Behind a cut it may have only a few. They save with no change, and the pause grows with the length of the cut, so that a day takes about 300 saves.
+	cutOffSightingPause, cutPerPause = 12 * time.Second, 40
+	// The large side of a cut cannot tell that from an outage. It saves once more, secondSavePause after it has lost a neighbor.
+	secondSavePause = 90 * time.Second
+)
+
+type sightingSaves struct {
+	// lookAt is when to save them, if the flash has had its rest, and secondAt when to do so once more.
+	lookAt, secondAt base.Time
+	// That rest is pause, from savedAt.
+	savedAt, pause base.Time
+	// cutAt is when the first save of the present cut was made, or zero.
+	cutAt base.Time
+}
+
+func newSightingSaves() sightingSaves { return sightingSaves{lookAt: base.Never, secondAt: base.Never} }
+
+func (s *sightingSaves) wakeAt() base.Time { return min(s.lookAt, s.secondAt) }
+
+// noticeSighting follows a neighbor's coming or going, or a new timeline.
+func (r *Recorder) noticeSighting() {
+	if r.HasFolder {
+		r.sightings.lookAt = min(r.sightings.lookAt, r.now+firstSightingPause)
+	}
+}
+
+// noticeLoss follows a neighbor's going with no goodbye.
+func (r *Recorder) noticeLoss() {
+	if r.HasFolder {
+		r.sightings.secondAt = min(r.sightings.secondAt, r.now+secondSavePause)
+	}
+}
+
+func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
+	s, core := &r.sightings, r.Host.Core()
+	if s.wakeAt() > r.now {
+		return nil
+	}
+	if s.secondAt <= r.now {
+		s.secondAt = base.Never
+	}
+	unfit := situation.Paused || situation.Loading || situation.Doubted != nil
+	if unfit || !s.maySave(r.now, core.CutOff()) {
+		s.lookAt = r.now + firstSightingPause
+		return nil
+	}
+	s.lookAt = base.Never
+	neighbors, _ := core.TableSize()
+	if core.CutOff() && neighbors > 0 {
+		// The other side may retire a neighbor that runs, and all here may then lose power.
+		s.cutAt = cmp.Or(s.cutAt, r.now)
+		s.lookAt = r.now + min(max((r.now-s.cutAt)/cutPerPause, cutOffSightingPause), lastSightingPause)
+	} else {
+		s.cutAt = 0
+	}
+	witnessed := core.Witnessed()
+	if witnessed.Timeline == 0 {
+		return nil // No other run could use them.
+	}
+	return &witnessed
+}
+
+func (s *sightingSaves) maySave(now base.Time, cutOff bool) bool {
+	rested := now - s.savedAt
+	switch {
+	case rested > 2*s.pause:
+		s.pause = firstSightingPause
+	case rested >= s.pause:
+		s.pause = min(2*s.pause, lastSightingPause)
+	case !cutOff || rested < cutOffSightingPause:
+		return false
+	}
+	s.savedAt = now
+	return true
+}
