@@ -37,6 +37,7 @@ func (*bench) Notice(base.Event)               {}
 func newBench() *bench {
 	b := new(bench)
 	config := gateway.Config{ID: 1, Keys: []wire.Key{{1}}, Witnessed: register.Witnessed{Timeline: 1}, Workspace: new(gateway.Workspace)}
+	config.Round, config.Budget = gateway.DefaultRound, gateway.DefaultBudget
 	config.Roster.Known, _ = config.Roster.Known.With(1)
 	config.Roster.Known, _ = config.Roster.Known.With(listed)
 	b.core = gateway.New(0, config, b)

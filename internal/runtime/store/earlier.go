@@ -2,11 +2,11 @@ package store
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
@@ -54,7 +54,7 @@ func (o *Outage) saveCleared() error {
 // takeEarlier reads those files.
 func (o *Outage) takeEarlier(now time.Time) (failures error) {
 	for _, name := range o.folder.namesWith(secondCopyName) {
-		if file, err := os.Open(o.path(name)); err == nil {
+		if file, err := files.Open(o.folder.system, o.path(name)); err == nil {
 			o.ledger.LoadRetirements(file, now)
 			o.retire(name)
 			_ = file.Close() // It was only read.
@@ -82,7 +82,7 @@ func (o *Outage) takeBack(prefix string, now time.Time) (failures error) {
 		if _, foreign := errors.AsType[*ledger.ForeignError](err); err == nil {
 			o.retire(name)
 		} else if !foreign {
-			failures = errors.Join(failures, err, os.Rename(o.path(name), o.folder.freeName(damagedOutageName)))
+			failures = errors.Join(failures, err, o.folder.system.Rename(o.path(name), o.folder.freeName(damagedOutageName)))
 		}
 	}
 	return failures
@@ -90,10 +90,10 @@ func (o *Outage) takeBack(prefix string, now time.Time) (failures error) {
 
 // lastSealed returns the newest second name that a file has left behind, or else one that leads nowhere.
 func (f *Folder) lastSealed(name string) string {
-	file, _ := os.Stat(filepath.Join(f.dir, name))
+	file, _ := f.system.Stat(filepath.Join(f.dir, name))
 	newest, at := name+secondInfix, time.Time{}
 	for _, other := range f.namesWith(name + secondInfix) {
-		if second, err := os.Stat(filepath.Join(f.dir, other)); err == nil && !os.SameFile(file, second) && second.ModTime().After(at) {
+		if second, err := f.system.Stat(filepath.Join(f.dir, other)); err == nil && !files.Same(file, second) && second.ModTime().After(at) {
 			newest, at = other, second.ModTime()
 		}
 	}

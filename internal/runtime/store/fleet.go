@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -58,7 +57,7 @@ func (f *Folder) SaveFleet(memory gateway.FleetMemory) error {
 	err := f.replace(fleetName, seal(fmt.Sprintf(fleetFormat, memory.Size, memory.Hours)))
 	if err == nil {
 		for _, name := range f.namesWith(fleetName + secondInfix) {
-			_ = os.Remove(filepath.Join(f.dir, name)) // If it stays, it is only passed over.
+			_ = f.system.Remove(filepath.Join(f.dir, name)) // If it stays, it is only passed over.
 		}
 	}
 	return err

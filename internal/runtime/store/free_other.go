@@ -4,11 +4,12 @@ package store
 
 import (
 	"errors"
-	"os"
+
+	"fernmoor.example/fernmoor/internal/base/files"
 )
 
 // Only Linux frees a part of a file.
 
 func isFull(error) bool { return false }
 
-func free(*os.File, int64, int64) error { return errors.ErrUnsupported }
+func free(files.File, int64, int64) error { return errors.ErrUnsupported }

@@ -2,12 +2,12 @@ package store
 
 import "sync/atomic"
 
-// File is a bit for one of a folder's files.
-type File uint32
+// Part is a bit for one of a folder's files.
+type Part uint32
 
 // OutageFile stands for the history and the retirements too, and KeyringFile for the revocations.
 const (
-	PeersFile File = 1 << iota
+	PeersFile Part = 1 << iota
 	FleetFile
 	RosterFile
 	RunsFile
@@ -17,7 +17,7 @@ const (
 	SightingsFile
 	LineageFile
 
-	AnyFile = ^File(0)
+	AnyFile = ^Part(0)
 )
 
 // Health says how the writes to a folder have gone. Any goroutine may use it.
@@ -28,7 +28,7 @@ type Health struct {
 }
 
 // Note takes in how the write of a file went, and returns its error.
-func (h *Health) Note(file File, err error) error {
+func (h *Health) Note(file Part, err error) error {
 	if err == nil {
 		h.failing.And(^uint32(file))
 		return nil
@@ -39,7 +39,7 @@ func (h *Health) Note(file File, err error) error {
 }
 
 // Fail notes that a file cannot be written.
-func (h *Health) Fail(file File) { h.failing.Or(uint32(file)) }
+func (h *Health) Fail(file Part) { h.failing.Or(uint32(file)) }
 
 // Failing reports whether the last write of any of some files has failed.
-func (h *Health) Failing(files File) bool { return h.failing.Load()&uint32(files) != 0 }
+func (h *Health) Failing(parts Part) bool { return h.failing.Load()&uint32(parts) != 0 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
@@ -75,7 +76,7 @@ type History struct {
 	// kept is KeptEntries, but for tests.
 	kept uint64
 	// content is the file itself, but for tests.
-	content func(*os.File) io.ReaderAt
+	content func(files.File) io.ReaderAt
 
 	// opened: the file has been read. Known is how it was then, or at the last write, or nil if there was none.
 	opened bool
@@ -96,13 +97,13 @@ type History struct {
 // History has read nothing yet.
 func (f *Folder) History(network string, l *ledger.Ledger) *History {
 	path := filepath.Join(f.dir, fmt.Sprintf("%s%08x", historyName, ledger.NetworkTag(network)))
-	return &History{folder: f, ledger: l, path: path, ownPath: path, kept: KeptEntries, content: func(file *os.File) io.ReaderAt { return file }}
+	return &History{folder: f, ledger: l, path: path, ownPath: path, kept: KeptEntries, content: func(file files.File) io.ReaderAt { return file }}
 }
 
 // Last returns the cursor of the newest entry that is stored.
 func (h *History) Last() Cursor { return h.last }
 
-func (h *History) stat() (fs.FileInfo, error) { return statIfAny(h.path) }
+func (h *History) stat() (fs.FileInfo, error) { return files.StatIfAny(h.folder.system, h.path) }
 
 // open reads the file unless it is as it was left. It cannot know what happened since the file's last line, so it enters a gap.
 func (h *History) open(now time.Time) error {
@@ -121,11 +122,11 @@ func (h *History) open(now time.Time) error {
 func (h *History) scan(found fs.FileInfo) error {
 	fresh := newIndex()
 	if found != nil {
-		file, err := os.OpenFile(h.path, os.O_RDWR, 0)
+		file, err := h.folder.system.OpenFile(h.path, os.O_RDWR)
 		var syncErr error
 		if err == nil {
 			syncErr = file.Sync()
-		} else if file, err = os.Open(h.path); err != nil {
+		} else if file, err = files.Open(h.folder.system, h.path); err != nil {
 			return err
 		}
 		if err = errors.Join(fresh.read(io.NewSectionReader(h.content(file), 0, found.Size())), syncErr, file.Close()); err != nil {
@@ -216,7 +217,7 @@ func (h *History) create() error {
 
 // add leaves the file as it was if it fails. If it cannot even do that, the file is read again.
 func (h *History) add(lines func(write func([]byte) (start int64))) error {
-	return writeFile(h.path, 0, func(file *os.File) error {
+	return files.Write(h.folder.system, h.path, 0, func(file files.File) error {
 		if opened, err := file.Stat(); err != nil || !unchanged(h.known, opened) {
 			return cmp.Or(err, errHistoryChanged)
 		}
@@ -233,7 +234,7 @@ func (h *History) add(lines func(write func([]byte) (start int64))) error {
 			_ = file.Truncate(size) // The size shows whether it has worked.
 		}
 		written, statErr := h.stat()
-		if written == nil || !os.SameFile(written, h.known) || written.Size() != size {
+		if written == nil || !files.Same(written, h.known) || written.Size() != size {
 			h.opened = false
 			return cmp.Or(err, statErr, errHistoryChanged)
 		}
@@ -249,7 +250,7 @@ func writeHeader(out io.Writer, trimmed Cursor, headEnd uint64) error {
 
 // replace writes a new file. The lines need not heed the errors of their writer.
 func (h *History) replace(lines func(io.Writer) error) error {
-	err := replaceFile(h.path, func(file *os.File) error {
+	err := h.folder.system.Replace(h.path, func(file files.File) error {
 		out := bufio.NewWriterSize(file, bufferBytes)
 		err := cmp.Or(lines(out), out.Flush())
 		if found, statErr := h.stat(); err == nil && (statErr != nil || !unchanged(h.known, found)) {

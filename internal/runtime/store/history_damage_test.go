@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/alike"
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -96,7 +97,7 @@ func TestAClockThatIsSetBackLeavesGapsWithTheRightTimes(t *testing.T) {
 }
 
 // badBlock is a file whose second block cannot be read.
-type badBlock struct{ *os.File }
+type badBlock struct{ files.File }
 
 func (b badBlock) ReadAt(buffer []byte, offset int64) (int, error) {
 	if offset < 2*blockBytes && offset+int64(len(buffer)) > blockBytes {
@@ -111,7 +112,7 @@ func TestABadBlockCostsOnlyItsOwnEvents(t *testing.T) {
 	c := startChronicler(t, dir, noon.Add(time.Minute))
 	spoiled, err := os.Stat(c.path)
 	must(t, err)
-	c.content = func(file *os.File) io.ReaderAt {
+	c.content = func(file files.File) io.ReaderAt {
 		if opened, _ := file.Stat(); os.SameFile(opened, spoiled) {
 			return badBlock{file}
 		}

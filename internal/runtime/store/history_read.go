@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sort"
 	"strconv"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
@@ -161,7 +161,7 @@ func (h *History) readAfter(after Cursor, limit int, now time.Time) (events []Ev
 	if after = cmp.Or(after, h.trimmed); after.Number >= h.last.Number {
 		return nil, nil
 	}
-	file, err := os.Open(h.path)
+	file, err := files.Open(h.folder.system, h.path)
 	if err != nil {
 		return nil, err
 	}

@@ -3,9 +3,10 @@ package store
 import (
 	"errors"
 	"io"
-	"os"
 	"syscall"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/base/files"
 )
 
 const (
@@ -29,7 +30,7 @@ func (h *History) mend(failure error, now time.Time) error {
 }
 
 func (h *History) salvage() error {
-	file, err := os.Open(h.path)
+	file, err := files.Open(h.folder.system, h.path)
 	if err != nil {
 		return err
 	}
@@ -38,10 +39,10 @@ func (h *History) salvage() error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(h.path, func(out *os.File) error {
+	return h.folder.system.Replace(h.path, func(out files.File) error {
 		lost, err := copyReadable(out, h.content(file), found.Size())
 		if err = errors.Join(err, out.Sync()); err == nil && lost {
-			_ = os.Link(h.path, h.path+".damaged") // The block may yet be read. One such file is enough.
+			_ = h.folder.system.Link(h.path, h.path+".damaged") // The block may yet be read. One such file is enough.
 		}
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
@@ -70,7 +71,7 @@ func (h *History) trim() error { return h.trimBy(h.replace) }
 
 // trimBy is trim, with a given way to write the new file.
 func (h *History) trimBy(replace func(lines func(io.Writer) error) error) error {
-	file, err := os.Open(h.path)
+	file, err := files.Open(h.folder.system, h.path)
 	if err != nil {
 		return err
 	}
@@ -107,7 +108,7 @@ func (h *History) trimBy(replace func(lines func(io.Writer) error) error) error 
 }
 
 // writeHead writes all that is to come before the first entry that is kept.
-func (h *History) writeHead(out io.Writer, write func(Event), file *os.File, first mark) error {
+func (h *History) writeHead(out io.Writer, write func(Event), file files.File, first mark) error {
 	sum := head{open: map[skipplus.ID]openOutage{}}
 	if err := h.eachEvent(file, first.offset, sum.add); err != nil {
 		return err
@@ -126,7 +127,7 @@ func (h *History) writeHead(out io.Writer, write func(Event), file *os.File, fir
 // trimInPlace is for a disk with no room for a copy. It writes the head over the oldest entries, and frees the room of the others.
 // Any that a crash leaves behind the head are out of order, and so passed over. It returns full if the head does not fit.
 func (h *History) trimInPlace(first mark, full error) error {
-	file, err := os.OpenFile(h.path, os.O_RDWR, 0)
+	file, err := h.folder.system.OpenFile(h.path, os.O_RDWR)
 	if err != nil {
 		return err
 	}
@@ -149,7 +150,7 @@ func (h *History) trimInPlace(first mark, full error) error {
 }
 
 // eachEvent visits those that are sound and in order, up to an offset.
-func (h *History) eachEvent(file *os.File, end int64, visit func(e *Event, start int64)) error {
+func (h *History) eachEvent(file files.File, end int64, visit func(e *Event, start int64)) error {
 	last := h.trimmed.Number
 	return readLines(io.NewSectionReader(h.content(file), 0, end), 0, func(l line) bool {
 		if e, sound := h.wholeEvent(file, l.fields); sound && e.Cursor.Number > last {
@@ -159,3 +160,6 @@ func (h *History) eachEvent(file *os.File, end int64, visit func(e *Event, start
 		return true
 	})
 }
+
+// Keep stands in for [KeptEntries], so that a simulation soon comes to a trim.
+func (h *History) Keep(entries uint64) { h.kept = entries }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 )
 
@@ -35,7 +36,7 @@ func (f *Folder) interimRecord() []string {
 // DropInterim removes the record's interim files.
 func (f *Folder) DropInterim() (err error) {
 	for _, name := range f.interimRecord() {
-		err = errors.Join(err, os.Remove(filepath.Join(f.dir, name)))
+		err = errors.Join(err, f.system.Remove(filepath.Join(f.dir, name)))
 	}
 	return err
 }
@@ -94,7 +95,7 @@ func (i *interim) noteOrders(decisions []register.Entry) {
 // copyPath names the interim history. It has the size of the one that it continues, so it never replaces one that a restore or another release has changed.
 func (h *History) copyPath() string {
 	var size int64
-	if own, err := os.Stat(h.ownPath); err == nil {
+	if own, err := h.folder.system.Stat(h.ownPath); err == nil {
 		size = own.Size()
 	}
 	return filepath.Join(h.folder.dir, fmt.Sprintf("%s%s.%d", interimPrefix, filepath.Base(h.ownPath), size))
@@ -102,7 +103,7 @@ func (h *History) copyPath() string {
 
 func (h *History) beginInterim() {
 	h.interim = true
-	if _, err := os.Stat(h.copyPath()); err == nil {
+	if _, err := h.folder.system.Stat(h.copyPath()); err == nil {
 		h.path = h.copyPath()
 	}
 }
@@ -117,17 +118,17 @@ func (h *History) divert(now time.Time) error {
 	}
 	path := h.copyPath()
 	if h.known != nil {
-		h.copyErr, h.trimAt = replaceFile(path, h.copyTo), now.Add(trimPause)
+		h.copyErr, h.trimAt = h.folder.system.Replace(path, h.copyTo), now.Add(trimPause)
 	}
-	copied, err := statIfAny(path)
+	copied, err := files.StatIfAny(h.folder.system, path)
 	if err = cmp.Or(h.copyErr, err); err == nil {
 		h.path, h.known = path, copied
 	}
 	return err
 }
 
-func (h *History) copyTo(out *os.File) error {
-	file, err := os.Open(h.path)
+func (h *History) copyTo(out files.File) error {
+	file, err := files.Open(h.folder.system, h.path)
 	if err != nil {
 		return err
 	}
@@ -138,7 +139,7 @@ func (h *History) copyTo(out *os.File) error {
 
 func (h *History) endInterim() error {
 	if h.path == h.copyPath() {
-		if err := os.Rename(h.path, h.ownPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := h.folder.system.Rename(h.path, h.ownPath); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
 	}

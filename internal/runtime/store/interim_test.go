@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
@@ -65,7 +66,7 @@ func TestWhatIsSeenInDoubtCountsOnlyInThatFleet(t *testing.T) {
 		retire(start(false, home).tell(watch.Up, 1, 2).tell(watch.Down, 1, 2), 1)
 		retire(start(true, away).tell(watch.Up, 1, 9), 2)
 		then()
-		if left := (&Folder{dir: dir}).interimRecord(); len(left) > 0 {
+		if left := (&Folder{system: files.Machine, dir: dir}).interimRecord(); len(left) > 0 {
 			t.Errorf("%v are left", left)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -132,7 +131,7 @@ func (f *Folder) SortRetirements(present Lineage) (err error) {
 		known.Tags = slices.Concat(known.Tags, present.Tags)
 	}
 	rename := func(from, to string) {
-		err = errors.Join(err, os.Rename(filepath.Join(f.dir, from), filepath.Join(f.dir, to)))
+		err = errors.Join(err, f.system.Rename(filepath.Join(f.dir, from), filepath.Join(f.dir, to)))
 	}
 	for _, name := range f.namesWith(RetirementsName) {
 		_, mark, _ := strings.Cut(name, ".")
@@ -146,7 +145,7 @@ func (f *Folder) SortRetirements(present Lineage) (err error) {
 		}
 	}
 	if outlived && err == nil {
-		return os.Remove(filepath.Join(f.dir, lineageName))
+		return f.system.Remove(filepath.Join(f.dir, lineageName))
 	}
 	return err
 }
@@ -190,7 +189,7 @@ func (f *Folder) TakeBack(tags []uint32) error {
 func (f *Folder) renameFleets(from, to string) error {
 	for _, stem := range [...]string{outageName, historyName, RetirementsName, clearedName, fleetName, tieName, sightingsName, rosterName, lineageName} {
 		for _, name := range f.namesWith(from + stem) {
-			if err := os.Rename(filepath.Join(f.dir, name), filepath.Join(f.dir, to+name[len(from):])); err != nil {
+			if err := f.system.Rename(filepath.Join(f.dir, name), filepath.Join(f.dir, to+name[len(from):])); err != nil {
 				return err
 			}
 		}

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -64,8 +64,8 @@ func (o *Outage) path(name string) string { return filepath.Join(o.folder.dir, o
 
 // Load reads what earlier runs have left. An error says what is missing from the ledger.
 func (o *Outage) Load(now time.Time) error {
-	_, begunErr := os.Stat(o.path(begunOutageName))
-	_, err := os.Stat(o.path(outageName))
+	_, begunErr := o.folder.system.Stat(o.path(begunOutageName))
+	_, err := o.folder.system.Stat(o.path(outageName))
 	if err == nil || errors.Is(err, fs.ErrNotExist) && begunErr != nil {
 		_, err = o.takeIn(now, false)
 	} else {
@@ -121,10 +121,10 @@ func (o *Outage) readCurrent(now time.Time, arriving bool) error {
 	source := ledger.Source{Network: network, Arriving: arriving}
 	source.Restored = o.upgraded || len(o.folder.namesWith(clearedName)) > 0
 	source.Cleared = func() register.Table { return o.readCleared().Table() }
-	if begun, err := os.Stat(o.path(begunOutageName)); err == nil {
+	if begun, err := o.folder.system.Stat(o.path(begunOutageName)); err == nil {
 		source.Begun = begun.ModTime()
 	}
-	if sealed, err := os.Open(o.path(o.folder.lastSealed(outageName))); err == nil {
+	if sealed, err := files.Open(o.folder.system, o.path(o.folder.lastSealed(outageName))); err == nil {
 		defer sealed.Close()
 		source.Sealed = sealed
 	}
@@ -132,7 +132,7 @@ func (o *Outage) readCurrent(now time.Time, arriving bool) error {
 }
 
 func (o *Outage) read(name string, source ledger.Source, now time.Time) error {
-	file, err := os.Open(o.path(name))
+	file, err := files.Open(o.folder.system, o.path(name))
 	if err != nil {
 		source.Content = io.MultiReader()
 		return errors.Join(err, o.ledger.Load(source, now))
@@ -147,8 +147,8 @@ func (o *Outage) read(name string, source ledger.Source, now time.Time) error {
 
 // putAway moves another network's file at once, since the roster that may be the only sign of that is about to be replaced.
 func (o *Outage) putAway(name string) error {
-	_ = os.Remove(o.path(begunOutageName)) // At worst a loss is told of.
-	if err := os.Rename(o.path(outageName), o.folder.freeName(name)); err != nil {
+	_ = o.folder.system.Remove(o.path(begunOutageName)) // At worst a loss is told of.
+	if err := o.folder.system.Rename(o.path(outageName), o.folder.freeName(name)); err != nil {
 		o.damaged = true
 		return err
 	}
@@ -160,29 +160,22 @@ func (o *Outage) putAway(name string) error {
 func (f *Folder) freeName(name string) string {
 	path := filepath.Join(f.dir, name)
 	for number := 2; ; number++ {
-		if _, err := os.Lstat(path); err != nil {
+		if _, err := f.system.Lstat(path); err != nil {
 			return path
 		}
 		path = filepath.Join(f.dir, fmt.Sprintf("%s.%d", name, number))
 	}
 }
 
-func (o *Outage) stat() (fs.FileInfo, error) { return statIfAny(o.path(outageName)) }
-
-// statIfAny returns nil if there is no file.
-func statIfAny(path string) (fs.FileInfo, error) {
-	info, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return info, err
+func (o *Outage) stat() (fs.FileInfo, error) {
+	return files.StatIfAny(o.folder.system, o.path(outageName))
 }
 
 func unchanged(a, b fs.FileInfo) bool {
 	if a == nil || b == nil {
 		return a == b
 	}
-	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+	return files.Same(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
 }
 
 // Save is [ledger.Ledger.Save], and follows Refresh. Once it has returned nil, the next start reads all earlier changes.
@@ -207,7 +200,7 @@ func (o *Outage) Save(now time.Time, last bool) error {
 // adopt fails unless the name leads to a file that has just been written. Some file systems date that only when it is closed.
 func (o *Outage) adopt(written fs.FileInfo) error {
 	found, err := o.stat()
-	if found == nil || !os.SameFile(found, written) || found.Size() != written.Size() {
+	if found == nil || !files.Same(found, written) || found.Size() != written.Size() {
 		return cmp.Or(err, errOutageReplaced)
 	}
 	o.known = found
@@ -216,7 +209,7 @@ func (o *Outage) adopt(written fs.FileInfo) error {
 
 func (o *Outage) add(write func(ledger.File) error) error {
 	var written fs.FileInfo
-	err := writeFile(o.path(outageName), 0, func(file *os.File) error {
+	err := files.Write(o.folder.system, o.path(outageName), 0, func(file files.File) error {
 		if opened, err := file.Stat(); err != nil || !unchanged(o.known, opened) {
 			return cmp.Or(err, errOutageReplaced)
 		}
@@ -233,7 +226,7 @@ func (o *Outage) add(write func(ledger.File) error) error {
 
 func (o *Outage) replace(write func(ledger.File) error) error {
 	var written fs.FileInfo
-	err := replaceFile(o.path(outageName), func(file *os.File) (err error) {
+	err := o.folder.system.Replace(o.path(outageName), func(file files.File) (err error) {
 		if err = write(file); err != nil {
 			return err
 		}
@@ -249,10 +242,10 @@ func (o *Outage) replace(write func(ledger.File) error) error {
 		return err
 	}
 	for _, name := range o.outdated {
-		_ = os.Remove(o.path(name)) // If it stays, it is only read again.
+		_ = o.folder.system.Remove(o.path(name)) // If it stays, it is only read again.
 	}
 	o.outdated = nil
-	return createEmpty(o.path(begunOutageName))
+	return files.CreateEmpty(o.folder.system, o.path(begunOutageName))
 }
 
 // makeWay comes just before the file is replaced. It fails unless nothing would be lost.
@@ -264,8 +257,8 @@ func (o *Outage) makeWay() error {
 		return nil
 	}
 	// A link leaves no moment without a file. But not every file system has them, and one to another user's file is refused.
-	if kept := o.folder.freeName(damagedOutageName); os.Link(o.path(outageName), kept) != nil {
-		if err := os.Rename(o.path(outageName), kept); err != nil {
+	if kept := o.folder.freeName(damagedOutageName); o.folder.system.Link(o.path(outageName), kept) != nil {
+		if err := o.folder.system.Rename(o.path(outageName), kept); err != nil {
 			return err
 		}
 		o.known = nil

@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -72,11 +72,11 @@ func (r *Register) Refresh() (damage error) {
 	found := map[string]registerFile{}
 	for _, name := range r.folder.namesWith(r.prefix) {
 		path := filepath.Join(r.folder.dir, name)
-		info, err := os.Stat(path)
+		info, err := r.folder.system.Stat(path)
 		if found[name] = r.files[name]; err != nil || unchanged(found[name].FileInfo, info) {
 			continue
 		}
-		table, err := readRegister(path, r.maxVersion)
+		table, err := r.read(path)
 		if found[name] = (registerFile{info, err == nil}); err != nil {
 			damage = errors.Join(damage, fmt.Errorf("%w: %w", ErrRegisterDamaged, err))
 		}
@@ -99,9 +99,9 @@ func (r *Register) merge(table register.Table) {
 	r.table, _ = table.With(r.table.All())
 }
 
-// readRegister leaves out versions above a limit, which a member could plant under release 0.6.0.
-func readRegister(path string, maxVersion uint64) (table register.Table, err error) {
-	file, err := os.Open(path)
+// read leaves out versions above the limit, which a member could plant under release 0.6.0.
+func (r *Register) read(path string) (table register.Table, err error) {
+	file, err := files.Open(r.folder.system, path)
 	if err != nil {
 		return table, err
 	}
@@ -110,7 +110,7 @@ func readRegister(path string, maxVersion uint64) (table register.Table, err err
 	promised, faults, planted := "", 0, 0
 	err = readLines(file, 0, func(l line) bool {
 		switch e, sound := parseRegisterEntry(l.fields); {
-		case sound && e.Version > maxVersion:
+		case sound && e.Version > r.maxVersion:
 			planted++
 		case sound:
 			entries = append(entries, e)
@@ -155,7 +155,7 @@ func (r *Register) Save(table register.Table) error {
 		}
 	}
 	for name, file := range r.files {
-		if name != r.current && file.whole && os.Remove(filepath.Join(r.folder.dir, name)) == nil {
+		if name != r.current && file.whole && r.folder.system.Remove(filepath.Join(r.folder.dir, name)) == nil {
 			delete(r.files, name)
 		}
 	}
@@ -171,7 +171,7 @@ func (r *Register) write() error {
 		name += r.folder.mark
 	}
 	path := filepath.Join(r.folder.dir, name)
-	err := replaceFile(path, func(file *os.File) error {
+	err := r.folder.system.Replace(path, func(file files.File) error {
 		out := bufio.NewWriter(file)
 		text := endLine(fmt.Appendf(nil, registerHeader, r.table.Summary().Len))
 		_, _ = out.Write(text) // Flush has the error.
@@ -184,7 +184,7 @@ func (r *Register) write() error {
 	if err != nil {
 		return err
 	}
-	info, err := os.Stat(path)
+	info, err := r.folder.system.Stat(path)
 	if err == nil {
 		r.current, r.stored, r.files[name] = name, r.table.Summary(), registerFile{info, true}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -85,7 +86,7 @@ func TestAnUndoingOutlastsAStayWithTheLastRelease(t *testing.T) {
 	must(t, older.Load(ledger.Source{Content: strings.NewReader(dark)}, r.now))
 	older.Rewrite()
 	must(t, older.Save(r.now, true, func(_ bool, write func(ledger.File) error) error {
-		return replaceFile(filepath.Join(dir, outageName), func(file *os.File) error { return write(file) })
+		return files.Machine.Replace(filepath.Join(dir, outageName), func(file files.File) error { return write(file) })
 	}))
 
 	startRun(t, dir, "net").stop()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"fernmoor.example/fernmoor/internal/base/files"
 )
 
 // The runs file is one sealed line. It is not replaced atomically, because a torn one only restarts the count.
@@ -32,8 +34,7 @@ func (f *Folder) SaveRuns(runs uint8) error {
 	if err := f.ClearRuns(); err != nil {
 		return err
 	}
-	return writeFile(filepath.Join(f.dir, runsName), os.O_CREATE|os.O_EXCL, func(file *os.File) error {
-		handOver(file)
+	return files.Write(f.system, filepath.Join(f.dir, runsName), os.O_CREATE|os.O_EXCL, func(file files.File) error {
 		_, err := file.Write(seal(fmt.Sprintf(runsFormat, runs)))
 		return err
 	})
@@ -41,7 +42,7 @@ func (f *Folder) SaveRuns(runs uint8) error {
 
 // SyncRuns makes the saved count durable.
 func (f *Folder) SyncRuns() error {
-	return errors.Join(syncPath(filepath.Join(f.dir, runsName)), syncPath(f.dir))
+	return errors.Join(f.system.Sync(filepath.Join(f.dir, runsName)), f.system.Sync(f.dir))
 }
 
 // ClearRuns sets the count to 0.

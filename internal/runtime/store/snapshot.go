@@ -42,7 +42,7 @@ func (s *Saver) Save(next Snapshot) (failures error) {
 		return nil
 	}
 	// try reports whether a file was written. One that has failed is due in any case.
-	try := func(file File, due bool, write func() error) bool {
+	try := func(file Part, due bool, write func() error) bool {
 		if !due && !s.Health.Failing(file) {
 			return false
 		}

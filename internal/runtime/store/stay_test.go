@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -36,7 +37,7 @@ func (c *clockedRun) stayWithTheLastRelease(content string) {
 	must(c.t, older.Load(ledger.Source{Content: strings.NewReader(content)}, c.now))
 	older.Rewrite()
 	must(c.t, older.Save(c.now, true, func(_ bool, write func(ledger.File) error) error {
-		return replaceFile(filepath.Join(c.dir, outageName), func(file *os.File) error { return write(file) })
+		return files.Machine.Replace(filepath.Join(c.dir, outageName), func(file files.File) error { return write(file) })
 	}))
 }
 
@@ -138,7 +139,7 @@ func TestAnUndoingOutlastsARollbackWithABackupThatHadTheRetirement(t *testing.T)
 	store := func() {
 		earlier.Rewrite()
 		must(t, earlier.Save(c.now, true, func(_ bool, write func(ledger.File) error) error {
-			return replaceFile(filepath.Join(c.dir, outageName), func(file *os.File) error { return write(file) })
+			return files.Machine.Replace(filepath.Join(c.dir, outageName), func(file files.File) error { return write(file) })
 		}))
 	}
 	watchOnce := func(change func(), kinds ...watch.Kind) {

@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/gofrs/flock"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/base/permit"
 )
 
@@ -31,8 +31,9 @@ var ErrLocked = errors.New("another gateway is running on it: stop that one, or 
 
 // Folder is an open data folder.
 type Folder struct {
-	dir  string
-	lock *flock.Flock
+	system files.System
+	dir    string
+	lock   *flock.Flock
 	// locked is the lock's file, and moved says that it is not the one that Moved last saw.
 	locked fs.FileInfo
 	moved  bool
@@ -42,13 +43,18 @@ type Folder struct {
 
 // Open creates the folder if need be, and locks it until Close or the end of the process.
 // Only with ErrLocked is the folder nil. After any other error it may still be read, and Save tries again.
-func Open(dir string) (*Folder, error) { return open(dir, flock.New(filepath.Join(dir, lockName))) }
+func Open(dir string) (*Folder, error) {
+	return open(files.Machine, dir, flock.New(filepath.Join(dir, lockName)))
+}
 
 // OpenUnlocked is Open for a caller that keeps others out itself. It holds no file descriptor.
-func OpenUnlocked(dir string) (*Folder, error) { return open(dir, nil) }
+func OpenUnlocked(dir string) (*Folder, error) { return OpenOn(files.Machine, dir) }
 
-func open(dir string, lock *flock.Flock) (*Folder, error) {
-	folder := &Folder{dir: dir, lock: lock}
+// OpenOn is OpenUnlocked for any file system.
+func OpenOn(system files.System, dir string) (*Folder, error) { return open(system, dir, nil) }
+
+func open(system files.System, dir string, lock *flock.Flock) (*Folder, error) {
+	folder := &Folder{system: system, dir: dir, lock: lock}
 	err := folder.claim()
 	if errors.Is(err, ErrLocked) {
 		return nil, err
@@ -61,7 +67,7 @@ func open(dir string, lock *flock.Flock) (*Folder, error) {
 
 // claim creates and locks the folder, unless that is done.
 func (f *Folder) claim() error {
-	err := os.MkdirAll(f.dir, 0o700)
+	err := f.system.MkdirAll(f.dir)
 	if err == nil && f.lock != nil {
 		err = f.takeLock()
 	}
@@ -74,18 +80,18 @@ func (f *Folder) claim() error {
 // takeLock follows the name, since a lock on a folder that has been moved, or mounted over, keeps nobody out.
 func (f *Folder) takeLock() error {
 	path := f.lock.Path()
-	if found, err := os.Stat(path); err == nil && f.locked != nil && os.SameFile(found, f.locked) {
+	if found, err := f.system.Stat(path); err == nil && f.locked != nil && files.Same(found, f.locked) {
 		return nil
 	}
 	f.moved, f.locked = f.moved || f.locked != nil, nil
-	if err := errors.Join(f.lock.Unlock(), createEmpty(path)); err != nil {
+	if err := errors.Join(f.lock.Unlock(), files.CreateEmpty(f.system, path)); err != nil {
 		return err
 	}
 	locked, err := f.lock.TryLock()
 	if err != nil || !locked {
 		return cmp.Or(err, ErrLocked)
 	}
-	f.locked, err = os.Stat(path)
+	f.locked, err = f.system.Stat(path)
 	return err
 }
 
@@ -98,23 +104,21 @@ func (f *Folder) Moved() (moved bool) {
 
 // removeUnfinishedSaves clears what power cuts left: permits, and files named like ".peers", with some digits.
 func (f *Folder) removeUnfinishedSaves() {
-	entries, _ := os.ReadDir(f.dir)
-	for _, entry := range entries {
-		stem := strings.TrimRight(entry.Name(), "0123456789")
+	for _, name := range f.system.Names(f.dir) {
+		stem := strings.TrimRight(name, "0123456789")
 		begins := func(prefix string) bool { return strings.HasPrefix(stem, prefix) }
 		if slices.ContainsFunc([]string{permit.FilePrefix, "." + outageName + ".", "." + historyName, "." + interimPrefix, "." + RetirementsName + "-", "." + clearedName + "-"}, begins) ||
 			slices.Contains([]string{"." + peersName, "." + fleetName, "." + tieName, "." + linkName, "." + lineageName, "." + outageName, "." + rosterName, "." + sightingsName, "." + pastName}, stem) {
-			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
+			_ = f.system.Remove(filepath.Join(f.dir, name))
 		}
 	}
 }
 
 // namesWith lists the files whose names have a prefix.
 func (f *Folder) namesWith(prefix string) (names []string) {
-	entries, _ := os.ReadDir(f.dir)
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), prefix) {
-			names = append(names, entry.Name())
+	for _, name := range f.system.Names(f.dir) {
+		if strings.HasPrefix(name, prefix) {
+			names = append(names, name)
 		}
 	}
 	return names
@@ -141,7 +145,7 @@ func (f *Folder) read(name string) (string, error) {
 }
 
 func (f *Folder) readUpTo(name string, limit int64) ([]byte, error) {
-	file, err := os.Open(filepath.Join(f.dir, name))
+	file, err := files.Open(f.system, filepath.Join(f.dir, name))
 	if err != nil {
 		return nil, err
 	}
@@ -156,30 +160,10 @@ func (f *Folder) replace(name string, content []byte) error {
 	if err := f.claim(); err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(f.dir, name), func(file *os.File) error {
+	return f.system.Replace(filepath.Join(f.dir, name), func(file files.File) error {
 		_, err := file.Write(content)
 		return err
 	})
-}
-
-func writeFile(path string, flags int, write func(*os.File) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(write(file), file.Close())
-}
-
-// createEmpty leaves alone a file that exists.
-func createEmpty(path string) error {
-	err := writeFile(path, os.O_CREATE|os.O_EXCL, func(file *os.File) error {
-		handOver(file)
-		return nil
-	})
-	if errors.Is(err, fs.ErrExist) {
-		return nil
-	}
-	return err
 }
 
 // Close releases the lock.

@@ -3,8 +3,9 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"path/filepath"
+
+	"fernmoor.example/fernmoor/internal/base/files"
 )
 
 // An empty file marks a folder that has never had the fleet's retirements. One from an earlier release lacks it, and counts as having had them.
@@ -15,10 +16,10 @@ func (r *Record) Unfetched(hasPeers bool) bool {
 	path := filepath.Join(r.outage.folder.dir, unfetchedName)
 	if !hasPeers && r.ledger.Empty() && r.retirements.Table().Summary().Len == 0 {
 		// The folder stays new until it has peers. Saving those syncs the mark too, or else fails as this has.
-		_ = createEmpty(path)
+		_ = files.CreateEmpty(r.outage.folder.system, path)
 		r.unfetched = true
 	} else {
-		_, err := os.Stat(path)
+		_, err := r.outage.folder.system.Stat(path)
 		r.unfetched = err == nil
 	}
 	return r.unfetched
@@ -26,7 +27,7 @@ func (r *Record) Unfetched(hasPeers bool) bool {
 
 // remove takes a file that is missing for one that is removed.
 func (f *Folder) remove(name string) error {
-	err := os.Remove(filepath.Join(f.dir, name))
+	err := f.system.Remove(filepath.Join(f.dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -1,6 +1,6 @@
 //go:build !windows
 
-package store
+package files
 
 import (
 	"errors"
@@ -11,8 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// replaceFile hands write an empty file, which then takes the place of the old one.
-func replaceFile(path string, write func(*os.File) error) error {
+func (m machine) Replace(path string, write func(File) error) error {
 	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
 	if err != nil {
 		return err
@@ -26,7 +25,7 @@ func replaceFile(path string, write func(*os.File) error) error {
 		return err
 	}
 	// renameio syncs the content. Syncing the folder makes the new name last too.
-	return syncPath(filepath.Dir(path))
+	return m.Sync(filepath.Dir(path))
 }
 
 // handOver gives a file that root has just created to the folder's owner, so that a run by hand leaves nothing that the service cannot open.
@@ -40,8 +39,7 @@ func handOver(file *os.File) {
 	}
 }
 
-// syncPath takes a file or a folder.
-func syncPath(path string) error {
+func (machine) Sync(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package store
+package files
 
 import (
 	"errors"
@@ -6,8 +6,7 @@ import (
 	"path/filepath"
 )
 
-// replaceFile hands write an empty file, which then takes the place of the old one.
-func replaceFile(path string, write func(*os.File) error) error {
+func (machine) Replace(path string, write func(File) error) error {
 	pending, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
 	if err != nil {
 		return err
@@ -22,5 +21,5 @@ func replaceFile(path string, write func(*os.File) error) error {
 // handOver has nothing to do, since a new file inherits its folder's rights.
 func handOver(*os.File) {}
 
-// syncPath leaves the timing to Windows.
-func syncPath(string) error { return nil }
+// Sync leaves the timing to Windows.
+func (machine) Sync(string) error { return nil }
