@@ -136,7 +136,7 @@ func (n *Node) notice(event base.Event) {
 		n.noticeRegister()
 		n.noticeKeyring(firstSavePause)
 		return
-	case base.EventRosterChanged:
+	case base.EventRosterChanged, base.EventHostsChanged:
 		n.record(recorder.Event(event))
 		return // It is no observation.
 	}

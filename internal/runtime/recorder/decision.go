@@ -11,8 +11,12 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
-// A retirement waits up to lookTakes for a watch, which leaves a client half of its usual time. LookEvery is how often a request that waits looks again.
-const lookTakes, LookEvery = 5 * time.Second, 20 * time.Millisecond
+const (
+	// lookTakes is how long a retirement waits for a watch, which leaves a client half of its usual time.
+	lookTakes = 5 * time.Second
+	// LookEvery is how often a request that waits looks again.
+	LookEvery = 20 * time.Millisecond
+)
 
 var (
 	// ErrUnwatched says that it is not yet known which gateways of a range are dark now.
