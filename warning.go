@@ -46,8 +46,10 @@ func explain(w base.Warning) Warning {
 		warning.Explanation = "Other gateways hear this one but cannot reach it at its address, or that address holds only on its own machine or LAN. So it is kept out of the fleet."
 		warning.NextStep = "Give the machine an address that all gateways reach, and let UDP in to that port. Check the listen and advertise settings: behind a port forward, advertise the outer address."
 	case base.WarnTranslatedAddress:
-		warning.Explanation = "This gateway is found at an address that its machine does not have. If that is a NAT router's, clients cannot reach its other ports there."
-		warning.NextStep = "Give the machine a routed address. If the address is translated one to one, set it as --advertise."
+		warning.Explanation = "Other gateways see this one at an address that its machine does not have, as behind NAT. " +
+			"Either that keeps it out of the fleet, or it is found there, where clients may not reach its other ports."
+		warning.NextStep = "Give the machine a routed address, for example through a VPN. " +
+			"If the router translates one to one or forwards the UDP port, set the outer address as --advertise."
 	case base.WarnShortOfCPU:
 		warning.Explanation = "This gateway keeps waiting for the processor, so its answers are slow and others route around it."
 		warning.NextStep = "See what else is running on the machine. The promises hold while it runs at least every 1.5 s."

@@ -32,6 +32,7 @@ func TestALoneGatewayBehindNATWarnsOfItsAddress(t *testing.T) {
 	hidden.uplink(router, 99)
 	router.sh(`ip addr add 10.200.0.1/32 dev lo; nft 'table ip n {
 		chain i { type nat hook prerouting priority -100; }
+		chain f { type filter hook forward priority 0; ct original ip daddr 10.99.0.2 drop; }
 		chain o { type nat hook postrouting priority 100; ip saddr 10.99.0.2 snat to 10.200.0.1; }
 	}'`)
 	hidden.start(0x9900, key, firstAsSeed...)

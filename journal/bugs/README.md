@@ -498,3 +498,5 @@ Some came from the fixes above, and were in no release.
 | [After a heal, `silent_ms` counted the whole cut](n-silence-counted-through-a-cut.md) | fixed |
 | [`silent` gave addresses at which a gateway never ran](n-silent-gives-a-garbage-address.md) | fixed |
 | [A site that started before its name server stayed apart](n-site-before-its-resolver.md) | fixed |
+| [A gateway that could not join flooded its link and its fleet](n-stuck-gateway-floods.md) | fixed |
+| [Retries kept a router's stale translation alive](n-stale-translation.md) | fixed |

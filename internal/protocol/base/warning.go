@@ -72,7 +72,7 @@ const (
 	WarnDuplicateID WarningCode = "duplicate_id"
 	// WarnUnreachableAddress: peers hear this gateway but cannot reach it at its address, or that holds only on one link.
 	WarnUnreachableAddress WarningCode = "unreachable_address"
-	// WarnTranslatedAddress: it gives out an address that is neither its machine's nor advertised.
+	// WarnTranslatedAddress: it gives out an address that is neither its machine's nor advertised, or is kept out by one.
 	WarnTranslatedAddress WarningCode = "translated_address"
 	// WarnRelayed: Peer and this gateway reach each other only through a third.
 	WarnRelayed WarningCode = "relayed"

@@ -25,6 +25,7 @@ func (c *Contacts) ForgetChallenges() {
 
 func (t *table) audit() {
 	now := t.self.Now
+	t.rations.audit(now)
 	for c := range t.all {
 		c.duty, c.dueAt = min(c.duty, held), min(c.dueAt, now+pacer.MaxTryGap)
 		c.echoedAt = min(c.echoedAt, now)

@@ -51,13 +51,16 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 		}
 		c.pacer.Post(lane, from.Address, &reply)
 	}
+	if m.Joined && c.self.Joined {
+		c.candidates.rations.forget(from.Pointer)
+	}
 	owed := caller
 	if m.Joined && !c.table.Anchored() && c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID)) {
 		owed = held // it shows that there is a fleet, so none may be founded, even if no answer reaches it
 	}
 	if k := (glut{c}).admit(from.Pointer, owed); k != nil {
-		k.echo, k.owed, k.member = m.Nonce, true, owed == held
-		if c.forsakenByAll() {
+		k.echo, k.owed, k.member, k.joining = m.Nonce, true, owed == held, !m.Joined
+		if c.forsakenByAll() || c.candidates.clings(from.Pointer, m) {
 			k.on(unvouched)
 		}
 	}

@@ -16,6 +16,10 @@ type candidate struct {
 	state state
 	// alive: it has answered this gateway, or the one that handed it over.
 	alive bool
+	// joining: it has called, and said that it is not acknowledged.
+	joining bool
+	// rationed: it has been challenged in vain for minutes, so this challenge gets one bare try.
+	rationed bool
 	// member: it has called, and said that it is acknowledged, before this gateway knew any that is. So its silence is no sign of death.
 	member bool
 	// acknowledged: it said so when it echoed as a rival. shortLived: it is a lost peer that died before it was.

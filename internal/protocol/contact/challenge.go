@@ -100,7 +100,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	if k.ID == c.self.ID && k.via.IsValid() && k.challenge.Tries%2 == 0 {
 		c.port.Via(k.via) // twins may be unable to talk, but their witness hears both
 	}
-	if (window{c}).refers(k, m.Wanted) {
+	if !k.rationed && (window{c}).refers(k, m.Wanted) {
 		if referrals := c.table.ReferralsFor(k.ID, k.bits, c.detector.Alarm.Unheard); len(referrals) > 0 {
 			c.port.Put(&wire.Refer{Pointers: wire.Fitting(referrals, c.port.Room()-wire.MaxFrameBytes-1)})
 		}
@@ -113,6 +113,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 func (c *Contacts) countTry(k *candidate) {
 	if !k.challenge.Open() {
 		k.challenge = c.cookies.challenge(k.Address)
+		k.rationed = c.candidates.rationsTrial(k)
 	}
 	c.pacer.Gauge().Asked(c.self.Try(&k.challenge))
 	k.dueAt = c.self.Now + min(c.pacer.Timeout(0)*base.Time(k.challenge.Tries+1)/2, max(pacer.MaxTryGap, c.pacer.Timeout(0)))
@@ -162,6 +163,8 @@ func (c *Contacts) giveUpSilent() {
 // triesFor returns how many tries a candidate gets, while so many others are being given up.
 func (c *Contacts) triesFor(k *candidate, others int) uint8 {
 	switch {
+	case k.rationed:
+		return 1
 	case c.forsaken(k) && k.duty == rumor:
 		return 1 // a flank has hundreds
 	case c.forsaken(k):

@@ -1,15 +1,29 @@
 package gateway
 
 import (
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // Isolated reports whether no neighbor answers.
 func (g *Gateway) Isolated() bool {
 	return !slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Doubted() })
+}
+
+// Ping sends at once a datagram that any gateway answers at its source, and keeps nothing of. A full budget leaves it out.
+func (g *Gateway) Ping(now base.Time, to netip.AddrPort) {
+	g.setClock(now)
+	if g.pacer.Admits(pacer.Lookups) {
+		g.port.Begin()
+		g.port.Bare()
+		g.port.Put(&wire.Direct{Step: 1})
+		g.pacer.Send(to, pacer.Lookups)
+	}
 }
 
 // Reconnect has the gateway speak at once, since its way to the others has just returned or changed.

@@ -94,7 +94,9 @@ func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
 			warnings = append(warnings, warning)
 		}
 	}
-	if g.port.Translated() && !g.config.Advertise.IsValid() {
+	keptOut := isolated && g.port.Misnamed()
+	translated := g.port.Translated() || keptOut
+	if translated && !g.config.Advertise.IsValid() {
 		warnings = append(warnings, base.Warning{Code: base.WarnTranslatedAddress})
 	}
 	// A peer whose key is refused here gets through those that still take it. Its way is not to be opened.

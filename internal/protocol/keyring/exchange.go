@@ -34,6 +34,7 @@ type exchange struct {
 	lead    lead
 	// greeted has when each address last was.
 	greeted proof.Cache[netip.AddrPort, base.Time]
+	repeats base.Repeats[netip.AddrPort]
 	// Greetings to neighbors have a pace of their own, since any junk draws one to a stranger.
 	greetings, nearGreetings, invited, referred pace
 	// members are the last that referrals have named, the latest at referredAt.
@@ -60,6 +61,7 @@ type lead struct {
 
 func (e *exchange) audit(now base.Time) {
 	e.greeted.Age()
+	e.repeats.Audit(now, vainGreetings)
 	e.ahead.Age()
 	e.lead.tries, e.lead.dueAt = min(e.lead.tries, leadTries), min(e.lead.dueAt, now+visitLasts)
 }
@@ -288,7 +290,7 @@ func (k *Keyring) onHandout(from netip.AddrPort, m *wire.Keying) {
 	case ok && k.isLender(m):
 		k.mirror(given)
 	case ok && k.wants(best) && (k.fits(best) || given.next.ID != 0):
-		k.exchange.lead, k.exchange.chains = lead{}, backoffs{}
+		k.exchange.lead, k.exchange.chains, k.exchange.repeats = lead{}, backoffs{}, base.Repeats[netip.AddrPort]{}
 		clear(k.exchange.members[:])
 		if k.takeRing(given); given.next.ID == 0 {
 			k.exchange.ahead.Put(from, best.ID, maxStrangers)

@@ -26,6 +26,9 @@ const (
 	echoBytes = 8
 )
 
+// vainGreetings are those to a stranger that keeps needing them. They still keep the warnings at both ends raised.
+var vainGreetings = base.Slowing{LongestGap: 20 * time.Second, Rest: 2 * time.Minute}
+
 func (k *Keyring) greetAgainAfter() base.Time { return max(k.Pacer.Timeout(0), 2*k.Self.Round) }
 
 // greet shows another gateway this one's certificate and key, unless that was done just now. While a fetch gets answers, it can only borrow a key.
@@ -40,6 +43,9 @@ func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 		greetings = &e.nearGreetings
 	}
 	if found && (now-at).Abs() < k.greetAgainAfter() || !greetings.allows(now, max(greetingGap, k.Pacer.Takes(greetingShare)), greetingBurst) {
+		return
+	}
+	if step == wire.Hello && !k.isNeighbor(to) && !e.repeats.Allow(to, now, vainGreetings) {
 		return
 	}
 	chain := k.chain()

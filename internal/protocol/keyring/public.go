@@ -92,7 +92,9 @@ func (k *Keyring) SealerFor(to netip.AddrPort, messages []byte) *wire.Sealer {
 	if len(k.Overlay.Neighbors) > 0 {
 		k.exchange.accompaniedAt = k.Self.Now
 	}
-	if k.ring.current.Rank == lone || (k.Self.Now-k.exchange.accompaniedAt).Abs() > lonelyAfter {
+	// Word that its address is at fault has come under its key, so the key is not.
+	lonely := (k.Self.Now-k.exchange.accompaniedAt).Abs() > lonelyAfter && !k.Self.Warned(base.WarnUnreachableAddress, lonelyAfter)
+	if k.ring.current.Rank == lone || lonely {
 		k.askForKey(to)
 	}
 	k.repeatFleet(to, messages)

@@ -174,6 +174,8 @@ func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
 	case g.declines(from):
 	case own && m.Nonce != 0:
 		proof = g.answer(m.Nonce, challenge{at: m.Address, token: m.Token})
+	case m.ID == g.Self.ID && m.Nonce != 0:
+		g.Port.RefuseTranslation(m.Address) // It signs for no address on others' word, so that could never be proved.
 	case own && !g.signedAfresh: // What it has been sending may be junk.
 		g.located.Put(m.Pointer, signed{}, aPage)
 		g.signedAfresh = true

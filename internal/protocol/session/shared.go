@@ -56,7 +56,11 @@ func (p *Port) Compare(from *Sender, message wire.Message, post poster) {
 	switch m := message.(type) {
 	case *wire.Claim:
 		p.onClaim(from, m, post)
+		if from.Boot == p.Boot() {
+			p.noteReturned(m)
+		}
 	case *wire.Sync:
+		p.testOwnAddress(from, m, post)
 		switch {
 		case p.onSharedLink(from.Address) && !p.onSharedLink(p.address.current):
 			post(p.source, &wire.Claim{Address: from.Address, Shared: true}) // to the sender, or to a relay that bridges its link

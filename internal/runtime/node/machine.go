@@ -38,6 +38,10 @@ type outlet struct {
 	// full says that the socket has had no room in this turn.
 	full      bool
 	renewedAt base.Time
+
+	flows transport.StaleFlows
+	// aside, unless nil, is sent from in place of the node's own socket.
+	aside *transport.Socket
 }
 
 // machine is the node as its core's port sees it. The core calls it with the mutex held.
@@ -86,6 +90,7 @@ func (n *Node) followNetwork(listen netip.Addr) {
 		network, stop = transport.FollowNetwork(n.networkChanged)
 	}
 	n.outlet = outlet{Outlet: transport.NewOutlet(network), stopFollowing: stop, triedAt: Clock(), renewedAt: base.LongAgo}
+	n.outlet.flows = transport.NewStaleFlows(Clock())
 }
 
 func (n *Node) networkChanged(network *transport.Network) {
@@ -103,7 +108,11 @@ func (n *Node) transmit(to netip.AddrPort, datagram []byte) {
 		o.peer = to
 	}
 	options, send := o.Plan(n.now, to)
-	if !send {
+	if send && o.aside != nil {
+		_ = o.aside.SendWith(to, datagram, options) // Its trial then shows nothing.
+		return
+	}
+	if !send || !o.flows.Passes(n.now, to) {
 		return
 	}
 	err := n.socket.SendWith(to, datagram, options)
@@ -129,7 +138,7 @@ func (n *Node) tendOutlet() (stirred bool) {
 		stirred = true
 	}
 	o.full, o.peer = false, netip.AddrPort{}
-	return stirred
+	return n.tendStaleFlows() || stirred
 }
 
 // renewSocket leaves behind the datagrams that wait in a hung modem, or for ARP. They count against their socket, whichever way the next would go.

@@ -73,6 +73,11 @@ func (n *Network) Has(ip netip.Addr) bool {
 	return n.addresses == nil || n.addresses[ip] || ip.IsLoopback()
 }
 
+// IsRouted reports whether a router is known to lie on the way to an address.
+func (n *Network) IsRouted(ip netip.Addr) bool {
+	return !n.Has(ip) && !slices.ContainsFunc(n.Links, func(link netip.Prefix) bool { return link.Contains(ip) })
+}
+
 // Interface returns the one with an index, or the zero value.
 func (n *Network) Interface(index int) Interface {
 	if i := slices.IndexFunc(n.Interfaces, func(i Interface) bool { return i.Index == index }); i >= 0 {

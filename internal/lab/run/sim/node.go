@@ -53,7 +53,7 @@ type Node struct {
 	StaysOn bool
 	// OnSend, if set, sees each datagram that the gateway sends. It runs on a worker, and must copy what it keeps.
 	OnSend func(to netip.AddrPort, datagram []byte)
-	// Config applies at the next Start, which fills in Address, Seeds, Remembered, Fleet, Entropy and Workspace.
+	// Config applies at the next Start, which fills in Address if there is none, Seeds, Remembered, Fleet, Entropy and Workspace.
 	Config gateway.Config
 
 	// leaf is nil for a member, and nat for a machine that has none before it.
@@ -102,7 +102,7 @@ func (n *Node) Start(seeds ...netip.AddrPort) {
 
 func (n *Node) boot(seeds []netip.AddrPort) {
 	config := n.Config
-	config.Address, config.Seeds, config.Remembered = n.address, slices.Clone(seeds), n.Disk()
+	config.Address, config.Seeds, config.Remembered = cmp.Or(config.Address, n.address), slices.Clone(seeds), n.Disk()
 	config.Fleet, config.Roster, config.Workspace = n.disk.fleet, n.disk.roster, &n.shard.workspace
 	config.MeasuredRate, config.Retirements, config.Keyring = n.disk.rate, n.disk.retirements, n.disk.keyring
 	for i := 0; i < len(config.Entropy); i += 8 {
