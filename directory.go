@@ -17,6 +17,7 @@ type (
 	Peer                    = directory.Peer
 	Record                  = directory.Record
 	Profile                 = directory.Profile
+	AddressMarks            = directory.AddressMarks
 	Caveats                 = directory.Caveats
 	Found                   = directory.Found
 	Page                    = directory.Page

@@ -92,6 +92,7 @@ func (l *listing) page(ctx context.Context, r Range, limit int) (next *ID, err e
 func (l *listing) hear(answer search.Answer) {
 	for i, member := range answer.Members {
 		line := Line{State: StateUp, Gateway: Record{Peer: Peer(member)}}
+		line.AddressMarks = marksOf(answer).MarksWithin(Range{From: member.ID, To: member.ID})
 		if pair := slices.Index(answer.Conflict, member); pair >= 0 {
 			line.Conflict = appendPeers(nil, answer.Conflict[pair:pair+2])
 		}
@@ -185,7 +186,7 @@ func (l *listing) hearLookup(answer search.Answer) error {
 	id, found := l.describing[answer.Tag], foundOf(answer)
 	switch delete(l.describing, answer.Tag); answer.Outcome {
 	case search.Found:
-		l.tell(Line{State: StateUp, Gateway: found.Gateway, Caveats: Caveats{Conflict: found.Conflict}})
+		l.tell(Line{State: StateUp, Gateway: found.Gateway, Caveats: Caveats{Conflict: found.Conflict, AddressMarks: found.AddressMarks}})
 	case search.NotFound:
 		l.tell(Line{State: StateDown, Gateway: Record{Peer: Peer{ID: id}}, Caveats: Caveats{Partitioned: found.Partitioned}})
 	default:

@@ -63,6 +63,7 @@ func addRecords(page *PageOf[Record], lines map[ID]Line, tags []string, limit in
 			page.Silent = append(page.Silent, line.Gateway.Peer)
 		} else if line.State == StateUp && line.Gateway.HasTags(tags...) {
 			page.Gateways = append(page.Gateways, line.Gateway)
+			page.AddressMarks = directory.JoinMarks(page.AddressMarks, line.AddressMarks)
 		}
 	}
 }

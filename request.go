@@ -59,9 +59,14 @@ func foundOf(answer search.Answer) Found {
 
 func caveatsOf(answer search.Answer) Caveats {
 	return Caveats{
-		Silent: appendPeers(nil, answer.Silent), SilentMs: answer.SilentFor.Milliseconds(),
+		AddressMarks: marksOf(answer),
+		Silent:       appendPeers(nil, answer.Silent), SilentMs: answer.SilentFor.Milliseconds(),
 		Conflict: appendPeers(nil, answer.Conflict), Partitioned: answer.Partitioned,
 	}
+}
+
+func marksOf(answer search.Answer) AddressMarks {
+	return AddressMarks{Relayed: answer.Relayed, Translated: answer.Translated}
 }
 
 func appendPeers(peers []Peer, pointers []wire.Pointer) []Peer {

@@ -96,6 +96,7 @@ func (r pageRequest[Member]) merge(replies []reply[directory.PageOf[Member]]) di
 		if next := reply.value.Next; next != nil && reply.err == nil && (page.Next == nil || *next < *page.Next) {
 			page.Next = next
 		}
+		page.AddressMarks = directory.JoinMarks(page.AddressMarks, reply.value.AddressMarks)
 		page.Gateways = append(page.Gateways, reply.value.Gateways...)
 		page.Silent = append(page.Silent, reply.value.Silent...)
 		page.Conflict = append(page.Conflict, reply.value.Conflict...)
@@ -113,6 +114,7 @@ func (r pageRequest[Member]) merge(replies []reply[directory.PageOf[Member]]) di
 	}
 	if page.Next != nil {
 		page.Gateways = before(*page.Next, page.Gateways, r.idOf)
+		page.AddressMarks = page.MarksWithin(directory.Range{To: *page.Next - 1})
 		page.Silent, page.Conflict = before(*page.Next, page.Silent, idOfPeer), before(*page.Next, page.Conflict, idOfPeer)
 	}
 	return page

@@ -46,6 +46,7 @@ type Caveats struct {
 	// Partitioned says that the gateway that was asked reaches less than half of
 	// the fleet it knew, or has yet to recover from that. What it calls absent may well be running in the rest.
 	Partitioned bool `json:"partitioned,omitempty"`
+	AddressMarks
 }
 
 // Contested returns [ErrConflict] if there is a conflict, and else nil.

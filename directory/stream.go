@@ -26,7 +26,7 @@ type Line struct {
 	Gateway Record
 	// Next comes with an error. All before that id is complete, so ask again from there.
 	Next ID
-	// Caveats are those of this line, and with the verdict those of the whole stream. Silent is always empty.
+	// Caveats are those of this line, and with the verdict those of the whole stream. Silent is always empty, as are the verdict's AddressMarks.
 	Caveats
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -24,6 +25,23 @@ func (fleet machines) foundAt(period time.Duration, prefix string, sought machin
 	return nil
 }
 
+// mustMark demands a mark on a gateway in each kind of answer that gives it at an address with a prefix. It returns how many did.
+func (m *machine) mustMark(mark string, id fernmoor.ID, prefix string) (given int) {
+	m.t.Helper()
+	feeder := fmt.Sprintf("/v1/gateways?from=%v&to=%v", id-1, id+1)
+	for _, path := range []string{"/v1/gateways/" + id.String(), feeder, feeder + "&include=profile", feeder + "&stream=true"} {
+		answer := m.get(path)
+		if !regexp.MustCompile(fmt.Sprintf(`"gateways?":\[?(.*)\{"id":"%v","address":"%s`, id, prefix)).MatchString(answer) {
+			continue
+		}
+		given++
+		if !regexp.MustCompile(fmt.Sprintf(`"%s":\[[^]]*"%v"`, mark, id)).MatchString(answer) {
+			m.t.Errorf("%s does not say %s: %s", path, mark, answer)
+		}
+	}
+	return given
+}
+
 func TestALoneGatewayBehindNATWarnsOfItsAddress(t *testing.T) {
 	t.Parallel()
 	needs(t, "nft")
@@ -42,7 +60,13 @@ func TestALoneGatewayBehindNATWarnsOfItsAddress(t *testing.T) {
 			t.Errorf("%v warns, though it has its own address", m.id)
 		}
 	}
-	knownbug.Sometimes(t, "r084-lone-gateway-behind-nat", fleet.foundAt(10*time.Second, "10.200.", machines{hidden}))
+	fleet.awaitAt(30*time.Second, hidden.id, "10.200.0.1:7470")
+	for _, m := range fleet {
+		if given := m.mustMark("translated", hidden.id, "10.200."); given != 4 {
+			t.Errorf("%v gives it in %d kinds of answer", m.id, given)
+		}
+	}
+	knownbug.Always(t, "r084-lone-gateway-behind-nat", fleet.foundAt(10*time.Second, "10.200.", machines{hidden}))
 }
 
 func TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites(t *testing.T) {
@@ -52,5 +76,10 @@ func TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites(t *testing.T) {
 		m.sh("ip route add default via 10.0.0.%d", 10*(site+1))
 	}
 	fleet.awaitJoins()
-	knownbug.Sometimes(t, "r083-address-that-works-only-at-its-site", fleet[:1].foundAt(15*time.Second, "10.0.0.", inner[1:]))
+	for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		for _, m := range inner[1:] {
+			fleet[0].mustMark("relayed", m.id, "10.0.0.")
+		}
+	}
+	knownbug.Sometimes(t, "r083-address-that-works-only-at-its-site", fleet[:1].foundAt(5*time.Second, "10.0.0.", inner[1:]))
 }

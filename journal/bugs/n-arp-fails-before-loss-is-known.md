@@ -24,13 +24,26 @@ A gateway with a slow link, or beside a full processor, does not do that.
 The host's errors are no evidence either. A gateway that cannot resolve its router can tell nobody, and a router says "host unreachable" of a dead host too. No verdict uses them.
 
 ## Two runs that cannot be told apart
-Take a gateway G whose link has lost nothing so far, and a time T.
+This proof awaits a second reader. Take a gateway G on a field link, and a time T.
 
-- In run A, G loses its power at T.
-- In run B, G's link passes nothing from T to T + 10 s, because ARP fails at both its ends. G runs throughout.
+- **Run B.** G's link begins to lose 30% at T − d. From T to T + 15 s it passes nothing, because that loss has made ARP fail. G runs throughout. Take any such run in which G has not stated loss by T.
+- **Run A.** G's link keeps its usual 1% loss. By chance, that takes exactly the datagrams between T − d and T that run B loses. They are finitely many, so this is a run of the field links. At T, G loses its power.
 
-Up to T the runs are the same. From then on G sends nothing that arrives in either, and what is sent to it has no effect. So every other gateway receives the same datagrams at the same times until T + 10 s, and gives the same answers.
-Whoever denies G in run A by then also denies it in run B. A wait of any length W only moves this to an outage longer than W, and holds every crashed gateway's feeder for W.
+Up to T, every gateway has sent and received the same in both. After T nothing from G arrives in either. So all others give the same answers until T + 15 s.
+Run A is a plain crash with no slow neighbor, so G's feeder must be answered within 10 s, without G. In run B that answer denies a gateway whose only fault is 30% loss, which P8 forbids.
+
+The proof covers only a G that has not stated loss by T. One that has is waited for, and `TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied` demands that.
+A gateway can state loss on less evidence. That moves wrong answers in runs B to refusals in runs A, at the price under *Tried in vain*.
+
+**Rate.** Given a failure of 10 s at a gateway that is not steady, in the simulator (20 gateways on each of 10 shifts):
+
+| d | 2 s | 3 s | 5 s | 10 s |
+|---|---|---|---|---|
+| Denied, of 200 | 108 | 93 | 35 | 6 |
+
+At d = 0 it is always denied. How often such a failure comes was only calculated. A Linux router rechecks about every 35 s, and gives up after three lost rounds, so not before d = 3 s. Three more must fail for a verdict, and all six do in 1.7% of rechecks. That gives about one denial in 1,600 onsets of 30% loss.
+
+**The socket cannot mend it.** The entry that fails is the router's. An ARP frame would refresh it, but needs `CAP_NET_RAW`, and is lost as often as the router's own questions. The kernel would send one for a datagram to an unused address on the link, which a /30 does not have. Neither was built.
 
 If only the router's end fails, G can still speak. But it learns of its deafness no sooner than from its next probe, and a deaf gateway may not hold its feeder longer than a crash. So it speaks only once it knows of loss.
 [Confirming the gateway's own entry](../long-silences.md) removes the rechecks at its end, so what is left of run B needs a loss of carrier too. No wait is added.
@@ -46,4 +59,4 @@ With [a patch](n-arp-onset-is-stated.patch), a gateway that is not steady tells 
 But on field links, at least 15 of 150 plain crashes then took over 15 s to be denied, where the slowest had taken 3.8 s. It lost.
 
 ## Test
-`detector/onset_test.go`. `TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied` and `TestALinkThatLosesItsRouterSoonAfterLossBeganGetsNobodyDenied` are expected to fail.
+`detector/onset_test.go`. `TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied` is expected to fail, and `TestALinkThatLosesItsRouterSoonAfterLossBeganIsDeniedAtTheKnownRate` bounds the rate.

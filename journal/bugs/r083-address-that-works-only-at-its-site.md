@@ -12,16 +12,30 @@ Three sites shared a subnet. In 7 lookups of 165, a gateway with only the LAN wa
 A subnet counts as shared only when two gateways have one address. Anything less looks like one LAN that has split.
 
 ## Fix
-None yet.
+The answer now says what is true in either case. A gateway that needs a relay for any neighbor says so with its own word, and lookups, ranges, streams and batches name it in `relayed`.
+The asker could not judge that itself: it seldom sends to the address, and the word may reach it directly.
 
 ## Cost
-None.
+Both ends of any blocked pair of neighbors are marked, though their addresses may work for all others. A marked word takes up to 15 bytes more, and a list with one 3 bytes a member.
+
+## What remains, and its two runs
+The address is still given. This proof awaits a second reader. G has only a LAN address, which no machine at the asker's site answers at. G has joined, through a gateway of its site that has an uplink.
+
+- **Run A.** The sites have separate LANs with one subnet. G's address never works from the asker's site, where it may later be given to another device.
+- **Run B.** They share one LAN, whose switches have lost touch. G's address is the fleet's.
+
+Every datagram fares alike in both, for as long as the switches stay apart: those to G's address from another site are lost, and those through the uplinks arrive.
+In run B a neighbor reaches G, so P8 and P4 demand `found` within 10 s, and G has no other address. In run A the fleet breaks the assumption of a routable network, and a caller wants no such address. P1's own words hold in both, since G runs there.
+
+**Rate.** In three sites of that layout, on real agents, both far gateways with only the LAN were given there in all 120 answers of two runs, and each answer said `relayed`.
+
+**Not covered.** Watches and DNS give the address with no mark. So do answers that a gateway of 0.6.1 gives or collects, and those about a gateway whose neighbors are all at its own site. A device that refuses the datagram would tell the runs apart.
 
 ## Tried in vain
 With [a patch](r083-split-link-confines.patch), a split link keeps its gateways out, as a shared one does. The test then showed no such address in 3 runs of 3.
 But one loose cable splits a link too. Eight real agents shared a LAN, five had a second network, and one of those five had its LAN cable out. The three with only the LAN were denied in 24 lookups of 24, where all had found them. With the cable in, both builds found them. It lost.
 
-A device with no agent that drops what it is sent looks like no machine at all, so the same holds there. Not built: an ICMP refusal from an address whose gateway answers by relay would prove a device, and needs the socket's error queue. A mark on an address that the asker reaches only by relay would be true in every case, and needs a new field in every kind of answer.
+A device with no agent that drops what it is sent looks like no machine at all, so the same holds there. Not built: an ICMP refusal from an address whose gateway answers by relay would prove a device, and needs the socket's error queue.
 
 ## Test
-`TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites` is marked. It showed the bug in 3 runs of 3. No test has the other three forms.
+`TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites` demands the mark, and is expected to fail for the address. `TestAGatewayIsMarkedRelayedJustWhileItNeedsARelay` has run B. No test has the other three forms.

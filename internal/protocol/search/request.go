@@ -105,6 +105,8 @@ type Answer struct {
 	SilentFor time.Duration
 	// Conflict has two entries for each gateway of the answer whose id another uses too: itself, then the other.
 	Conflict []wire.Pointer
+	// Relayed and Translated are, in id order, the gateways of the answer that have those [wire.AddressMarks].
+	Relayed, Translated []skipplus.ID
 	// Partitioned, with NotFound, Complete or Partial, says that this gateway reached less than half of the fleet it knew,
 	// or had yet to recover from that, at some time since the request Began.
 	Partitioned bool
@@ -126,11 +128,18 @@ func (a *Answer) list(words []wire.Word, detailed bool) {
 		if a.Members = append(a.Members, word.Pointer); detailed {
 			a.Details = append(a.Details, word.Detail)
 		}
-		a.noteTwin(word)
+		a.noteWord(word)
 	}
 }
 
-func (a *Answer) noteTwin(word wire.Word) {
+// noteWord takes in what a word says beside the gateway's address and profile.
+func (a *Answer) noteWord(word wire.Word) {
+	if word.Marks.Relayed {
+		a.Relayed = append(a.Relayed, word.ID)
+	}
+	if word.Marks.Translated {
+		a.Translated = append(a.Translated, word.ID)
+	}
 	if word.Twin.IsValid() {
 		a.Conflict = append(a.Conflict, word.Pointer, wire.Pointer{ID: word.ID, Address: word.Twin})
 	}

@@ -10,10 +10,21 @@ type Detail struct {
 	// Given is false if the member was not asked.
 	Given   bool
 	Profile []byte
+	// Marks come unasked.
+	Marks AddressMarks
 }
 
+// AddressMarks say why a gateway's address may not work for whoever is given it.
+type AddressMarks struct {
+	// Relayed: it reaches some neighbor only through a relay. Translated: the address is neither its machine's nor advertised.
+	Relayed, Translated bool
+}
+
+// Matters reports whether a Detail says anything.
+func (d Detail) Matters() bool { return d.Given || d.Marks != AddressMarks{} }
+
 func (d *Detail) fields(c *codec) {
-	c.flags(&d.Given)
+	c.flags(&d.Given, &d.Marks.Relayed, &d.Marks.Translated)
 	c.profile(&d.Profile)
 }
 
@@ -49,7 +60,7 @@ func (m *Report) Word(i int) Word {
 // Fill gives a report as many of the first words as fit in room bytes, and returns the rest.
 func (m *Report) Fill(words []Word, room int) (rest []Word) {
 	m.Living, m.Details, m.Twin = make([]Pointer, 0, len(words)), nil, netip.AddrPort{}
-	detailed := slices.ContainsFunc(words, func(w Word) bool { return w.Given })
+	detailed := slices.ContainsFunc(words, Word.Matters)
 	for i, word := range words {
 		if room -= word.BytesAfter(m.Living); detailed {
 			room -= word.Bytes()

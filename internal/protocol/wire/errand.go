@@ -69,7 +69,7 @@ func (g *Gateway) fields(c *codec, before skipplus.ID) {
 	if c.reading {
 		*g = Gateway{Word: Word{Pointer: Pointer{ID: g.ID}}}
 	}
-	c.flags(&leaf, &twinned, &g.Given)
+	c.flags(&leaf, &twinned, &g.Given, &g.Marks.Relayed, &g.Marks.Translated)
 	c.address(&g.Address)
 	optional(c, leaf, &g.HeardMs, 4, 0)
 	if twinned {

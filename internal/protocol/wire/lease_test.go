@@ -9,7 +9,7 @@ func leafSamples() []Message {
 		&Held{Turn: 1, Moved: true, Seconds: 2, Hosts: []Pointer{four, six}},
 		&Errand{Number: 1, IsRange: true, Range: skipplus.WholeLine, Limit: 2, LeftMs: 3, MaxAgeMs: 4},
 		&Outcome{Number: 1, Definite: true, More: true, Next: 2, Reason: []byte("why"), Gateways: []Gateway{
-			{Word: Word{Pointer: four, Detail: Detail{true, []byte("name")}, Twin: six.Address}},
+			{Word: Word{Pointer: four, Detail: Detail{Given: true, Profile: []byte("name")}, Twin: six.Address}},
 			{Word: Word{Pointer: Pointer{ID: skipplus.MaxID}}, HeardMs: 3},
 		}},
 		&Ring{Stamp: 1},

@@ -62,6 +62,12 @@ func remarks(caveats fernmoor.Caveats, advice answer.Advice) string {
 		shown, other := caveats.Conflict[i-1], caveats.Conflict[i]
 		fmt.Fprintf(&lines, "Conflict: two gateways use the id %s, at %s and at %s. Either may be the copy.\n", shown.ID, shown.Address, other.Address)
 	}
+	for _, id := range caveats.Relayed {
+		fmt.Fprintf(&lines, "%s is relayed: some gateways cannot reach it directly, so its address may not work from here.\n", id)
+	}
+	for _, id := range caveats.Translated {
+		fmt.Fprintf(&lines, "%s is translated: that address is a router's, where its other ports may be closed.\n", id)
+	}
 	if advice.Hint != "" {
 		fmt.Fprintln(&lines, advice.Hint)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
@@ -109,6 +110,7 @@ func addCaveats(all *fernmoor.Caveats, more fernmoor.Caveats) {
 	all.Silent = append(all.Silent, more.Silent...)
 	all.Conflict = append(all.Conflict, more.Conflict...)
 	all.Partitioned = all.Partitioned || more.Partitioned
+	all.AddressMarks = directory.JoinMarks(all.AddressMarks, more.AddressMarks)
 }
 
 func (f *rangeFlags) print(cmd *cobra.Command, pages iter.Seq2[recordPage, error], typed []string, r fernmoor.Range) error {

@@ -61,6 +61,12 @@ func (f *rangeFlags) printLine(cmd *cobra.Command, line fernmoor.Line) error {
 	if len(line.Conflict) > 0 {
 		text += "  (two gateways use this id)"
 	}
+	if len(line.Relayed) > 0 {
+		text += "  (relayed)"
+	}
+	if len(line.Translated) > 0 {
+		text += "  (translated)"
+	}
 	_, err := fmt.Fprintln(cmd.OutOrStdout(), text)
 	return err
 }

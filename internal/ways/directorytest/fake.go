@@ -32,6 +32,8 @@ type Fake struct {
 	SilentMs int64
 	// Conflict has both addresses of each id that two gateways use.
 	Conflict []fernmoor.Peer
+	// Marks name members.
+	Marks fernmoor.AddressMarks
 	// Partitioned marks every not-found and complete page.
 	Partitioned bool
 	// Changes are passed on by a watch. Full has watches refused.
@@ -124,6 +126,7 @@ func (f *Fake) Lookup(_ context.Context, id fernmoor.ID) (fernmoor.Found, error)
 		return fernmoor.Found{Caveats: caveats}, cmp.Or(f.unsure(r), fernmoor.ErrNotFound)
 	}
 	caveats := fernmoor.Caveats{Conflict: f.caveats(fernmoor.Range{From: id, To: id}).Conflict}
+	caveats.AddressMarks = f.Marks.MarksWithin(fernmoor.Range{From: id, To: id})
 	return fernmoor.Found{Gateway: fernmoor.Record{Peer: f.Members[i], Profile: f.Profiles[id]}, Hops: 2, Caveats: caveats}, caveats.Contested()
 }
 
@@ -152,6 +155,7 @@ func (f *Fake) Range(_ context.Context, r fernmoor.Range, limit int) (fernmoor.P
 	}
 	f.Listed.Add(int64(len(page.Gateways)))
 	page.Caveats = f.caveats(r)
+	page.AddressMarks = f.Marks.MarksWithin(r)
 	err := f.unsure(r)
 	if err != nil {
 		page.Next = nil

@@ -14,6 +14,7 @@ func (f *Fake) Stream(_ context.Context, request fernmoor.StreamRequest) iter.Se
 	for i, _ := f.search(request.Range.From); i < len(f.Members) && f.Members[i].ID <= request.Range.To; i++ {
 		id := f.Members[i].ID
 		line := fernmoor.Line{State: fernmoor.StateUp, Gateway: fernmoor.Record{Peer: f.Members[i]}}
+		line.AddressMarks = f.Marks.MarksWithin(fernmoor.Range{From: id, To: id})
 		if line.Conflict = f.caveats(fernmoor.Range{From: id, To: id}).Conflict; request.Profiles || len(request.Tags) > 0 {
 			line.Gateway.Profile = f.Profiles[id]
 		}

@@ -105,12 +105,18 @@ func TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied(t *testing
 	knownbug.Always(t, "n-arp-fails-before-loss-is-known", denialAfterLossFor(t, 20, 0))
 }
 
-// Word of the loss has gone out by then for only some of them, by chance.
-func TestALinkThatLosesItsRouterSoonAfterLossBeganGetsNobodyDenied(t *testing.T) {
-	t.Parallel()
-	var shown error
-	for gateway := 20; gateway < 40 && shown == nil; gateway++ {
-		shown = denialAfterLossFor(t, gateway, 2*time.Second)
+// Word of the loss has gone out by then for only some of them, by chance. The means are 11 and 3.5.
+func TestALinkThatLosesItsRouterSoonAfterLossBeganIsDeniedAtTheKnownRate(t *testing.T) {
+	for period, most := range map[time.Duration]int{2 * time.Second: 18, 5 * time.Second: 10} {
+		t.Run(period.String(), func(t *testing.T) {
+			t.Parallel()
+			var shown []error
+			for gateway := 20; gateway < 40; gateway++ {
+				if err := denialAfterLossFor(t, gateway, period); err != nil {
+					shown = append(shown, err)
+				}
+			}
+			knownbug.AtMost(t, "n-arp-fails-before-loss-is-known", knownbug.Rate{Most: most, Of: 20}, shown)
+		})
 	}
-	knownbug.Always(t, "n-arp-fails-before-loss-is-known", shown)
 }

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// answersAbout returns every other gateway's lookup of one, and its list of them all.
+func answersAbout(subject *Node, nodes []*Node) (answers []search.Answer) {
+	for _, origin := range except(nodes, subject) {
+		answers = append(answers, origin.Lookup(subject.ID()), origin.Range(skipplus.WholeLine))
+	}
+	return answers
+}
+
+func TestAGatewayIsMarkedRelayedJustWhileItNeedsARelay(t *testing.T) {
+	f, nodes := convergedFleet(t, 40)
+	blocked := nodes[10]
+	mustMark := func(want bool) {
+		t.Helper()
+		for _, answer := range answersAbout(blocked, nodes) {
+			if answer.Outcome == search.Retry || slices.Contains(answer.Relayed, blocked.ID()) != want || answer.Translated != nil {
+				t.Fatalf("want the mark %t, got %+v", want, answer)
+			}
+		}
+	}
+	f.RunFor(30 * time.Second)
+	mustMark(false)
+	unblock := f.Block(nodes[11:13], []*Node{blocked})
+	f.RunFor(time.Minute)
+	mustMark(true)
+	unblock()
+	f.RunFor(time.Minute)
+	mustMark(false)
+}
+
+func TestOnlyAGatewayAtAnAddressThatItsMachineLacksIsMarkedTranslated(t *testing.T) {
+	t.Parallel()
+	f, nodes := newFleet(t, Settings{Seed: 1}, 40)
+	for _, n := range nodes[10:12] {
+		n.Config.Address, n.Config.Machine = f.Address(999), innerMachine{f.Address(999)}
+	}
+	hidden := nodes[10]
+	nodes[11].Config.Advertise = nodes[11].Address()
+	for _, n := range nodes {
+		n.Start(nodes[0].Address(), nodes[1].Address())
+	}
+	f.RunFor(repairLimit)
+	for _, answer := range answersAbout(hidden, nodes) {
+		if !slices.Equal(answer.Translated, []skipplus.ID{hidden.ID()}) {
+			t.Fatalf("got %+v", answer)
+		}
+	}
+}
