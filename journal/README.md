@@ -33,6 +33,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [cheaper-repair](cheaper-repair.md) | What a death and a return cost | Stands. Two losers lie beside it |
 | [gathered-views](gathered-views.md) | Who needs a change of view, and how soon | Stands |
 | [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch lies beside it |
+| [holds](holds.md) | A hold has one deadline, which only news extends, and needs two witnesses | Stands |
 | [ties](ties.md) | What it costs to deny nobody behind a block with life behind it | Stands |
 | [merges](merges.md) | Two fleets that meet | Stands |
 | [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |

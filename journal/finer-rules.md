@@ -68,8 +68,19 @@ The word names the *ways* that carried the proof. A keeper asks them to search f
 A range crosses by *ferry*, once for all who ask: the near way asks the far one, and that a *scout* among its neighbors, which calls the members. Only the living come back, and the rest are asked about singly.
 For a minute after a way has said that it is full, it is sent no query to pass on, and no repair for a stranger or a suspect. It still carries answers, the edges that work or prove the tie, and the repair of those who join.
 
-Until there can be proof, several losses at once are held: for 1.5 s and two round trips of a slow gateway beside them, for 5 s after any word from across or once a relay serves two separate pairs, one through a second relay, for 3 s after each round of a detour that is still being proved, and for 15 s beside a tie.
-A gateway with a round trip of half a second or more may be one end of a pair. While it is silent too, they are held for four of those, up to 7.5 s in all. From 1.5 s on, those who doubt it plead with those who still hold it. While word comes of it or through it, they are held for up to 15 s, or 27 s if it is of several. So they are while a bridge testifies to a wall. A side that is cut off waits six round trips of a distant neighbor. These holds ride on Syncs, and a narrow gateway that misses most keeps them 3 s longer.
+Until there can be proof, several losses at once are *held*. Each waits for at most 8.3 s after its own first missed try. These are the causes:
+
+| Sign | The hold lasts |
+|---|---|
+| A lost gateway had a slow neighbor | 1.5 s and two of its round trips |
+| A gateway with a round trip of half a second or more is silent too | Four of those, up to 7.5 s in all. From 1.5 s on, those who miss it plead with those who still hold it |
+| Word from across, or a relay that serves two separate pairs, through a second relay | 5 s |
+| Word over a slow link, a bridge that testifies to a wall, or a detour that is being proved | While that goes on |
+| A side that is cut off has a distant neighbor | Six of its round trips, up to 15 s |
+| Further losses beside a tie | 15 s |
+
+Only *news* takes a hold past the deadline, to 27 s at most, and only for losses within 3 s of its start. News is word of two of those, or of one that is slow. A side that is cut off needs none, and a gateway whose own link has faded has none.
+One gateway's hold goes two hops, and spreads from where it meets another's, or a gateway that has word from across. Holds ride on Syncs, and a narrow gateway that misses most keeps them 3 s longer.
 
 A gateway that finds its place after the block began is an *arrival*, which the far side has not lost. It sends a veto on its own id to the ways every 1.5 s, and they lodge it on every side. In a fleet of over 1,024, one on the large side does so for a minute only.
 

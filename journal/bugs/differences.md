@@ -65,7 +65,7 @@ A loss stays only where users gained and the changelog says so. Tests after "Ope
 | 4 | Finding | Back in P4. An origin over its budget may still be refused, or P5 could not hold | `TestEveryLookupIsFoundThirtySecondsAfterJunkInEveryVariable` |
 | 5 | Scale | All figures are back in P6, and [broken](k24-mass-rejoin-at-full-size.md) at 60,000. **Nothing was run at that size** | `TestAHubFullOfDeadPointersTakesANeighborAndDrains`, and the scenarios `rejoin`, `hub-pointers` and `partition` |
 | 6 | A restart is never denied | Back in P8 | `TestNoPlotDeniesAnAcknowledgedGateway`, `TestABlackStartExcusesNoDenialOfTheAcknowledged` |
-| 7 | Never stops answers | Back in P9, and broken by the known refusals, such as [K19](k19-refusals-near-a-slow-gateway.md). The checker still counts a stop from 10 s | `TestTroubleOfSingleGatewaysHoldsUpNoAnswer`, which has a mark |
+| 7 | Never stops answers | Back in P9, and broken by the known refusals, such as [K19](k19-refusals-near-a-slow-gateway.md). The checker still counts a stop from 10 s | `TestTroubleOfSingleGatewaysHoldsUpFewAnswers`, which has a mark |
 | 8 | Excuses | Unchanged. A merge is a heal, and a cold start's pointers are planted garbage, as the manual now says. A standing block or a link beyond P8 is a fault that has not stopped, and [excuses only those beside it](n-checks-excuse-too-much.md). A black start excuses only refusals | `TestP2RepairsIntoExactlySkipPlus` |
 | 9 | Any mix of links | Back, and [broken](r067-narrow-fleet-under-field-load.md) | On that page |
 | 10 | Four clauses | Back in P2, P5, P7 and their preface. Attempts of 3 s have [an open bug](n-flapping-link-holds-its-feeder.md) | `TestP2NeedsWeakConnectivityAndNoMore`, `TestJunkInTheRouterDrains`, `TestAFleetThatWasNeverCountedRejoinsWithoutItsSeeds`. Open: `TestALinkThatFlapsInStepWithAClientsAttemptsDoesNotHoldItUp` |

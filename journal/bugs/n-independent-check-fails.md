@@ -117,6 +117,6 @@ Tried in vain: not extending the wait for a slow proof where the only word came 
 On mixed links, most are of a narrow gateway that stated its full queue as loss and then died, [which takes 15 s without the kernel settings](r051-lossy-death-without-kernel-settings.md).
 
 ## Test
-That command, which is expected to fail. So is `TestTroubleOfSingleGatewaysHoldsUpNoAnswer`. The part that is fixed has `TestADistantGatewayDoesNotHoldUpAnswersAboutThoseItIsNoWayTo` and `detector/sight_test.go`.
+That command, which is expected to fail. So is `TestTroubleOfSingleGatewaysHoldsUpFewAnswers`. The part that is fixed has `TestADistantGatewayDoesNotHoldUpAnswersAboutThoseItIsNoWayTo` and `detector/sight_test.go`.
 
 **Worse since vetoes by name.** At 1,000 gateways `mixed-storm` gives up 1,409 requests with 122 violations, against 351 and 1.2 on 0.5.0. [The scoreboard's page](../scoreboard.md#the-first-merged-batch) has the builds between.

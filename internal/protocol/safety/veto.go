@@ -22,9 +22,10 @@ const (
 	TieBefore = Patience
 	// SameBlock is how far apart two gateways may date one block.
 	SameBlock = LongestRoundTrip
-	// GrownBlock is how long several later losses are held, in case a new proof dates the block by them.
-	GrownBlock = LongestVeto
-	// LongestProof is how long losses are held while word of several keeps coming from across. Over the slowest pair, a proof takes up to seven round trips.
+	// HoldDeadline is the longest that a loss is held after its own first missed try, unless there is news from across.
+	// It is one Call through the slowest way that the promises cover, and the time to accuse and to spread the word.
+	HoldDeadline = callTrips*LongestRoundTrip + LongestRoundTrip/2 + 800*time.Millisecond
+	// LongestProof is how long losses are held while such news keeps coming. Over the slowest pair, a proof takes up to seven round trips.
 	LongestProof = 9 * LongestRoundTrip
 	// TieRemembered is how long its losses are kept after its word has lapsed, in case that resumes.
 	TieRemembered = 4 * LongestVeto
@@ -48,7 +49,7 @@ func SlowEnd(roundTrip time.Duration) time.Duration {
 }
 
 // SlowTie is how long the proof of a tie may take if it must cross such a link: for the end to be sought, to seek in turn, and to testify.
-func SlowTie(roundTrip time.Duration) time.Duration { return min(Bridge(3*roundTrip), GrownBlock) }
+func SlowTie(roundTrip time.Duration) time.Duration { return min(Bridge(3*roundTrip), LongestVeto) }
 
 // An inquest into a gateway that a tie may hide.
 const (

@@ -1,41 +1,125 @@
 package veto_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/veto"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-func TestALongWaitForABridgeIsNotRenewedByShorterOnes(t *testing.T) {
+// loneHops is what a single witness sends.
+const loneHops = 13
+
+// hearHold has a neighbor tell of a hold, and returns the words that were passed on.
+func (r *rig) hearHold(from skipplus.ID, hops uint8, age, lasts time.Duration) []repairtest.Sent[*wire.Tie] {
+	word := wire.Tie{Awaited: true, Hops: hops, Lasts: wire.SpanOf(lasts), AgeTenths: uint32(age / (time.Second / 10))}
+	word.Way.ID = from
+	r.OnTie(repairtest.From(from), &word, func(func(veto.Loss) bool) bool { return true })
+	return repairtest.Only[*wire.Tie](r.Take())
+}
+
+// heldFor returns for how long a loss stays held.
+func (r *rig) heldFor(id skipplus.ID, each func(silence time.Duration)) (silence time.Duration) {
+	for each(0); r.Held(id) && silence < time.Minute; each(silence) {
+		r.Stack.Self.Now += step
+		silence += step
+	}
+	return silence
+}
+
+func TestALongHoldIsNotRenewedByShorterOnes(t *testing.T) {
 	const short = 7 * time.Second
 	r := newRig()
-	await := func(age, lasts time.Duration) {
-		r.OnTie(repairtest.From(left[0]), &wire.Tie{Awaited: true, Hops: 1, Lasts: wire.SpanOf(lasts), AgeTenths: uint32(age / (time.Second / 10))}, nil)
-	}
-	await(safety.GrownBlock-time.Second, time.Second)
-	r.PresumedDead(r.Neighbor(right[0]))
-	for silence := safety.Verdict; silence < short+2*time.Second; silence += time.Second {
-		await(0, short)
-		if held := r.AwaitsBridge(right[0]); held != (silence < short) && silence != short {
-			t.Errorf("held after %v: %v", silence, held)
-		}
-		r.Stack.Self.Now += time.Second
+	r.hearHold(left[0], 1, safety.LongestVeto-time.Second, time.Second)
+	r.lose(right[0])
+	held := r.heldFor(right[0], func(time.Duration) { r.hearHold(left[0], 1, 0, short) })
+	if (held - short).Abs() > step {
+		t.Errorf("it was held for %v", held)
 	}
 }
 
-func TestAGatewayThatHasAnsweredAnInquestIsNotTriedForEachNewQuestion(t *testing.T) {
-	r := newRig()
-	for range safety.VetoLasts / 2 / step {
-		r.Stack.Self.Now += step
-		r.OnInquest(repairtest.From(left[0]), &wire.Inquest{Subject: coretest.Peer(stranger)})
-		r.review()
-		r.HeardFrom(repairtest.From(stranger))
+func TestOnlyTheLossesOfAHoldsOwnMomentWaitPastTheirDeadline(t *testing.T) {
+	for before, want := range map[time.Duration]time.Duration{0: safety.LongestProof, 10 * time.Second: safety.HoldDeadline} {
+		r := newRig()
+		r.lose(right[0])
+		held := r.heldFor(right[0], func(silence time.Duration) {
+			rest := safety.LongestProof - before - silence
+			if rest > 0 {
+				r.hearHold(left[0], 1, before+silence, min(rest, safety.VetoLasts))
+			}
+		})
+		if (held - want).Abs() > 2*step {
+			t.Errorf("a hold that began %v before it kept a loss for %v, not %v", before, held, want)
+		}
 	}
-	if tries := len(repairtest.Only[*wire.Query](r.Take())); tries != 1 {
-		t.Errorf("it was tried %d times", tries)
+}
+
+func TestAHoldPassesItsDeadlineOnlyOnNewsOfTwo(t *testing.T) {
+	for heard, want := range map[int]time.Duration{1: safety.HoldDeadline, 2: safety.LongestProof} {
+		r := newRig()
+		for _, id := range right[:3] {
+			r.Neighbor(id).DirectAt = r.Stack.Self.Now
+			r.lose(id)
+		}
+		var longest time.Duration
+		for range 2 * safety.LongestProof / step {
+			r.Stack.Self.Now += step
+			r.testimony(wire.Testimony{Walled: true}, 0, right[0])
+			if heard > 1 {
+				r.testimony(wire.Testimony{}, 0, right[1])
+			}
+			r.review()
+			r.Take()
+			if r.Held(right[2]) {
+				longest += step
+			}
+		}
+		if (longest - want).Abs() > 2*time.Second {
+			t.Errorf("with word of %d, a third was held for %v, not %v", heard, longest, want)
+		}
+	}
+}
+
+func TestAHoldSpreadsOnlyOnTheWordOfTwo(t *testing.T) {
+	r := newRig()
+	r.lose(right[0])
+	told := r.hearHold(left[0], loneHops, 0, safety.VetoLasts)
+	if len(told) == 0 || told[0].Message.Hops != loneHops || !r.Held(right[0]) {
+		t.Fatalf("one gateway's word went on as %+v, and is kept: %v", told, r.Held(right[0]))
+	}
+	secondHand := *told[0].Message
+	secondHand.Lasts = wire.SpanOf(safety.HoldDeadline)
+	r.OnTie(repairtest.From(left[2]), &secondHand, nil)
+	if told := r.Take(); len(told) > 0 {
+		t.Errorf("at second hand, it went on to %d", len(told))
+	}
+	told = r.hearHold(left[1], loneHops, 0, safety.VetoLasts)
+	if len(told) == 0 || told[0].Message.Hops >= loneHops {
+		t.Errorf("the word of a second went on as %+v", told)
+	}
+}
+
+func TestOneRelayIsASingleWitness(t *testing.T) {
+	r := newRig()
+	r.relayBothWays(left[0], right[0], true)
+	r.relayBothWays(left[1], right[1], true)
+	told := repairtest.Only[*wire.Tie](r.Take())
+	if len(told) == 0 || slices.ContainsFunc(told, func(s repairtest.Sent[*wire.Tie]) bool { return s.Message.Hops != loneHops }) {
+		t.Errorf("it told %+v", told)
+	}
+}
+
+func TestAHoldKeepsItsLengthOverASlowLink(t *testing.T) {
+	r := newRig()
+	r.Neighbor(left[0]).Echoed(r.Stack.Self.Now, safety.LongestRoundTrip)
+	for _, sent := range r.hearHold(left[0], 1, time.Second, safety.VetoLasts)[:1] {
+		if takes := sent.Message.Age() + sent.Message.Lasts.Duration(); takes < time.Second+safety.VetoLasts {
+			t.Errorf("it has shrunk to %v", takes)
+		}
 	}
 }

@@ -24,3 +24,16 @@ func TestAnInquestNeedsEveryWayButItsSubject(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatHasAnsweredAnInquestIsNotTriedForEachNewQuestion(t *testing.T) {
+	r := newRig()
+	for range safety.VetoLasts / 2 / step {
+		r.Stack.Self.Now += step
+		r.OnInquest(repairtest.From(left[0]), &wire.Inquest{Subject: coretest.Peer(stranger)})
+		r.review()
+		r.HeardFrom(repairtest.From(stranger))
+	}
+	if tries := len(repairtest.Only[*wire.Query](r.Take())); tries != 1 {
+		t.Errorf("it was tried %d times", tries)
+	}
+}

@@ -30,7 +30,7 @@ type telling struct {
 func (v *Vetoes) owes(c *complaint) bool {
 	n := v.Table.Neighbors.Find(c.id)
 	switch {
-	case c.pleaded, v.hasty:
+	case c.pleaded:
 		return true
 	case c.answeredAt == base.Never:
 		return false
@@ -135,7 +135,7 @@ func (v *Vetoes) belied(c *complaint) bool {
 
 // ownTestimony dates each neighbor's last word back by this gateway's round trip, which that and the testimony spend on its link.
 func (v *Vetoes) ownTestimony() *wire.Testimony {
-	m := &wire.Testimony{Weak: v.swamped(), Unpaced: v.unpaced(), Proved: v.hasty || v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
+	m := &wire.Testimony{Weak: v.swamped(), Unpaced: v.unpaced(), Proved: v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
 	m.Walled = v.pairs(v.belied) >= splitPairs
 	for _, n := range v.Table.Neighbors {
 		if v.SeesBlock() {

@@ -72,7 +72,7 @@ type Testimony struct {
 	Unpaced bool
 	// Walled: several that it hears are missed by several others.
 	Walled bool
-	// Proved: the receiver is to lodge it without a proof of its own. Another has one, or none could come in time.
+	// Proved: the receiver is to lodge it without a proof of its own. Another has one.
 	Proved bool
 	// Every is how often the sender can give a few.
 	Every Span

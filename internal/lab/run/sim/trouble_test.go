@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -183,19 +184,53 @@ func (f fleet) insistFrom(origin, about *Node, model *Call, limit time.Duration)
 	return v
 }
 
-func TestTroubleOfSingleGatewaysHoldsUpNoAnswer(t *testing.T) {
+var (
+	troubleSize  = flag.Int("trouble-size", 200, "how many gateways play the phase of trouble")
+	troubleSeeds = flag.Int("trouble-seeds", 3, "how many fleets play it")
+)
+
+// With -v it prints the figures of journal/holds.md.
+func TestTroubleOfSingleGatewaysHoldsUpFewAnswers(t *testing.T) {
 	t.Parallel()
-	tf := newTroubledFleet(t, 120, 1)
-	var refused error
-	for _, v := range tf.play() {
-		if n := tf.denied(v); n != nil {
-			t.Errorf("%v was denied", n.ID())
+	const lateOneIn, medianDenial = 8, 9500 * time.Millisecond
+	var late []error
+	var denials []time.Duration
+	requests := 0
+	for seed := range uint64(*troubleSeeds) {
+		tf := newTroubledFleet(t, *troubleSize, seed+1)
+		vigils := tf.play()
+		for _, v := range vigils {
+			if n := tf.denied(v); n != nil {
+				t.Errorf("%v was denied", n.ID())
+			}
+			if v.took() > v.limit {
+				late = append(late, fmt.Errorf("a request about %v took %v", v.about.ID(), v.took()))
+			}
 		}
-		if v.took() > v.limit {
-			refused = fmt.Errorf("a request about %v took %v", v.about.ID(), v.took())
-		}
+		requests += len(vigils)
+		denials = append(denials, tf.firstDenials(vigils)...)
 	}
-	knownbug.Always(t, "n-independent-check-fails", refused)
+	slices.Sort(denials)
+	median := denials[len(denials)/2]
+	t.Logf("%d of %d requests were late, and half of the dead were denied within %v", len(late), requests, median)
+	if median > medianDenial {
+		t.Errorf("half of the dead waited for over %v", median)
+	}
+	knownbug.AtMost(t, "n-independent-check-fails", knownbug.Rate{Most: requests / lateOneIn, Of: requests}, late)
+}
+
+// firstDenials returns how long after its death each gateway was first denied.
+func (tf *troubledFleet) firstDenials(vigils []*vigil) (waits []time.Duration) {
+	for n, diedAt := range tf.diedAt {
+		deniedAt := tf.Now()
+		for _, v := range vigils {
+			if v.about == n && v.call.Answer.Outcome == search.NotFound {
+				deniedAt = min(deniedAt, v.call.Ended)
+			}
+		}
+		waits = append(waits, deniedAt-diedAt)
+	}
+	return waits
 }
 
 // denied returns a gateway that an answer left out, though it ran and its own trouble is no excuse, or nil.

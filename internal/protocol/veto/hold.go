@@ -1,0 +1,207 @@
+package veto
+
+import (
+	"cmp"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// retellAfter is how much later a word must end to be passed on again. Each is kept that much longer.
+	retellAfter = 2 * safety.VetoEvery
+	maxHolds    = 8
+	// It takes the word of twoWitnesses for a hold to spread.
+	twoWitnesses = 2
+	// From loneHops on, the count of hops marks the word of a single witness. Release 0.6.1 does not pass that on.
+	loneHops = maxHops + 1
+)
+
+// hold is word that a block may have begun at one time, and that its proof may take until another.
+// Until then a block looks just like a power cut, so losses wait. A hold names nobody, since nobody knows whom a block hides.
+type hold struct{ began, until base.Time }
+
+func (h hold) takes() base.Time { return h.until - h.began }
+
+// extended reports whether it runs past the deadline, which only news allows, by more than rounding explains.
+func (h hold) extended() bool { return h.takes() > safety.HoldDeadline+leastGrace }
+
+// allows is how long after its own first missed try a loss waits. Only those of the hold's own moment wait past the deadline.
+func (h hold) allows(missedAt base.Time) base.Time {
+	if h.extended() && (missedAt-h.began).Abs() < safety.SameBlock {
+		return h.takes()
+	}
+	return min(h.takes(), safety.HoldDeadline)
+}
+
+// covers reports whether another hold adds nothing to this one, given so much slack in its length and in its end.
+func (h hold) covers(other hold, shorter, sooner base.Time) bool {
+	if other.extended() && (h.began-other.began).Abs() >= safety.VetoEvery {
+		return false
+	}
+	return h.takes() >= other.takes()-shorter && h.until >= other.until-sooner
+}
+
+func (h hold) apartFrom(other hold) base.Time {
+	return (h.began - other.began).Abs() + (h.until - other.until).Abs()
+}
+
+// holdList keeps holds apart, or the longest would go on for as long as any other is renewed.
+type holdList []hold
+
+// add drops those that have lapsed or say less. A full list widens its nearest, and loses none.
+func (all *holdList) add(h hold, now base.Time) {
+	if slices.ContainsFunc(*all, func(old hold) bool { return old.covers(h, 0, 0) }) {
+		return
+	}
+	*all = slices.DeleteFunc(*all, func(old hold) bool { return old.until+retellAfter <= now || h.covers(old, 0, 0) })
+	if len(*all) < maxHolds {
+		*all = append(*all, h)
+		return
+	}
+	nearest := slices.MinFunc(*all, func(a, b hold) int { return cmp.Compare(a.apartFrom(h), b.apartFrom(h)) })
+	until := max(h.until, nearest.until)
+	(*all)[slices.Index(*all, nearest)] = hold{until - max(h.takes(), nearest.takes()), until}
+}
+
+func (all *holdList) audit(now base.Time) {
+	*all = append(holdList(nil), slices.DeleteFunc(*all, func(h hold) bool {
+		return h.until+retellAfter <= now || h.until > now+safety.LongestVeto || h.began > now
+	})...)
+}
+
+// holding is what is known here of holds.
+type holding struct {
+	// standing are those that have come or begun here. Some were passed on, and some offered on the word of one witness.
+	standing, passed, offered holdList
+	// witnesses are the last gateways to have told of one, and when each word ends. extenders have told of an extended one.
+	witnesses, extenders base.Notices
+}
+
+// keeps reports whether a loss still waits, if it is given some more time.
+func (w *holding) keeps(missedAt, more, now base.Time) bool {
+	return slices.ContainsFunc(w.standing, func(h hold) bool {
+		return now <= h.until+retellAfter && now-missedAt <= h.allows(missedAt)+more
+	})
+}
+
+// witness notes a gateway's word, and reports whether another's word of the same kind stands beside it.
+func (w *holding) witness(id skipplus.ID, h hold, now base.Time) bool {
+	alike := &w.witnesses
+	if h.extended() {
+		alike = &w.extenders
+	}
+	alike.Keep(now, now+safety.LongestVeto)
+	alike.Renew(id, h.until, twoWitnesses)
+	return len(*alike) >= twoWitnesses
+}
+
+func (w *holding) audit(now base.Time) {
+	w.standing.audit(now)
+	w.passed.audit(now)
+	w.offered.audit(now)
+	w.witnesses.Keep(now, now+safety.LongestVeto)
+	w.extenders.Keep(now, now+safety.LongestVeto)
+}
+
+// Held reports whether a lost neighbor waits for word that may still be on its way across a block.
+func (v *Vetoes) Held(id skipplus.ID) bool {
+	if len(v.holding.standing) == 0 {
+		return false
+	}
+	l := v.find(id)
+	if l == nil {
+		return false
+	}
+	if v.holding.keeps(l.missedAt, 0, v.Self.Now) {
+		return true
+	}
+	// Each renewal comes late over a narrow link, and on the small side few can bring it.
+	if !v.Pacer.Slowed() || !v.holding.keeps(l.missedAt, retellAfter, v.Self.Now) {
+		return false
+	}
+	return v.MissesMost() || v.CutOff()
+}
+
+// beginHold has the losses that began at one time held until another, or until their deadline.
+func (v *Vetoes) beginHold(began, until base.Time) {
+	now, longest := v.Self.Now, safety.HoldDeadline
+	if until > began+longest && v.hasNews(began) {
+		longest = safety.LongestProof
+	}
+	until = min(until, began+longest, now+safety.LongestVeto)
+	if until > began+safety.Verdict && until > now {
+		v.takeLoneHold(hold{began, until}, v.Self.ID, v.Self.ID)
+	}
+}
+
+// onHold takes in another gateway's word. Beyond its first hops, only those whom it concerns pass it on.
+func (v *Vetoes) onHold(m *wire.Tie, from skipplus.ID, lost func(func(Loss) bool) bool) {
+	if m.Lasts == 0 {
+		return
+	}
+	w, now := &v.holding, v.Self.Now
+	until := now + min(m.Lasts.Duration(), safety.LongestVeto)
+	h := hold{max(now-m.Age(), until-safety.LongestProof), until}
+	if m.Hops >= loneHops {
+		if !h.extended() && v.hearsAcross() {
+			w.witness(v.Self.ID, h, now)
+		}
+		v.takeLoneHold(h, m.Way.ID, from)
+		return
+	}
+	w.standing.add(h, now)
+	w.witness(from, h, now)
+	if m.Hops >= maxHops {
+		return
+	}
+	if m.Hops <= nearHops || len(v.complaints) > 0 || lost(func(l Loss) bool { return l.At > h.began }) {
+		v.tellHold(h, h.word(m.Hops+1, now), from, &w.passed)
+	}
+}
+
+// takeLoneHold keeps the hold of a single witness. That goes two hops, and spreads only from where it meets another's.
+// So one false alarm cannot hold a fleet.
+func (v *Vetoes) takeLoneHold(h hold, witness, from skipplus.ID) {
+	w, now := &v.holding, v.Self.Now
+	w.standing.add(h, now)
+	switch {
+	case w.witness(witness, h, now):
+		v.tellHold(h, h.word(nearHops, now), from, &w.passed)
+	case witness == from:
+		word := h.word(loneHops, now)
+		word.Way.ID = witness
+		v.tellHold(h, word, from, &w.offered)
+	}
+}
+
+// tellHold tells the neighbors, unless they have been told as much.
+func (v *Vetoes) tellHold(h hold, word wire.Tie, from skipplus.ID, told *holdList) {
+	now := v.Self.Now
+	told.audit(now)
+	known := slices.ContainsFunc(*told, func(old hold) bool { return old.covers(h, leastGrace, retellAfter) })
+	if known || len(*told) >= maxHolds {
+		return
+	}
+	first := !slices.ContainsFunc(*told, func(old hold) bool { return old.until >= now })
+	v.tellTie(word, from, first)
+	told.add(h, now)
+}
+
+func (h hold) word(hops uint8, now base.Time) wire.Tie {
+	return wire.Tie{Awaited: true, Hops: hops, Lasts: wire.SpanOf(h.until - now), AgeTenths: tenths(now - h.began)}
+}
+
+// repeatHolds adds those that were passed on to the Sync that is under way.
+func (v *Vetoes) repeatHolds() {
+	for _, h := range v.holding.passed {
+		if h.until-v.Self.Now > leastGrace && h.began <= v.Self.Now {
+			word := h.word(nearHops+1, v.Self.Now)
+			word.Lasts-- // rounded down, or it would grow as it goes round
+			v.Port.Put(&word)
+		}
+	}
+}
