@@ -63,9 +63,9 @@ A single blocked gateway has the first two as well, so they count only where the
 
 While it stands, those losses are not denied, and no range grows. A gateway that has started since then, or has forgotten its losses, denies only those that it has held itself, and ids that the roster lacks.
 
-The word names the *ways* that carried the proof. A keeper asks them to search for a gateway that gives no answer, and after 10 s to hold an *inquest*. Each way tries the last address, and has two gateways on either side do so. The id may be denied while every way has just said that all those tries fail. One that answers gets no other inquest for 5 s.
+The word names the *ways* that carried the proof. A keeper asks them for a gateway that gives no answer, and after 10 s to hold an *inquest*. Each way tries the last address, and has two gateways on either side do so. The id may be denied while every way has just said that all those tries fail. One that answers gets no other inquest for 5 s.
 
-A range crosses by *ferry*, once for all who ask: the near way asks the far one, and that a *scout* among its neighbors, which calls the members. Only the living come back, and the rest are asked about singly.
+A lookup or a range crosses by *ferry*, once for all who ask: the near way asks the far one, and that a *scout* among its neighbors, which calls the members. Only the living come back, and a way that is a member adds its own word. If a member stays missing, the way also tries a scout at random, and the ways of other ties. While a tie stands, these messages go ahead of the repair beyond its reserved half.
 For a minute after a way has said that it is full, it is sent no query to pass on, and no repair for a stranger or a suspect. It still carries answers, the edges that work or prove the tie, and the repair of those who join.
 
 Until there can be proof, several losses at once are *held*. Each waits for at most 8.3 s after its own first missed try. These are the causes:

@@ -58,6 +58,6 @@ A model testing the ferry found these on real agents. The build before it has th
 - If the district's end of the pair runs 0.6.0, some lookups out of it are refused throughout (one of two seeds).
 - A gateway that crashes and returns at a new address is refused for 34 to 55 s (one of two seeds). In 10 of 12 simulated fleets it is refused, for up to 32 s. In two traces it found its place after 14 to 16 s, and was acknowledged 15 s after the last word of its old address, when `Place.Contested` lapses. A shorter wait might let a twin take an acknowledged id.
 
-`TestLookupsCrossTheTiesOfTwoDistricts` is marked for the first. `TestAGatewayThatMovesBesideATieIsSoonFound` is for the third. The second has no test: an end that only ignores word of ties and inquests had no refusal in 18 simulated districts.
+The first is fixed, and `TestLookupsCrossTheTiesOfTwoDistricts` shows that. `TestAGatewayThatMovesBesideATieIsSoonFound` is for the third. The second has no test: an end that only ignores word of ties and inquests had no refusal in 18 simulated districts.
 
 That model also read that a search could wait for the ways for good, if the tie lapsed just then. 89802bcb had mended that.

@@ -315,7 +315,8 @@ func (r *Router) forward(q *wire.Query, to wire.Pointer, ownFirst bool) {
 		return // its origin has the ways search, which ask once for all
 	}
 	sent, lane := *q, pacer.Queries
-	if q.Purpose == wire.Introduce || q.Purpose == wire.List && q.Leg != 0 {
+	ferries := q.Purpose == wire.List && q.Leg != 0
+	if q.Purpose == wire.Introduce || ferries || q.Leg == wire.Scout {
 		lane = pacer.Notices // the queries that it would spare must not crowd it out
 	}
 	sent.To, sent.Twice = to, q.Twice || r.Pacer.Lossy()

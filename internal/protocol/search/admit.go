@@ -37,7 +37,7 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	ss.requests.Add(now, 1)
 	l.pay(ss.asker.behind())
 	t.class = ss.classOf(t, tag)
-	s, w := &search{topic: t}, waiter{since: now, deadline: now + min(timeout, MaxTimeout), tag: tag}
+	s, w := &search{topic: t}, waiter{since: now, deadline: now + min(timeout, MaxTimeout), tag: tag, shortBefore: ss.shortage.total}
 	s.shared = s.purpose == wire.Locate && !s.trace && ss.Center()
 	switch {
 	case ss.stopped:
@@ -122,7 +122,7 @@ func (ss *Searches) ride(t topic, w waiter) bool {
 	if s == nil || w.since-s.began > longestLife {
 		return false
 	}
-	s.waiters = append(s.waiters, w)
+	s.waiters, s.until = append(s.waiters, w), max(s.until, w.deadline)
 	ss.table.riders++
 	s.traceBegan(ss.Self, w)
 	ss.wake(s, w.since)

@@ -1,9 +1,9 @@
 package search_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -208,14 +208,9 @@ func TestLookupsCrossTheTiesOfTwoDistricts(t *testing.T) {
 	rest := allBut(sides[1], ends...)
 	tieSecond(world, rest[:12], rest[11], rest[12])
 	requests := d.askAcross(world, random, [2][]*sim.Node{sides[0], rest[:12]})
-	if err := denials(requests); err != nil {
+	if err := errors.Join(denials(requests), anyThat(requests, "were refused", districtRequest.refused)); err != nil {
 		t.Error(err)
 	}
-	var refusal error
-	if i := slices.IndexFunc(requests, districtRequest.refused); i >= 0 {
-		refusal = fmt.Errorf("a lookup is refused %v into the blocks", requests[i].askedAt)
-	}
-	knownbug.Always(t, "n-busy-bridge-refuses-ranges", refusal)
 }
 
 // move has a gateway of the district crash, and return at once at a new address. Both sides go on asking about it.

@@ -1,6 +1,9 @@
 package search
 
-import "fernmoor.example/fernmoor/internal/protocol/base"
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
 
 // charge says who is doing a search's work.
 type charge uint8
@@ -52,6 +55,8 @@ type delegate struct {
 	charge charge
 	// collectors is how many the range has, while byCollector.
 	collectors uint8
+	// awaited is what it last said that it is waiting for.
+	awaited []wire.Awaited
 	ask
 }
 

@@ -92,6 +92,8 @@ type Answer struct {
 	Details []wire.Detail
 	// Waiting, with Partial, are expected and have neither answered nor been denied. Each has its last address, if that is known.
 	Waiting []wire.Pointer
+	// Unconfirmed, with a range's Retry, are the expected that were neither confirmed nor ruled out, if those are known and few.
+	Unconfirmed []wire.Awaited
 	// More says that a Complete page ends before the range does. The next starts at Next.
 	More bool
 	Next skipplus.ID

@@ -1,0 +1,82 @@
+package search_test
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const ferryAsker, ferryWay = 20, 330
+
+// askFerry has the way asked for the feeder at an address, and returns what it reports within a while. Its own word is always shed.
+func (f *fleet) askFerry(at netip.AddrPort, missed skipplus.ID, period time.Duration) (reports []wire.Report) {
+	f.lost = func(from, to skipplus.ID, m wire.Message) bool {
+		r, report := m.(*wire.Report)
+		if report && to == ferryAsker && r.Ferried {
+			reports = append(reports, r.Clone())
+		}
+		return report && from == ferryWay && r.Finding == wire.OwnWord
+	}
+	f.gateways[ferryWay].Router.OnQuery(repairtest.From(ferryAsker), &wire.Query{
+		To: wire.Pointer{ID: ferryWay, Address: at}, Ticket: wire.Ticket{Search: 1}, Purpose: wire.List, Way: wire.Help,
+		Leg: wire.FarWay, Subject: missed, Range: feeder, Limit: 100, Left: wire.SpanOf(timeout), Detailed: true,
+	})
+	f.run(period)
+	return reports
+}
+
+func TestAWayFerriesItsOwnWordWithItsProfileAndTheAddressThatWasReached(t *testing.T) {
+	f := newFleet(t)
+	f.gateways[ferryWay].Router.Profile = []byte("bay 3")
+	reached := wire.Pointer{ID: ferryWay, Address: netip.MustParseAddrPort("10.9.9.9:7470")}
+	reports := f.askFerry(reached.Address, 300, time.Second)
+	if len(reports) != 1 || len(reports[0].Living) != feederMembers {
+		t.Fatalf("it reports %+v", reports)
+	}
+	i := slices.Index(reports[0].Living, reached)
+	if i < 0 || !bytes.Equal(reports[0].Word(i).Profile, []byte("bay 3")) {
+		t.Errorf("it reports %+v", reports[0])
+	}
+}
+
+func TestAWayAsksNoMoreThanItIsAsked(t *testing.T) {
+	f := newFleet(t)
+	f.crash(300, 310, 320, 340, 350, 360)
+	f.askFerry(coretest.Peer(ferryWay).Address, 300, time.Second)
+	f.lost = func(from, _ skipplus.ID, m wire.Message) bool {
+		if q, query := m.(*wire.Query); query && from == ferryWay && !q.Origin.IsValid() {
+			t.Errorf("it asks %+v", q)
+		}
+		return false
+	}
+	f.run(timeout)
+}
+
+func TestASearchWaitsForItsMostPatientWaiter(t *testing.T) {
+	f, collector := newFleet(t), skipplus.ID(100)
+	f.crash(330)
+	for origin, left := range []time.Duration{timeout, time.Second} {
+		f.gateways[collector].Router.OnQuery(repairtest.From(ids[origin]), &wire.Query{
+			To: coretest.Peer(collector), Purpose: wire.List, Way: wire.Last, Range: feeder, Limit: 100, Left: wire.SpanOf(left),
+		})
+	}
+	asked := 0
+	f.lost = func(from, _ skipplus.ID, m wire.Message) bool {
+		if q, query := m.(*wire.Query); query && from == collector && !q.Origin.IsValid() {
+			if asked++; q.Left.Duration() < timeout/2 {
+				t.Fatalf("it asks others to wait only for %v", q.Left.Duration())
+			}
+		}
+		return false
+	}
+	if f.run(time.Second); asked == 0 {
+		t.Error("it asks nobody")
+	}
+}
