@@ -20,11 +20,11 @@ const (
 // fleet is a world with assertions.
 type fleet struct {
 	*World
-	t *testing.T
+	t testing.TB
 }
 
 // newFleet returns gateways on field links, switched off, in id order.
-func newFleet(t *testing.T, settings Settings, size int) (fleet, []*Node) {
+func newFleet(t testing.TB, settings Settings, size int) (fleet, []*Node) {
 	f := fleet{NewWorld(settings), t}
 	for i := range size {
 		f.Add(skipplus.ID((i+1)*idSpacing), FieldLink)
