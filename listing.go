@@ -124,6 +124,7 @@ func (l *listing) tellUnheard(state State, gateways []wire.Pointer, partitioned 
 // conclude denies all that have been named and that a complete page leaves out. It returns where the next page starts.
 func (l *listing) conclude(answer search.Answer, page Range) (next *ID) {
 	if answer.Outcome != search.Complete {
+		l.caveats.Unconfirmed = unconfirmedOf(answer)
 		return nil
 	}
 	if l.members = answer.Members; answer.More {

@@ -40,6 +40,9 @@ func (g *Gateway) Records(ctx context.Context, r Range, limit int, tags ...strin
 			next, left, err = reached, 0, nil
 		}
 		page.Next, page.Partitioned = next, l.caveats.Partitioned
+		if err != nil {
+			page.Unconfirmed = l.caveats.Unconfirmed
+		}
 		if addRecords(&page, lines, tags, size); next == nil {
 			return page, err
 		}

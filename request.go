@@ -62,6 +62,7 @@ func caveatsOf(answer search.Answer) Caveats {
 		AddressMarks: marksOf(answer),
 		Silent:       appendPeers(nil, answer.Silent), SilentMs: answer.SilentFor.Milliseconds(),
 		Conflict: appendPeers(nil, answer.Conflict), Partitioned: answer.Partitioned,
+		Unconfirmed: unconfirmedOf(answer),
 	}
 }
 

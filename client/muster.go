@@ -144,6 +144,12 @@ func (m *muster) advance(agent int, next *directory.ID, partitioned bool) {
 	}
 }
 
+// await takes in whom an agent's retry was waiting for.
+func (m *muster) await(unconfirmed []directory.Unconfirmed) {
+	defer m.change()()
+	m.caveats.Unconfirmed = unconfirmed
+}
+
 // review takes in which agents a denial must wait for.
 func (m *muster) review(needed func(agent int) bool) {
 	defer m.change()()
@@ -206,6 +212,7 @@ func (m *muster) close() {
 func (m *muster) end(partitioned bool, err error) {
 	last := directory.Line{Next: m.next()}
 	defer m.change()()
+	last.Unconfirmed = m.caveats.Unconfirmed
 	if err == nil {
 		for i := range m.views {
 			m.views[i].needed = false

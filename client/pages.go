@@ -101,6 +101,9 @@ func (r pageRequest[Member]) merge(replies []reply[directory.PageOf[Member]]) di
 		page.Silent = append(page.Silent, reply.value.Silent...)
 		page.Conflict = append(page.Conflict, reply.value.Conflict...)
 	}
+	if isRetry(replies[0].err) {
+		page.Unconfirmed = replies[0].value.Unconfirmed
+	}
 	page.Conflict = r.conflicts(page.Gateways, page.Conflict)
 	page.Gateways, page.Silent = distinct(page.Gateways, r.idOf), distinct(page.Silent, idOfPeer)
 	page.Silent = slices.DeleteFunc(page.Silent, func(p directory.Peer) bool { return r.reached(p.ID, replies) })

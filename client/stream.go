@@ -128,6 +128,7 @@ func (r streamRun) parse(agent int, text []byte) error {
 		return errEnough
 	case line.Status == "retry":
 		r.advance(agent, &line.Next, line.Partitioned)
+		r.await(line.Unconfirmed)
 		return &directory.RetryError{Reason: line.Reason}
 	}
 	return errGarbled

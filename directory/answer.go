@@ -40,6 +40,9 @@ type Caveats struct {
 	Silent []Peer `json:"silent,omitempty"`
 	// SilentMs, with [ErrNotFound], is how long that gateway has been silent at the least. It is zero if that is not known.
 	SilentMs int64 `json:"silent_ms,omitempty"`
+	// Unconfirmed, with the retry of a range, lists those that it was still waiting for, in id order.
+	// It is empty if that is not known, or if they are more than a feeder has. A retry denies nobody, listed or not.
+	Unconfirmed []Unconfirmed `json:"unconfirmed,omitempty"`
 	// Conflict has both addresses of each id that two gateways are using, in id order.
 	// The first is the one in the answer, which may be the copy.
 	Conflict []Peer `json:"conflict,omitempty"`
@@ -48,6 +51,25 @@ type Caveats struct {
 	Partitioned bool `json:"partitioned,omitempty"`
 	AddressMarks
 }
+
+// Unconfirmed is a gateway that keeps a range from being complete.
+type Unconfirmed struct {
+	ID       ID   `json:"id"`
+	WaitsFor Wait `json:"waits_for"`
+}
+
+// Wait says what is lacking of an [Unconfirmed] gateway. Later releases may add others.
+type Wait string
+
+// The waits.
+const (
+	// WaitAnswer says that it is taken for running, but its own answer has not come.
+	WaitAnswer Wait = "answer"
+	// WaitVerdict says that it is silent, and its neighbors have neither found it nor given it up.
+	WaitVerdict Wait = "verdict"
+	// WaitCrossing says that a block in the network may hide it, and no word has come across.
+	WaitCrossing Wait = "crossing"
+)
 
 // Contested returns [ErrConflict] if there is a conflict, and else nil.
 func (c Caveats) Contested() error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -42,6 +43,12 @@ func printProfile(table io.Writer, profile fernmoor.Profile) {
 
 const cutOffText = "The agent's gateway is cut off from most of the fleet, so this holds only for its own side. See 'fernmoor status'."
 
+var waitTexts = map[fernmoor.Wait]string{
+	fernmoor.WaitAnswer:   "has not answered yet",
+	fernmoor.WaitVerdict:  "is silent, and its neighbors have yet to find it or give it up",
+	fernmoor.WaitCrossing: "may be behind a block in the network, and no word has come across yet",
+}
+
 // remarks returns a line for each thing that a reader of an answer should know.
 func remarks(caveats fernmoor.Caveats, advice answer.Advice) string {
 	var lines strings.Builder
@@ -54,6 +61,9 @@ func remarks(caveats fernmoor.Caveats, advice answer.Advice) string {
 		} else {
 			fmt.Fprintf(&lines, "%s has gone silent.\n", peer.ID)
 		}
+	}
+	for _, gateway := range caveats.Unconfirmed {
+		fmt.Fprintf(&lines, "%s %s.\n", gateway.ID, cmp.Or(waitTexts[gateway.WaitsFor], "is not confirmed yet"))
 	}
 	if caveats.SilentMs > 0 {
 		fmt.Fprintf(&lines, "It has been silent for at least %s.\n", (time.Duration(caveats.SilentMs) * time.Millisecond).Truncate(time.Second/10))

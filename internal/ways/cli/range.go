@@ -108,6 +108,7 @@ func resumable(from fernmoor.ID, pages iter.Seq2[recordPage, error]) iter.Seq2[r
 
 func addCaveats(all *fernmoor.Caveats, more fernmoor.Caveats) {
 	all.Silent = append(all.Silent, more.Silent...)
+	all.Unconfirmed = append(all.Unconfirmed, more.Unconfirmed...)
 	all.Conflict = append(all.Conflict, more.Conflict...)
 	all.Partitioned = all.Partitioned || more.Partitioned
 	all.AddressMarks = directory.JoinMarks(all.AddressMarks, more.AddressMarks)

@@ -26,6 +26,8 @@ type Fake struct {
 	Profiles map[fernmoor.ID]fernmoor.Profile
 	// Repairing lists stretches about which nothing is sure.
 	Repairing []fernmoor.Range
+	// Unconfirmed goes with the retry of each range.
+	Unconfirmed []fernmoor.Unconfirmed
 	// Silent are gateways that have stopped answering, in id order.
 	Silent []fernmoor.Peer
 	// SilentMs goes with each not-found.
@@ -158,7 +160,7 @@ func (f *Fake) Range(_ context.Context, r fernmoor.Range, limit int) (fernmoor.P
 	page.AddressMarks = f.Marks.MarksWithin(r)
 	err := f.unsure(r)
 	if err != nil {
-		page.Next = nil
+		page.Next, page.Unconfirmed = nil, f.Unconfirmed
 	}
 	return page, err
 }

@@ -28,7 +28,7 @@ func (f *Fake) Stream(_ context.Context, request fernmoor.StreamRequest) iter.Se
 			}
 		}
 	}
-	last := fernmoor.Line{Next: request.Range.From}
+	last := fernmoor.Line{Next: request.Range.From, Caveats: fernmoor.Caveats{Unconfirmed: f.Unconfirmed}}
 	if caveats.Silent = nil; err == nil {
 		last = fernmoor.Line{State: fernmoor.StateComplete, Caveats: caveats}
 	}
