@@ -72,6 +72,7 @@ const (
 	MaxBatch         = directory.MaxBatch
 	MaxProfileBytes  = directory.MaxProfileBytes
 	MaxRevocations   = directory.MaxRevocations
+	FirstOfCutoffs   = directory.FirstOfCutoffs
 	MaxWatches       = directory.MaxWatches
 	MaxWatchedRanges = directory.MaxWatchedRanges
 	MaxDownAfter     = directory.MaxDownAfter

@@ -6,10 +6,15 @@ import (
 )
 
 // Revocations returns those that the gateway holds, from a number on. It must have credentials.
+// The list ends before [FirstOfCutoffs], unless it starts there or later.
 func (g *Gateway) Revocations(start ID) (Revocations, error) {
 	table, err := (*node.Node)(g).Revocations()
 	page := Revocations{Revocations: []Revocation{}}
-	for e := range table.Within(Range{From: start, To: ^ID(0)}) {
+	numbers := Range{From: start, To: FirstOfCutoffs - 1}
+	if start >= FirstOfCutoffs {
+		numbers.To = ^ID(0)
+	}
+	for e := range table.Within(numbers) {
 		if len(page.Revocations) == MaxRevocations {
 			page.Next = &e.Key
 			break

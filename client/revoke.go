@@ -74,10 +74,19 @@ func (a *agent) revoke(ctx context.Context, revocations []directory.Revocation) 
 	return err
 }
 
-// Revocations returns all that the first agent holds.
+// Revocations returns all that the first agent holds of single certificates.
 func (c *Client) Revocations(ctx context.Context) ([]directory.Revocation, error) {
+	return c.revocationsFrom(ctx, 0)
+}
+
+// Cutoffs returns the rest, from [directory.FirstOfCutoffs] on.
+func (c *Client) Cutoffs(ctx context.Context) ([]directory.Revocation, error) {
+	return c.revocationsFrom(ctx, directory.FirstOfCutoffs)
+}
+
+func (c *Client) revocationsFrom(ctx context.Context, start directory.ID) ([]directory.Revocation, error) {
 	return ask(ctx, c, fromFirst(c, func(ctx context.Context, a *agent) (all []directory.Revocation, err error) {
-		for next := directory.ID(0); ; {
+		for next := start; ; {
 			var page directory.Revocations
 			err := a.getOwn(ctx, "v1/revocations", url.Values{"page": {next.String()}}, &page, func() bool {
 				return page.Revocations != nil && (page.Next == nil || *page.Next > next)

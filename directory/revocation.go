@@ -3,6 +3,10 @@ package directory
 // MaxRevocations is the most that one call takes or returns.
 const MaxRevocations = 1024
 
+// FirstOfCutoffs is where the numbers begin that stand for no single certificate.
+// Each two of them end all that were issued for an id before some time.
+const FirstOfCutoffs ID = 0xffff << 48
+
 // Revocation is an authority's signed word that a certificate no longer counts. 'fernmoor revoke' makes them.
 type Revocation struct {
 	// Number stands for the certificate. It is written like an id, and is none.

@@ -1,18 +1,15 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
@@ -216,23 +213,6 @@ func TestForceOverrulesAGatewayThatDistrustsTheAuthority(t *testing.T) {
 	o.expect(0, "revoked: 1", "revoke 9 --force --authority new --api %s", o.agents[0].API)
 }
 
-func TestAnOldCopyOfTheAuthorityDoesNotConfirmWhileTheGatewayRuns(t *testing.T) {
-	o := enrolled(t, 3)
-	o.sh("cp -r old backup")
-	o.expect(0, "", "enroll --authority old --id 2 --out spare")
-	o.restart(2, "--credentials", o.dir+"/spare")
-	o.awaitFound(o.agents[0], "2", o.agents[2])
-	o.expect(4, "still runs", "revoke 2 --authority backup --api %s", o.agents[0].API)
-
-	must(t, o.agents[2].Process.Signal(syscall.SIGTERM))
-	must(t, o.agents[2].Wait())
-	var shown error
-	if program(t, nil, "revoke", "2", "--authority", o.dir+"/backup", "--api", o.agents[0].API).Run() == nil {
-		shown = errors.New("it confirms once the gateway is dark, whose certificate still counts")
-	}
-	knownbug.Sometimes(t, "r040-old-copies-miss-revocations", shown)
-}
-
 // On a slow link the lookup ran out of time, which passed for proof that the gateway was gone.
 func TestAWrongSerialIsNotConfirmedIfTheLookupIsRefused(t *testing.T) {
 	o := enrolled(t, 3)
@@ -252,25 +232,12 @@ func TestAWrongSerialIsNotConfirmedIfTheLookupIsRefused(t *testing.T) {
 }
 
 func TestRevocationsOutlastTheirRevoker(t *testing.T) {
-	if _, err := exec.LookPath("openssl"); err != nil {
-		t.Skip(err)
-	}
-	o := newOffice(t)
-	const sign = "openssl x509 -req -CA root.crt -CAkey root.key -extfile leaf.ext "
-	o.expect(0, "", "authority init --request --dir old")
-	o.sh(`openssl req -x509 -newkey ed25519 -nodes -keyout root.key -subj /CN=root -out root.crt
-		echo basicConstraints=CA:false > leaf.ext
-		` + sign + `-set_serial 1 -in old/revoker.csr | cat - root.crt > old/ca.crt`)
-	for id := range 4 {
-		o.expect(0, "", "enroll --request --id %d --out %[1]d", id)
-		o.sh(fmt.Sprintf(sign+"-set_serial 7 -in %d/gateway.csr -out %[1]d/gateway.crt; cp old/ca.crt %[1]d", id))
-	}
-	o.awaitFound(o.start("0"), "1", o.start("1"))
+	o := underOwnCA(t)
 	o.expect(0, "", "revoke 3 --serial 7 --authority old --api %s", o.agents[0].API)
 
 	// The gateways are given the new certificate in place of the old, with no renewal before.
 	o.expect(0, "at the top", "authority init --request --dir new --replaces old")
-	o.sh(sign + "-set_serial 2 -in new/revoker.csr -out new.crt; cat new.crt old/ca.crt > new/ca.crt; cat new.crt root.crt | tee 0/ca.crt 1/ca.crt 2/ca.crt")
+	o.sh(signAsOwnCA + "-set_serial 2 -in new/revoker.csr -out new.crt; cat new.crt old/ca.crt > new/ca.crt; cat new.crt root.crt | tee 0/ca.crt 1/ca.crt 2/ca.crt")
 	o.restart(0)
 	o.restart(1)
 	o.awaitRevocations(o.agents[0], 1)

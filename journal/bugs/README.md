@@ -464,7 +464,7 @@ Some came from the fixes above, and were in no release.
 | [A large batch behind a deep queue got that agent's gateways denied](n-stalled-answer-passes-for-silence.md) | fixed |
 | [An agent that is short of CPU saves the fleet's size and new neighbors late](n-starved-agent-saves-late.md) | fixed |
 | [`revoke` at a restarting agent ended the fleet key](n-revoke-at-a-restarting-agent.md) | fixed |
-| [What a stolen revoker signed after step 3 does not lapse](n-stolen-revokers-work-stays.md) | open |
+| [What a stolen revoker signed after step 3 does not lapse](n-stolen-revokers-work-stays.md) | fixed |
 | [A streamed range outlasted its --timeout](n-stream-outlasts-its-timeout.md) | fixed |
 | [A first lookup missed the twin at a distant agent that was cut off](n-twin-at-a-distant-agent.md) | fixed |
 | [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | fixed |

@@ -2,7 +2,6 @@
 
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- With a utility's own CA, a stolen revoker's entries may not lapse when it is replaced. Revocations that are set aside may not change the group key.
 - A bulk revocation through a slow agent kept the key changing for three minutes, with 1 to 11% retries.
 - Clocks that step have been [tried only in the ledger](n-first-setting-of-the-clock.md), and not on a real agent.
 - `TestAFleetWithCertificatesRecoversFromJunk` had one seed that never settled on a draft, and none of 158 afterwards.

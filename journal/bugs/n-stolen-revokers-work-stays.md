@@ -1,6 +1,6 @@
 # What a stolen revoker signed after step 3 does not lapse
 
-Status: open. No fix exists that keeps every honest revocation.
+Status: fixed.
 
 ## Found by
 
@@ -16,12 +16,11 @@ A disk kept all that a former revoker had signed, in case step 3 had been left o
 
 ## Fix
 
-None. Take two runs, in each of which a few gateways are cut off during step 3, and then return with a revocation by the old key.
+No gateway can tell the thief's revocation from an honest one that was given beyond a cut. The authority's folder can, since it lists each before it is sent.
+Step 3 signs that list, whether or not the fleet holds it, and then says that the rest may lapse. [The journal](../authority-list.md) has the design.
 
-- In the first, the operator gave it to one of them, who was told that it would be passed on. The certificate is of a CA that stays trusted, so dropping it lets a thief in.
-- In the second, the holder of the stolen key gave it, with the same command.
-
-Every disk and datagram is the same in both, and so is what gateways do at step 5. Keeping it is the lesser harm: a wrongly revoked gateway can be enrolled again. The thief gains nothing new, since step 3 renews whatever was signed before it.
+That also settles a lead: a revocation that is set aside does not change the group key. An honest one is now signed by the new authority, and so is not set aside.
+One that the old authority signs after step 3 is never confirmed. An agent that knows of the step refuses it, and one that does not is cut off.
 
 ## Tried in vain
 
@@ -30,8 +29,7 @@ Every disk and datagram is the same in both, and so is what gateways do at step 
 On paper only: gateways could vouch that they held an entry before the handover. But the thief need only give it to one that has yet to hear of that.
 A renewal could say that it has reached every gateway, so that nothing honest is left. But a fleet with one dark or revoked gateway could never say so.
 
-A gateway with an empty disk can check neither, so it admits that thief until step 3 is run again.
-
 ## Test
 
-`TestAFormerRevokersWorkStays` in protocol/keyring, and `TestARevocationFromBeyondACutOutlastsItsRevoker` in lab/run/sim. Expected to fail: `TestAStolenRevokersWorkLapses`, whose thief signs after the heal. It still demands one fleet, and the renewed revocations.
+`TestOnlyWhatTheOperatorRevokedOutlastsAStolenRevoker` and `TestTheWorkOfAnotherCopyIsKeptUnlessItIsDropped` in cmd/fernmoor. `TestAFormerRevokersWorkStays` in protocol/keyring.
+`TestARevocationFromBeyondACutOutlastsItsRevoker` and `TestAStolenRevokersWorkLapses` in lab/run/sim. Until this fix both compared an absent entry with a zero one, which always differ.

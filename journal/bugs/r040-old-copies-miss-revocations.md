@@ -1,6 +1,6 @@
 # Old copies and lost disks miss revocations
 
-Status: open. It is fixed for a damaged list, and while revocations are being checked.
+Status: open. It is fixed but for a key file with no data folder, whose proof below waits for a second reader.
 
 ## Found by
 
@@ -19,11 +19,16 @@ Nothing else at hand has that knowledge.
 
 [A gateway that runs](r120-revoke-misses-a-certificate.md) is noticed. A folder that answers late, or is mounted late, gives its revocations.
 `issued` has each line twice, in a form that 0.6.0 skips, and both readings are revoked. The fingerprints in `ended-keys` are read before the revocations, so the key is not used while those are checked.
+An old copy signs [a cutoff](../authority-list.md), which ends every certificate of the id that was issued before it. Gateways of 0.6.1 pass that on, and do not heed it.
 
 ## What is left
 
-An old copy still misses a later certificate of a dark gateway. The stolen one and the spare are both certificates that another copy issues and this one lacks. They differ only in their time, which no certificate of 0.6.0 has, and that release heeds only revocations by number.
-A gateway with a key file and no data folder has just what one in step 1 of a move has, which must use the key.
+A gateway with credentials, a key file and an empty data folder uses that key until it meets a gateway that knows of its end. Take two runs in which it starts so, and hears only gateways that have the key and no certificate:
+
+1. The fleet is at step 1 of the move. Those are honest members, and P4 demands that they are found through it within 30 s.
+2. The key has been ended, the gateway's disk was replaced, and the rest of the fleet is out of its reach. Those are thieves, and must not be found.
+
+Its files, and every datagram that it gets, are the same in both for as long as the cut lasts. Step 3 of the move, which removes the file, is what tells them apart.
 
 ## Tried in vain
 
@@ -31,4 +36,5 @@ A gateway with a key file and no data folder has just what one in step 1 of a mo
 
 ## Test
 
-`TestNoChangedBitHidesACertificate` in runtime/authority. `TestAnEndedKeyIsNotUsedWhileTheRevocationsAreBeingChecked`, `TestADiskThatAnswersLateStillBringsItsRevocations` and `TestAFolderThatIsMountedLateStillBringsItsRevocations` in runtime/node. Expected to fail: the end of `TestAnOldCopyOfTheAuthorityDoesNotConfirmWhileTheGatewayRuns`.
+`TestNoChangedBitHidesACertificate` in runtime/authority. `TestAnEndedKeyIsNotUsedWhileTheRevocationsAreBeingChecked`, `TestADiskThatAnswersLateStillBringsItsRevocations` and `TestAFolderThatIsMountedLateStillBringsItsRevocations` in runtime/node.
+`TestAnOldCopyOfTheAuthorityRevokesALaterCertificateButNotTheSpare` in cmd/fernmoor, and `TestACutoffShutsOutEveryEarlierCertificateAndNoLaterOne` in lab/run/sim.

@@ -26,7 +26,7 @@ func TestAGatewaysCertificateIssuesNoOther(t *testing.T) {
 	root := must(x509.ParseCertificate(must(x509.CreateCertificate(nil, ca, ca, rootKey.Public(), rootKey))))
 	ca.Subject = credential.GatewayName("grid", 1)
 	own := must(x509.ParseCertificate(must(x509.CreateCertificate(nil, ca, root, public, rootKey))))
-	forged := must(credential.Issue(own, key, credential.GatewayName("grid", 2), credential.SerialFrom(0), public))
+	forged := must(credential.Issue(own, key, credential.GatewayName("grid", 2), credential.Serial(1, 0), public))
 	if _, err := must(credential.NewTrust("grid", []*x509.Certificate{root})).Check(2, slices.Concat(forged.Raw, own.Raw)); err == nil {
 		t.Error("one gateway has certified another id")
 	}

@@ -25,9 +25,6 @@ func NewAuthority(network string, key ed25519.PrivateKey) (*x509.Certificate, er
 	return create(own, own, key.Public(), key)
 }
 
-// SerialFrom makes a serial number from a random one. It always takes eight bytes.
-func SerialFrom(random uint64) *big.Int { return new(big.Int).SetUint64(random>>2 | 1<<62) }
-
 // Issue returns a gateway's certificate.
 func Issue(authority *x509.Certificate, key ed25519.PrivateKey, name pkix.Name, serial *big.Int, holder crypto.PublicKey) (*x509.Certificate, error) {
 	return create(&x509.Certificate{

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/asn1"
+	"encoding/binary"
 	"math/big"
 	"slices"
 
@@ -83,7 +84,9 @@ func (t *Trust) checkShort(id skipplus.ID, short []byte) (Holder, error) {
 	if issuer := t.issuers[[serialAt]byte(short)]; issuer != nil {
 		c := x509.Certificate{RawTBSCertificate: issuer.signedPart(id, short), SignatureAlgorithm: x509.PureEd25519, Signature: short[signatureAt:]}
 		if slices.ContainsFunc(issuer.authorities, func(authority *x509.Certificate) bool { return c.CheckSignatureFrom(authority) == nil }) {
-			return Holder{id, NumberOf(id, new(big.Int).SetBytes(short[serialAt:keyAt])), PublicKey(short[keyAt:signatureAt]), t.issuerOf(&c)}, nil
+			serial := binary.BigEndian.Uint64(short[serialAt:])
+			number := NumberOf(id, new(big.Int).SetUint64(serial))
+			return Holder{id, number, PublicKey(short[keyAt:signatureAt]), t.issuerOf(&c), issuedAt(serial)}, nil
 		}
 	}
 	return Holder{}, ErrUntrusted

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -104,6 +105,12 @@ func (t *Trust) Tags() (tags []uint32) {
 		tags = append(tags, s.Tag())
 	}
 	return tags
+}
+
+// OfCertificate reports whether a number is neither the key file's, nor a trusted signer's handover or lapse.
+func (t *Trust) OfCertificate(number Number) bool {
+	isSigners := func(s Signer) bool { return number == s.Handover() || number == s.Lapse() }
+	return number != FleetKey && !slices.ContainsFunc(t.signers, isSigners)
 }
 
 // InCharge returns the signers that no handover in a register has replaced, and whether it has a handover.

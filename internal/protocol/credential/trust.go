@@ -135,6 +135,8 @@ type Holder struct {
 	Key    PublicKey
 	// Issuer is the one of several trusted authorities that has issued it. Under a utility's own CA there is none.
 	Issuer Signer
+	// Issued is what a [Cutoff] goes by.
+	Issued Second
 }
 
 // Check takes a chain as it travels, and returns its holder if it is trusted for this id. It knows of no revocation.
@@ -160,7 +162,7 @@ func (t *Trust) Check(id skipplus.ID, packed []byte) (Holder, error) {
 	if err = errors.Join(err, t.verify(chain)); err != nil {
 		return Holder{}, err
 	}
-	return Holder{id, NumberOf(id, chain[0].SerialNumber), key, t.issuerOf(chain[0])}, nil
+	return Holder{id, NumberOf(id, chain[0].SerialNumber), key, t.issuerOf(chain[0]), issuedAtOf(chain[0])}, nil
 }
 
 func (t *Trust) issuerOf(c *x509.Certificate) Signer {

@@ -85,9 +85,7 @@ func (g *Gateway) RecallKeyring(now base.Time, saved Keyring) {
 func (g *Gateway) KeyringStored(saved Keyring) { g.identity.stored = keyring.CopyOf(saved.Revocations) }
 
 // RevocationsHeld is [keyring.Keyring.Held]. The gateway must have credentials.
-func (g *Gateway) RevocationsHeld() (held wire.Copy, key wire.Key, fits bool) {
-	return g.identity.keyring.Held()
-}
+func (g *Gateway) RevocationsHeld() wire.Copy { return g.identity.keyring.Held() }
 
 // CertificateAt returns the one that another gateway has last proved, or [credential.FleetKey]. This one must have credentials.
 func (g *Gateway) CertificateAt(other wire.Pointer) credential.Number {

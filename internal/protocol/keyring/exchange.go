@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"slices"
@@ -183,6 +184,8 @@ func (k *Keyring) onSigned(from netip.AddrPort, m *wire.Keying) {
 	case err != nil && !errors.Is(err, proof.ErrNotShown):
 		k.exchange.outbox.Post(from, &wire.Keying{Step: wire.Refusal})
 	case err != nil:
+	case k.Revoked(credential.Number(m.Number)):
+		k.Refuse(from, credential.Number(m.Number))
 	case k.settled(m):
 		k.nameLender(from, m)
 	case k.statement(*m, answered).SignedBy(key, m.Signature) && !k.Revoked(k.Own.Number):
@@ -217,15 +220,28 @@ func (k *Keyring) settled(m *wire.Keying) bool {
 	return m.Key.ID == k.ring.current.ID && k.ring.next.ID == 0 || m.Step == wire.Handout && !k.wants(m.Key)
 }
 
-// Refuse shows a gateway its revocation.
+// Refuse shows a gateway the revocations that end its certificate, if any.
 func (k *Keyring) Refuse(to netip.AddrPort, number credential.Number) {
-	e := k.revocation(number)
-	k.exchange.outbox.Post(to, &wire.Keying{Step: wire.Refusal, Weight: e.Version, Content: []byte(e.Note)})
+	ending := k.ending(number)
+	if len(ending) == 0 {
+		ending = []register.Entry{{}}
+	}
+	var steps []wire.Message
+	for _, e := range ending {
+		m := &wire.Keying{Step: wire.Refusal, Weight: e.Version, Content: []byte(e.Note)}
+		if len(ending) > 1 {
+			m.Number = uint64(e.Key)
+		}
+		steps = append(steps, m)
+	}
+	k.exchange.outbox.Post(to, steps...)
 }
 
 // onRefusal believes one with no revocation only if it explains something, as anybody could have sent it.
 func (k *Keyring) onRefusal(from netip.AddrPort, m *wire.Keying) {
-	switch own := (register.Entry{Key: skipplus.ID(k.Own.Number), Version: m.Weight, Note: wire.Note(m.Content)}); {
+	number := cmp.Or(credential.Number(m.Number), k.Own.Number)
+	own := register.Entry{Key: skipplus.ID(number), Version: m.Weight, Note: wire.Note(m.Content)}
+	switch {
 	case k.Own.Trust.Admits(own):
 		k.Write(own)
 	case len(k.Overlay.Neighbors) == 0:

@@ -124,11 +124,8 @@ func (k *Keyring) Saved() Saved {
 	return Saved{k.revocations.Table(), k.aside.Table(), k.ring.current, k.exposure.held.Get()}
 }
 
-// Held sums up the revocations. It also returns the best key, and whether that was made after just these.
-func (k *Keyring) Held() (held wire.Copy, key wire.Key, fits bool) {
-	best := k.ring.best()
-	return CopyOf(k.revocations.Table()), best.Secret, k.fits(best.KeyName)
-}
+// Held sums up the revocations.
+func (k *Keyring) Held() wire.Copy { return CopyOf(k.revocations.Table()) }
 
 // CopyOf sums up a table.
 func CopyOf(table register.Table) wire.Copy {

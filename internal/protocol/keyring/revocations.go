@@ -33,6 +33,7 @@ func (s Saved) All() register.Table {
 
 // Recall sorts what a disk holds. A revocation lapses only with the authority whose certificates it was about.
 // So it keeps those of former revokers under a CA that is still trusted, and the one that has ended this gateway's key file.
+// A former revoker's go once its successor has said that it has signed all that are to last.
 func Recall(trust *credential.Trust, former []credential.Signer, stored register.Table, fileEnded bool) (s Saved) {
 	signers := map[skipplus.ID]credential.Signer{}
 	for e := range stored.All() {
@@ -40,6 +41,9 @@ func Recall(trust *credential.Trust, former []credential.Signer, stored register
 	}
 	trusted := those(stored, func(e register.Entry) bool { return signers[e.Key] != "" })
 	inCharge, handedOver := trust.InCharge(trusted.Get)
+	if handedOver && trusted.Get(skipplus.ID(inCharge[len(inCharge)-1].Lapse())).Version != 0 {
+		former = nil
+	}
 	kept := those(stored, func(e register.Entry) bool {
 		return signers[e.Key] != "" || slices.ContainsFunc(former, func(by credential.Signer) bool { return trust.Signed(e, by) })
 	})
@@ -65,21 +69,33 @@ func (k *Keyring) holdRevocations(table register.Table) {
 	}}, table)
 }
 
-// Revoked reports whether a certificate is.
-func (k *Keyring) Revoked(number credential.Number) bool { return k.revocation(number).Version != 0 }
+// Revoked reports whether a certificate is. A cutoff ends only one that has been checked, and no other is believed.
+func (k *Keyring) Revoked(number credential.Number) bool { return len(k.ending(number)) > 0 }
 
-func (k *Keyring) revocation(number credential.Number) register.Entry {
-	if e := k.revocations.Table().Get(skipplus.ID(number)); e.Version != 0 {
-		return e
+func (k *Keyring) ending(number credential.Number) []register.Entry {
+	held := k.tables()
+	if held.Revocations.Summary().Len+held.Aside.Summary().Len == 0 {
+		return nil
 	}
-	return k.aside.Table().Get(skipplus.ID(number))
+	if holder, known := k.Certificates.Holder(number); known {
+		return held.Ending(holder)
+	}
+	if e := held.get(number); e.Version != 0 {
+		return []register.Entry{e}
+	}
+	return nil
+}
+
+func (k *Keyring) tables() Saved {
+	return Saved{Revocations: k.revocations.Table(), Aside: k.aside.Table()}
 }
 
 // Write takes in revocations that have been checked, and spreads them.
 func (k *Keyring) Write(entries ...register.Entry) {
 	// The few that change the set must go as news, and not behind a bulk of new signatures.
 	entries = slices.DeleteFunc(slices.Clone(entries), k.setAside)
-	k.revocations.Write(slices.DeleteFunc(slices.Clone(entries), func(e register.Entry) bool { return k.Revoked(credential.Number(e.Key)) })...)
+	isHeld := func(e register.Entry) bool { return k.tables().get(credential.Number(e.Key)).Version != 0 }
+	k.revocations.Write(slices.DeleteFunc(slices.Clone(entries), isHeld)...)
 	k.revocations.Write(entries...)
 	k.followTable()
 }

@@ -36,16 +36,17 @@ type Certificates struct {
 type holder struct {
 	id         skipplus.ID
 	key        credential.PublicKey
+	issued     credential.Second
 	check      uint32
 	superseded bool
 }
 
-func checkOf(id skipplus.ID, key credential.PublicKey) uint32 {
-	sum := uint32(len(key))
-	for _, next := range []byte(key) {
+func (h holder) sum() uint32 {
+	sum := uint32(len(h.key)) + uint32(h.issued)
+	for _, next := range []byte(h.key) {
 		sum = sum*31 + uint32(next)
 	}
-	return sum ^ base.Fingerprint(wire.Pointer{ID: id})
+	return sum ^ base.Fingerprint(wire.Pointer{ID: h.id})
 }
 
 // Take takes in a piece.
@@ -62,13 +63,19 @@ func (c *Certificates) Take(from netip.AddrPort, m *wire.Certificate) {
 	c.partial.Put(key, pieces, aFew)
 }
 
-// known returns the key of a certificate that has been checked.
-func (c *Certificates) known(id skipplus.ID, number credential.Number) (credential.PublicKey, bool) {
-	if id == c.own.ID && number == c.own.Number {
-		return c.own.Key, true
+// Holder returns what a certificate says, but for its issuer, if it has been checked.
+func (c *Certificates) Holder(number credential.Number) (credential.Holder, bool) {
+	if number == c.own.Number {
+		return c.own.Holder, true
 	}
 	h, found := c.holders.Get(number, wholeFleet)
-	return h.key, found && h.id == id && h.check == checkOf(id, h.key)
+	return credential.Holder{ID: h.id, Number: number, Key: h.key, Issued: h.issued}, found && h.check == h.sum()
+}
+
+// known returns the key of a certificate that has been checked.
+func (c *Certificates) known(id skipplus.ID, number credential.Number) (credential.PublicKey, bool) {
+	h, found := c.Holder(number)
+	return h.Key, found && h.ID == id
 }
 
 // Shown reports whether [Certificates.KeyOf] has anything to go by.
@@ -91,7 +98,9 @@ func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from neti
 		c.self.Warn(base.WarnUntrusted, from)
 	} else {
 		// Even if another was asked for, or one proof with a wrong number would use up each copy of the true certificate.
-		c.holders.Put(h.Number, holder{id, h.Key, checkOf(id, h.Key), c.own.Trust.Superseded(h)}, wholeFleet)
+		checked := holder{id: id, key: h.Key, issued: h.Issued, superseded: c.own.Trust.Superseded(h)}
+		checked.check = checked.sum()
+		c.holders.Put(h.Number, checked, wholeFleet)
 	}
 	if err != nil || h.Number != number {
 		c.partial.Put(wire.Pointer{ID: id, Address: from}, nil, aFew)

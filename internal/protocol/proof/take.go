@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -59,6 +60,9 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 	if err != nil {
 		return false
 	}
+	if g.Revoked(number) { // Only the certificate shows whether a cutoff ends it.
+		return true
+	}
 	g.Certificates.SeenAt(m.Pointer, number)
 	covers := func(token wire.Token) bool { return g.statement(m, token).SignedBy(key, m.Signature) }
 	at, _ := g.places.Get(spotOf(m.Pointer), wholeFleet)
@@ -98,17 +102,22 @@ func (g *Guard) token(secret int, nonce uint32) wire.Token {
 // placed reports whether a gateway has signed for an address.
 func (g *Guard) placed(gateway wire.Pointer) bool {
 	at, found := g.places.Get(spotOf(gateway), wholeFleet)
-	return found && !g.Revoked(at.number) || g.isOwn(gateway)
+	if found && g.counts(gateway.ID, at.number) {
+		return true
+	}
+	return g.isOwn(gateway)
+}
+
+// counts reports whether a certificate is still at hand, and not revoked. That also keeps its key, for its goodbye.
+func (g *Guard) counts(id skipplus.ID, number credential.Number) bool {
+	_, found := g.Certificates.known(id, number)
+	return found && !g.Revoked(number)
 }
 
 // answers reports whether the last answer that was proved at an address was of this run.
 func (g *Guard) answers(gateway wire.Pointer, boot uint64) bool {
 	at, found := g.places.Get(spotOf(gateway), wholeFleet)
-	if !found || at.boot != boot || boot == 0 || g.Revoked(at.number) {
-		return false
-	}
-	_, found = g.Certificates.known(gateway.ID, at.number) // which keeps its key for its goodbye
-	return found
+	return found && at.boot == boot && boot != 0 && g.counts(gateway.ID, at.number)
 }
 
 // proves reports whether an answer has been proved, or its address if it has no nonce.

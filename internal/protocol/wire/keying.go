@@ -56,7 +56,7 @@ type Keying struct {
 	Weight uint64
 	// Lenient: the sender has a key file, and admits gateways with no certificate.
 	Lenient bool
-	// Sender and Number name its certificate.
+	// Sender and Number name its certificate. A Refusal's Number is the one that is revoked, unless that is the asker's.
 	Sender skipplus.ID
 	Number uint64
 	// Content is a Hello's public key for HPKE, a Handout's sealed keys if it has any, or a Refusal's signature, whose version is in Weight.

@@ -26,7 +26,11 @@ type Authority struct {
 func Init(dir, network, replaces string) (err error) {
 	var trusted []*x509.Certificate
 	var earlier []issue
-	var files []file
+	revoked, err := firstRevoked(replaces)
+	if err != nil {
+		return err
+	}
+	files := []file{revoked}
 	if replaces != "" {
 		if trusted, err = read(filepath.Join(replaces, TrustFile), parseCertificates); err != nil {
 			return err
@@ -34,7 +38,7 @@ func Init(dir, network, replaces string) (err error) {
 		if earlier, err = allIssued(replaces); err != nil && !slices.ContainsFunc(trusted, isRevoker) {
 			return err
 		}
-		network, files = networkOf(trusted), []file{replacesNote(dir, replaces)}
+		network, files = networkOf(trusted), append(files, replacesNote(dir, replaces))
 	}
 	key := newKey()
 	own, err := credential.NewAuthority(network, key)

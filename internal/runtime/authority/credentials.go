@@ -48,14 +48,19 @@ func Request(dir, network string, id skipplus.ID, useECDSA bool) error {
 // RequestRevoker is [Request] for an authority that only revokes, under a utility's own CA.
 // If it replaces the one in another folder, it takes over whom that trusts.
 func RequestRevoker(dir, network, replaces string, useECDSA bool) error {
+	revoked, err := firstRevoked(replaces)
+	if err != nil {
+		return err
+	}
 	if replaces == "" {
-		return request(dir, authorityKeyFile, RevokerRequestFile, credential.RevokerName(network), useECDSA)
+		return request(dir, authorityKeyFile, RevokerRequestFile, credential.RevokerName(network), useECDSA, revoked)
 	}
 	trusted, err := read(filepath.Join(replaces, TrustFile), parseCertificates)
 	if err != nil {
 		return err
 	}
-	return request(dir, authorityKeyFile, RevokerRequestFile, credential.RevokerName(networkOf(trusted)), useECDSA, trustFile(trusted), replacesNote(dir, replaces))
+	name := credential.RevokerName(networkOf(trusted))
+	return request(dir, authorityKeyFile, RevokerRequestFile, name, useECDSA, revoked, trustFile(trusted), replacesNote(dir, replaces))
 }
 
 func request(dir, keyName, requestName string, subject pkix.Name, useECDSA bool, more ...file) (err error) {

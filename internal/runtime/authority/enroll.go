@@ -89,7 +89,11 @@ func (a *Authority) Enroll(ctx context.Context, orders ...Order) error {
 	if !issues || !a.own.IsCA {
 		return invalid.Errorf("the authority in %s only revokes: make a request with 'fernmoor enroll --request', and have your CA sign it", a.dir)
 	}
-	list := make([]issue, len(orders))
+	revoked, err := a.Revoked()
+	if err != nil {
+		return err
+	}
+	cutoffs, list := revoked.cutoffs(), make([]issue, len(orders))
 	for i, order := range orders {
 		names := []string{CertificateFile, TrustFile}
 		if order.holder == nil {
@@ -98,9 +102,8 @@ func (a *Authority) Enroll(ctx context.Context, orders ...Order) error {
 		if err := vacant(order.Dir, names...); err != nil {
 			return err
 		}
-		var random [8]byte
-		_, _ = rand.Read(random[:]) // It is documented never to fail.
-		list[i] = issue{order.ID, credential.SerialFrom(binary.BigEndian.Uint64(random[:]))}
+		// A spare outlasts this folder's cutoffs even if the clock has gone back.
+		list[i] = newIssue(order.ID, max(now(), cutoffs.LastCutoff(order.ID).Before))
 	}
 	if err := textfile.Append(filepath.Join(a.dir, issuedFile), string(formatIssued(list).content), 0o644, ctx.Err); err != nil {
 		return err
@@ -143,6 +146,18 @@ func (a *Authority) Issued() (map[skipplus.ID][]credential.Number, error) {
 type issue struct {
 	id     skipplus.ID
 	serial *big.Int
+}
+
+// newIssue draws a serial number.
+func newIssue(id skipplus.ID, issued credential.Second) issue {
+	for {
+		var random [4]byte
+		_, _ = rand.Read(random[:]) // It is documented never to fail.
+		drawn := issue{id, credential.Serial(issued, binary.BigEndian.Uint32(random[:]))}
+		if !drawn.number().OfCutoff() {
+			return drawn
+		}
+	}
 }
 
 func (i issue) number() credential.Number { return credential.NumberOf(i.id, i.serial) }

@@ -137,28 +137,77 @@ func (a *Authority) Handover(forced bool) []wire.Entry {
 	return []wire.Entry{a.Revocation(a.Signer().Handover(), credential.HandoverVersion)}
 }
 
-// Renew signs those of a fleet's revocations that another has signed. It also returns the numbers of those whose signer it does not know.
+// Sort divides the revocations that others have signed by whether they are to last. Its own are in neither part.
+func (a *Authority) Sort(held []wire.Entry, list *Revoked) (listed, unlisted []wire.Entry) {
+	for _, e := range held {
+		number := credential.Number(e.Key)
+		switch {
+		case e.Version >= credential.MaxVersion || a.Trust.SignerOf(e) == a.Signer():
+		case list.Has(number) || !a.Trust.OfCertificate(number):
+			listed = append(listed, e)
+		default:
+			unlisted = append(unlisted, e)
+		}
+	}
+	return listed, unlisted
+}
+
+// crowdedAbove is how many revocations leave an authority little room for its own.
+const crowdedAbove = register.MaxWritten / 12 * 11
+
+// Renew signs those of a fleet's revocations that another has signed.
 //
 // An authority that issues its own certificates ends all earlier ones. So it leaves their revocations to lapse with them, if they would leave it little room.
-func (a *Authority) Renew(held []wire.Entry) (renewed []wire.Entry, untraced []skipplus.ID) {
-	lapsing, lapse := 0, skipplus.ID(a.Signer().Lapse())
-	if i := slices.IndexFunc(held, func(e wire.Entry) bool { return e.Key == lapse }); i >= 0 {
-		lapsing = credential.LeftToLapse(held[i])
-	}
+func (a *Authority) Renew(held []wire.Entry) (renewed []wire.Entry) {
+	lapsing := credential.LeftToLapse(a.lapseIn(held))
 	held = slices.DeleteFunc(slices.Clone(held), func(e wire.Entry) bool {
 		return e.Version >= credential.MaxVersion || a.Trust.SignerOf(e) == a.Signer()
 	})
-	crowded := a.own.IsCA && len(held) > register.MaxWritten/12*11
+	crowded := a.own.IsCA && len(held) > crowdedAbove
 	for _, e := range held {
 		if crowded && credential.Number(e.Key) != credential.FleetKey && e.Version < credential.HandoverVersion {
 			continue
 		}
-		if renewed = append(renewed, a.Revocation(credential.Number(e.Key), e.Version+1)); !a.Trust.Admits(e) {
-			untraced = append(untraced, e.Key)
-		}
+		renewed = append(renewed, a.Revocation(credential.Number(e.Key), e.Version+1))
 	}
 	if left := len(held) - len(renewed); left > lapsing {
 		renewed = append(renewed, a.Revocation(a.Signer().Lapse(), credential.HandoverVersion+uint64(left)))
 	}
-	return renewed, untraced
+	return renewed
+}
+
+func (a *Authority) lapseIn(held []wire.Entry) wire.Entry {
+	lapse := skipplus.ID(a.Signer().Lapse())
+	if i := slices.IndexFunc(held, func(e wire.Entry) bool { return e.Key == lapse }); i >= 0 {
+		return held[i]
+	}
+	return wire.Entry{}
+}
+
+// Missing signs the listed revocations that a fleet lacks, as those that were given beyond a cut.
+// If there is no room for them, they are of certificates that have lapsed or are about to.
+func (a *Authority) Missing(held []wire.Entry, list *Revoked) (signed []wire.Entry) {
+	holds := map[credential.Number]bool{}
+	for _, e := range held {
+		holds[credential.Number(e.Key)] = true
+	}
+	missing := slices.DeleteFunc(list.numbers(), func(number credential.Number) bool {
+		return holds[number] || !a.Trust.OfCertificate(number)
+	})
+	if a.own.IsCA && len(held)+len(missing) > crowdedAbove {
+		return nil
+	}
+	for _, number := range missing {
+		signed = append(signed, a.Revocation(number, a.FirstVersion()))
+	}
+	return signed
+}
+
+// LetLapse returns the entry by which a revoker says that it has signed all that is to last, unless a fleet has that.
+// Gateways otherwise keep the former revoker's work for good. An authority's goes with its certificates in any case.
+func (a *Authority) LetLapse(held []wire.Entry) []wire.Entry {
+	if a.own.IsCA || !a.Trust.Changing() || a.lapseIn(held).Version != 0 {
+		return nil
+	}
+	return []wire.Entry{a.Revocation(a.Signer().Lapse(), credential.HandoverVersion)}
 }

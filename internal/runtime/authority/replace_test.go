@@ -31,17 +31,17 @@ func replaced(t *testing.T) (old, next *Authority) {
 func TestARenewalLeavesAFullRegisterToLapse(t *testing.T) {
 	old, next := replaced(t)
 	held, filler := []wire.Entry{old.Revocation(credential.FleetKey, 1)}, old.Revocation(1, 1)
-	if renewed, _ := next.Renew(append(held, filler)); len(renewed) != 2 {
+	if renewed := next.Renew(append(held, filler)); len(renewed) != 2 {
 		t.Errorf("%d of 2 are renewed", len(renewed))
 	}
 	for len(held) < register.MaxWritten {
 		held = append(held, filler)
 	}
 	want := []wire.Entry{next.Revocation(credential.FleetKey, 2), next.Revocation(next.Signer().Lapse(), credential.HandoverVersion+register.MaxWritten-1)}
-	if renewed, _ := next.Renew(held); !slices.Equal(renewed, want) {
+	if renewed := next.Renew(held); !slices.Equal(renewed, want) {
 		t.Errorf("%d are renewed: want only that of the key file, and the count of the rest", len(renewed))
 	}
-	if again, _ := next.Renew(append(held[1:], want...)); len(again) > 0 {
+	if again := next.Renew(append(held[1:], want...)); len(again) > 0 {
 		t.Errorf("a second pass signs %v", again)
 	}
 }

@@ -50,7 +50,7 @@ func (n *Node) Revoke(entries ...register.Entry) error {
 		return err
 	}
 	// Its own comes last, since from then on nobody can fetch the others from it.
-	others := slices.DeleteFunc(slices.Clone(entries), revokes(n.credentials.Number))
+	others := n.sparingOwn(entries)
 	err := n.storeRevocations(others)
 	if err == nil && (len(others) > 0 || len(entries) == 0) {
 		err = n.confirmRevocations()
@@ -65,6 +65,19 @@ func (n *Node) Revoke(entries ...register.Entry) error {
 	}
 	reason := fmt.Sprintf("this gateway has taken the revocations, but cannot confirm that the fleet has them: %v. Repeat this through another", err)
 	return &directory.RetryError{Reason: reason, After: directory.RetryAfter}
+}
+
+// sparingOwn returns those of some revocations that leave this gateway's certificate in force.
+func (n *Node) sparingOwn(entries []register.Entry) []register.Entry {
+	others := slices.Clone(entries)
+	for {
+		table, _ := register.Table{}.With(slices.Values(others))
+		ending := gateway.Keyring{Revocations: table}.Ending(n.credentials.Holder)
+		if len(ending) == 0 {
+			return others
+		}
+		others = slices.DeleteFunc(others, revokes(credential.Number(ending[0].Key)))
+	}
 }
 
 func revokes(number credential.Number) func(register.Entry) bool {

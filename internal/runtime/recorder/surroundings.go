@@ -15,7 +15,7 @@ func (s Subject) Surroundings(now base.Time, core *gateway.Gateway) Surroundings
 		CutOff: CutOff(core.Status(now)), OneProcess: core.IsWholeFleet(),
 	}
 	if s.Revocations {
-		around.Held, _, _ = core.RevocationsHeld()
+		around.Held = core.RevocationsHeld()
 	}
 	return around
 }

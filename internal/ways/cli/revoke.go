@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +19,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/authority"
 )
@@ -29,6 +32,7 @@ type revokeFlags struct {
 	authority              string
 	serials                []string
 	fleetKey, force, renew bool
+	adopt, drop            bool
 }
 
 func newRevokeCommand() *cobra.Command {
@@ -47,8 +51,11 @@ func newRevokeCommand() *cobra.Command {
 	flags.BoolVar(&f.fleetKey, "fleet-key", false, "in place of an id: end the key file of a fleet that has moved to certificates")
 	flags.BoolVar(&f.force, "force", false, "even if that shuts out running gateways, which have no certificate or do not trust this authority")
 	flags.BoolVar(&f.renew, "renew", false, "in place of an id: sign the fleet's revocations anew, after the authority has been replaced")
+	flags.BoolVar(&f.adopt, "adopt", false, "with --renew: also sign those that the authority's folder does not list")
+	flags.BoolVar(&f.drop, "drop", false, "with --renew: let those lapse with the old authority, as a thief's should")
 	_ = command.MarkFlagRequired("authority") // The flag exists.
 	command.MarkFlagsMutuallyExclusive("serial", "fleet-key", "renew")
+	command.MarkFlagsMutuallyExclusive("adopt", "drop")
 	return command
 }
 
@@ -58,18 +65,28 @@ func (f *revokeFlags) run(cmd *cobra.Command, agent *client.Client, ids []string
 		return usageError(errors.New("give the ids to revoke, or else --fleet-key or --renew"))
 	case len(f.serials) > 0 && len(ids) > 1:
 		return usageError(errors.New("--serial goes with one id"))
+	case (f.adopt || f.drop) && !f.renew:
+		return usageError(errors.New("--adopt and --drop go with --renew"))
 	}
 	signer, err := authority.Open(f.authority)
 	if err != nil {
 		return err
 	}
-	ctx := cmd.Context()
+	list, err := signer.Revoked()
+	if err != nil {
+		return err
+	}
+	r := revoking{revokeFlags: f, signer: signer, list: list, agent: agent, notes: cmd.ErrOrStderr()}
 	var signed []wire.Entry
 	if f.renew {
-		signed, err = f.takeOver(ctx, signer, agent)
+		signed, err = r.takeOver(cmd.Context())
 	} else {
-		signed, err = f.revoke(ctx, signer, agent, ids)
+		signed, err = r.revoke(cmd.Context(), ids)
 	}
+	if list.Unsaved != nil {
+		r.note("the authority's folder could not list that, so a later --renew will ask about it: %v", list.Unsaved)
+	}
+	signed = slices.DeleteFunc(signed, func(e wire.Entry) bool { return credential.Number(e.Key).OfCutoff() })
 	switch {
 	case err == nil && f.json:
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(fernmoor.Revocations{Revocations: revocationsOf(signed)})
@@ -81,6 +98,20 @@ func (f *revokeFlags) run(cmd *cobra.Command, agent *client.Client, ids []string
 	return tell(cmd, err, "Certificates revoked: %d. The fleet knows within seconds, and the old group key is useless within a minute.", len(signed))
 }
 
+// revoking is one run of the command.
+type revoking struct {
+	*revokeFlags
+
+	signer *authority.Authority
+	list   *authority.Revoked
+	agent  *client.Client
+	notes  io.Writer
+}
+
+func (r *revoking) note(format string, args ...any) {
+	_, _ = fmt.Fprintf(r.notes, "fernmoor: "+format+"\n", args...) // There is nowhere else to say it.
+}
+
 func revocationsOf(entries []wire.Entry) []fernmoor.Revocation {
 	revocations := make([]fernmoor.Revocation, len(entries))
 	for i, e := range entries {
@@ -89,45 +120,100 @@ func revocationsOf(entries []wire.Entry) []fernmoor.Revocation {
 	return revocations
 }
 
+// heldBy returns an agent's revocations, with its cutoffs.
 func heldBy(ctx context.Context, agent *client.Client) ([]wire.Entry, error) {
 	revocations, err := agent.Revocations(ctx)
-	held := make([]wire.Entry, len(revocations))
-	for i, r := range revocations {
-		held[i] = wire.Entry{Key: r.Number, Version: r.Version, Note: wire.Note(r.Signature)}
-	}
-	return held, err
-}
-
-// revoke ends the certificates of some ids, or with none the key file.
-func (f *revokeFlags) revoke(ctx context.Context, signer *authority.Authority, agent *client.Client, ids []string) ([]wire.Entry, error) {
-	signed, err := f.sign(signer, ids)
 	if err != nil {
 		return nil, err
 	}
-	held, unread := heldBy(ctx, agent) // If the first agent fails, the others are still told.
-	var first []wire.Entry
+	cutoffs, err := agent.Cutoffs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var held register.Table // Release 0.6.1 has the cutoffs in both lists.
+	held, _ = held.With(func(yield func(wire.Entry) bool) {
+		for _, r := range append(revocations, cutoffs...) {
+			if !yield(wire.Entry{Key: r.Number, Version: r.Version, Note: wire.Note(r.Signature)}) {
+				return
+			}
+		}
+	})
+	return slices.Collect(held.All()), nil
+}
+
+// revoke ends the certificates of some ids, or with none the key file.
+func (r *revoking) revoke(ctx context.Context, texts []string) ([]wire.Entry, error) {
+	ids, numbers, err := r.certificatesOf(texts)
+	if err != nil {
+		return nil, err
+	}
+	held, unread := heldBy(ctx, r.agent) // If the first agent fails, the others are still told.
+	if err := r.check(ctx, held, unread); err != nil {
+		return nil, err
+	}
+	if unread == nil {
+		r.list.Begin(held, r.signer.Trust.Admits)
+	}
+	var cutoffs authority.Cutoffs
+	if len(ids) > 0 && len(r.serials) == 0 {
+		var fit bool
+		cutoffs, fit = authority.NewCutoffs(ids, len(held)+len(numbers))
+		if !fit {
+			r.note("the fleet holds so many revocations that only the certificates which this folder lists can be revoked")
+		}
+	}
+	numbers = append(numbers, cutoffs.Numbers...)
+	// Each request then covers a stretch of its own, and gateways do not fetch the earlier ones again with it.
+	slices.Sort(numbers)
+	r.list.Add(numbers...)
+	signed, err := r.send(ctx, numbers, held, unread)
+	if errors.Is(err, fernmoor.ErrInvalid) {
+		r.list.Refused(numbers...)
+		return nil, err
+	}
+	time.Sleep(min(time.Until(cutoffs.From), time.Second))
+	if err != nil {
+		return nil, err
+	}
+	if err := r.confirmGone(ctx, ids); err != nil {
+		return nil, err
+	}
+	if r.signer.Trust.SignerOf(signed[0]) != r.signer.Signer() && r.signer.HasIssuedAny(signed) {
+		return nil, errNeedsRenewal
+	}
+	return signed, nil
+}
+
+// check has the reasons to refuse that no agent has.
+func (r *revoking) check(ctx context.Context, held []wire.Entry, unread error) error {
 	switch {
-	case f.force:
-		first = forcing(signer, slices.DeleteFunc(held, func(e wire.Entry) bool { return !signer.Trust.Admits(e) }))
-	case signer.Replaced(held):
-		err = errReplaced
-	case f.fleetKey && unread != nil:
-		err = unread
-	case f.fleetKey && len(held) == 0:
-		err = allCertified(ctx, agent)
+	case r.force:
+		return nil
+	case r.signer.Replaced(held):
+		return errReplaced
+	case r.fleetKey && unread != nil:
+		return unread
+	case r.fleetKey && len(held) == 0:
+		return allCertified(ctx, r.agent)
 	}
-	if err == nil && (f.force || unread != nil) {
-		err = agent.Revoke(ctx, revocationsOf(append(first, signed...))...)
-	} else if err == nil {
-		signed, err = revokeAs(ctx, signer.Incumbent(held), agent, signed)
+	return nil
+}
+
+// send revokes some numbers, and returns what was signed for them.
+func (r *revoking) send(ctx context.Context, numbers []credential.Number, held []wire.Entry, unread error) ([]wire.Entry, error) {
+	signed := make([]wire.Entry, len(numbers))
+	for i, number := range numbers {
+		signed[i] = r.signer.Revocation(number, r.signer.FirstVersion())
 	}
-	if err == nil && len(ids) > 0 {
-		err = f.confirmGone(ctx, agent, ids)
+	switch {
+	case r.force:
+		traced := slices.DeleteFunc(held, func(e wire.Entry) bool { return !r.signer.Trust.Admits(e) })
+		listed, _ := r.signer.Sort(traced, r.list)
+		return signed, r.agent.Revoke(ctx, revocationsOf(slices.Concat(r.forcing(traced), r.signer.Renew(listed), signed))...)
+	case unread != nil:
+		return signed, r.agent.Revoke(ctx, revocationsOf(signed)...)
 	}
-	if err == nil && signer.Trust.SignerOf(signed[0]) != signer.Signer() && signer.HasIssuedAny(signed) {
-		err = errNeedsRenewal
-	}
-	return signed, err
+	return revokeAs(ctx, r.signer.Incumbent(held), r.agent, signed)
 }
 
 // revokeAs has an earlier authority, if there is one, sign some revocations instead. If an agent refuses that, they go as they are.
@@ -144,18 +230,14 @@ func revokeAs(ctx context.Context, incumbent *authority.Authority, agent *client
 	return signed, agent.Revoke(ctx, revocationsOf(signed)...)
 }
 
-// confirmGone catches a certificate that the authority does not know of, and a wrong serial number.
-func (f *revokeFlags) confirmGone(ctx context.Context, agent *client.Client, texts []string) error {
-	ids := make([]fernmoor.ID, len(texts))
-	for i, text := range texts {
-		ids[i], _ = fernmoor.ParseID(text) // It has been checked.
-	}
+// confirmGone catches a wrong serial number, and a certificate that no cutoff has ended.
+func (r *revoking) confirmGone(ctx context.Context, ids []fernmoor.ID) error {
 	revoked, advice := "that serial number is revoked", "Unless that is its spare, check the number"
-	if len(f.serials) == 0 {
+	if len(r.serials) == 0 {
 		revoked, advice = "the certificates that this folder lists are revoked", "Use the folder that has issued it, or give --serial"
 	}
 	for some := range slices.Chunk(ids, fernmoor.MaxBatch) {
-		for result, err := range agent.Lookups(ctx, fernmoor.Batch{IDs: some, Timeout: f.timeout}) {
+		for result, err := range r.agent.Lookups(ctx, fernmoor.Batch{IDs: some, Timeout: r.timeout}) {
 			if found := result.Err == nil || errors.Is(result.Err, fernmoor.ErrConflict); err == nil && found {
 				return fmt.Errorf("%s, but %v still runs at %v with another certificate. %s", revoked, result.ID, result.Gateway.Address, advice)
 			}
@@ -167,35 +249,32 @@ func (f *revokeFlags) confirmGone(ctx context.Context, agent *client.Client, tex
 	return nil
 }
 
-func (f *revokeFlags) sign(signer *authority.Authority, ids []string) (entries []wire.Entry, err error) {
-	if f.fleetKey {
-		return []wire.Entry{signer.Revocation(credential.FleetKey, signer.FirstVersion())}, nil
+// certificatesOf returns some ids, and the numbers of their certificates.
+func (r *revoking) certificatesOf(texts []string) (ids []fernmoor.ID, all []credential.Number, err error) {
+	if r.fleetKey {
+		return nil, []credential.Number{credential.FleetKey}, nil
 	}
 	var issued map[fernmoor.ID][]credential.Number
-	if len(f.serials) == 0 {
-		if issued, err = signer.Issued(); err != nil {
-			return nil, err
+	if len(r.serials) == 0 {
+		if issued, err = r.signer.Issued(); err != nil {
+			return nil, nil, err
 		}
 	}
-	for _, id := range ids {
-		numbers, err := f.numbers(issued, id)
+	for _, text := range texts {
+		id, err := fernmoor.ParseID(text)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		for _, number := range numbers {
-			entries = append(entries, signer.Revocation(number, signer.FirstVersion()))
+		numbers, err := r.numbers(issued, id)
+		if err != nil {
+			return nil, nil, err
 		}
+		ids, all = append(ids, id), append(all, numbers...)
 	}
-	// Each request then covers a stretch of its own, and gateways do not fetch the earlier ones again with it.
-	slices.SortFunc(entries, func(a, b wire.Entry) int { return cmp.Compare(a.Key, b.Key) })
-	return entries, nil
+	return ids, all, nil
 }
 
-func (f *revokeFlags) numbers(issued map[fernmoor.ID][]credential.Number, text string) (numbers []credential.Number, err error) {
-	id, err := fernmoor.ParseID(text)
-	if err != nil {
-		return nil, err
-	}
+func (f *revokeFlags) numbers(issued map[fernmoor.ID][]credential.Number, id fernmoor.ID) (numbers []credential.Number, err error) {
 	for _, text := range f.serials {
 		serial, ok := new(big.Int).SetString(strings.NewReplacer(":", "", " ", "", "0x", "").Replace(text), 16)
 		if !ok || serial.Sign() < 0 {

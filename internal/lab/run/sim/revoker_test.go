@@ -1,19 +1,17 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
-	"fernmoor.example/fernmoor/internal/protocol/register"
 )
 
 // outlastsItsRevoker replaces the revoker under a utility's own CA, and reports whether a revocation that step 3 has missed still holds.
 // The old key signs it either beyond a cut before that step, or after all gateways know of the step.
-func outlastsItsRevoker(t *testing.T, beyondACut bool) bool {
+// If it is listed, step 3 goes by the authority's folder. Otherwise it goes by the agent, as in release 0.6.1.
+func outlastsItsRevoker(t *testing.T, beyondACut, listed bool) bool {
 	const renewed, missed = 1, 2
 	f, nodes := newFleet(t, Settings{Seed: 1}, 12)
 	ca := issuer.NewCA(0)
@@ -32,7 +30,14 @@ func outlastsItsRevoker(t *testing.T, beyondACut bool) bool {
 		revoke(nodes[9], missed)
 	}
 	held, _ := nodes[0].Keyring()
-	nodes[0].Revoke(next.Renewal(held.All())...)
+	renewal := next.Renewal(held.All())
+	if listed && beyondACut {
+		renewal = append(renewal, next.Revocation(missed))
+	}
+	if listed {
+		renewal = append(renewal, next.Lapse(0))
+	}
+	nodes[0].Revoke(renewal...)
 	f.RunFor(time.Minute)
 	heal()
 	f.RunFor(2 * time.Minute)
@@ -50,19 +55,19 @@ func outlastsItsRevoker(t *testing.T, beyondACut bool) bool {
 		own, _ := n.Keyring()
 		return next.Trust().Admits(own.Get(renewed)) && own.Get(missed) == held.Get(missed)
 	})
-	return held.Get(missed) != register.Entry{}
+	return held.Get(missed).Version != 0
 }
 
 func TestARevocationFromBeyondACutOutlastsItsRevoker(t *testing.T) {
-	if !outlastsItsRevoker(t, true) {
-		t.Error("it is lost")
+	for _, listed := range []bool{false, true} {
+		if !outlastsItsRevoker(t, true, listed) {
+			t.Errorf("it is lost (listed: %t)", listed)
+		}
 	}
 }
 
 func TestAStolenRevokersWorkLapses(t *testing.T) {
-	var shown error
-	if outlastsItsRevoker(t, false) {
-		shown = errors.New("it still revokes after step 5")
+	if outlastsItsRevoker(t, false, true) {
+		t.Error("it still revokes after step 5")
 	}
-	knownbug.Always(t, "n-stolen-revokers-work-stays", shown)
 }

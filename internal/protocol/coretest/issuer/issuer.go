@@ -23,6 +23,8 @@ import (
 type Authority struct {
 	// ChainBytes, unless zero, is about how long its certificates are. A utility's own CA with RSA makes them 2,400.
 	ChainBytes int
+	// Now, unless zero, dates its certificates. Otherwise they are as release 0.6.1 made them.
+	Now credential.Second
 
 	name        string
 	key         ed25519.PrivateKey
@@ -86,7 +88,11 @@ func (a *Authority) Issue(id skipplus.ID) Certificate {
 	}
 	a.issued++
 	key := keyFrom(a.name, a.issued)
-	c := sure(credential.Issue(a.certificate, a.key, credential.GatewayName(skipplus.DefaultNetwork, id), credential.SerialFrom(binary.BigEndian.Uint64(key)), key.Public()))
+	serial := new(big.Int).SetUint64(binary.BigEndian.Uint64(key)>>2 | 1<<62)
+	if a.Now != 0 {
+		serial = credential.Serial(a.Now, binary.BigEndian.Uint32(key))
+	}
+	c := sure(credential.Issue(a.certificate, a.key, credential.GatewayName(skipplus.DefaultNetwork, id), serial, key.Public()))
 	if a.ChainBytes > 0 {
 		// The wire would leave zeros out.
 		c.ExtraExtensions = []pkix.Extension{{Id: asn1.ObjectIdentifier{2, 999}, Value: bytes.Repeat([]byte{1}, a.ChainBytes-len(c.Raw))}}
@@ -117,6 +123,13 @@ func (a *Authority) Trust(replaced ...*Authority) *credential.Trust {
 // Revocation signs one.
 func (a *Authority) Revocation(number credential.Number) wire.Entry {
 	return a.trust.Revoke(number, 1, a.key)
+}
+
+// Cutoff signs the end of an id's certificates so far, and moves its clock on.
+func (a *Authority) Cutoff(id skipplus.ID) []wire.Entry {
+	a.Now++
+	numbers := credential.Cutoff{ID: id, Before: a.Now}.Numbers()
+	return []wire.Entry{a.Revocation(numbers[0]), a.Revocation(numbers[1])}
 }
 
 // Renewal signs anew those of some revocations that another has signed, and adds its handover.
