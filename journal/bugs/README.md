@@ -314,7 +314,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway can be found at an address that works only at its own site](r083-address-that-works-only-at-its-site.md) | open |
 | [A lone gateway behind NAT is found at its router's address](r084-lone-gateway-behind-nat.md) | impossible |
 | [A hub took 140 s over 10,000 dead pointers](r086-hub-drains-too-slowly.md) | fixed |
-| [Strangers can crowd newcomers out of the key exchange](r092-strangers-crowd-out-newcomers.md) | open |
+| [Strangers can crowd newcomers out of the key exchange](r092-strangers-crowd-out-newcomers.md) | fixed |
 | [The proofs of 60,000 gateways took up to 28 MB](r093-proofs-of-a-whole-fleet.md) | fixed |
 | [Of two decisions that crossed, the earlier stood, or neither](r104-decisions-that-cross.md) | fixed |
 | [An upgrade lost a retirement, or brought an ended one back](r105-upgrade-takes-the-earlier-decision.md) | fixed |

@@ -72,6 +72,7 @@ type Keyring struct {
 	exchange exchange
 	desk     desk
 	hails    hails
+	passes   passes
 	visits   visits
 
 	// public seals what needs no group key. Anybody can open that.
@@ -102,6 +103,8 @@ func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	}
 	k.desk = desk{strangers: idle, expected: idle, invitations: idle, referrals: idle}
 	k.hails = hails{sealer: wire.NewSealer(k.Self.Network, k.Own.Secrets), heard: idle}
+	k.passes = passes{shownAt: base.LongAgo, passless: idle}
+	k.public.WithPass(k.Own.Secrets[0])
 	seed := k.drawSecret()
 	k.private, _ = kem.DeriveKeyPair(seed[:]) // X25519 takes any seed.
 	k.visits.own = wire.NewSealer(k.Self.Network, []wire.Key{k.visitKey()})

@@ -19,6 +19,9 @@ func (k *Keyring) OnUnopened(source netip.AddrPort, datagram []byte) (public boo
 		}
 		return false
 	}
+	if sealer == k.public && !k.letsIn(source, header, payload) {
+		return true
+	}
 	from := &session.Sender{Pointer: wire.Pointer{ID: header.Sender, Address: source}, Source: source}
 	for message := range k.decoder.All(payload) {
 		switch m := message.(type) {

@@ -19,6 +19,8 @@ var (
 	checks, invitations = share{16, time.Second}, share{8, 2 * time.Second}
 	// No gateway greets more often than this, so the rest are replays.
 	repeats = share{16, 200 * time.Millisecond}
+	// One machine must not use up all that callers with no pass get.
+	passless = share{2 * wire.MaxPieces, 50 * time.Millisecond}
 	// Pieces of chains must not push another machine's out before all have come.
 	askedPieces, unaskedPieces = share{3 * wire.MaxPieces, 5 * time.Millisecond}, share{2 * wire.MaxPieces, 10 * time.Millisecond}
 )

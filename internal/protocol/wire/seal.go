@@ -68,6 +68,8 @@ type Sealer struct {
 	// retired keys, the newest first, only tell why a datagram is refused.
 	held, retired []keyed
 	openedWith    Key
+	// passSecret, unless nil, makes the [Pass] of each datagram.
+	passSecret *Key
 }
 
 // keyed has a key's ciphers.
@@ -121,6 +123,9 @@ func (s *Sealer) SetKeys(keys []Key) {
 
 // Seal builds the datagram in buffer, which must not overlap payload.
 func (s *Sealer) Seal(buffer []byte, header Header, payload []byte) []byte {
+	if s.passSecret != nil {
+		header.Boot = Pass(*s.passSecret, header, payload)
+	}
 	s.setNonce(header)
 	out := append(append(buffer[:0], s.prefix[0], s.prefix[1], 0, 0), s.nonce[:8]...)
 	out = s.held[0].cipherFor(out[0]).Seal(append(out, s.nonce[16-BootBytes:20]...), s.nonce[:], payload, s.prefix[:])

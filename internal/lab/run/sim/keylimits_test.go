@@ -131,9 +131,16 @@ func TestStrangersCannotKeepANewcomerFromItsSeed(t *testing.T) {
 }
 
 func TestAFloodFromForgedAddressesKeepsNoNewcomerOut(t *testing.T) {
-	knownbug.Always(t, "r092-strangers-crowd-out-newcomers", flooded(t, 0, func(i uint16) netip.AddrPort {
+	forged := func(i uint16) netip.AddrPort {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 7470)
-	}))
+	}
+	for _, chain := range []int{0, rsaChainBytes} {
+		t.Run(fmt.Sprint(chain), func(t *testing.T) {
+			if err := flooded(t, chain, forged); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 func TestARotationDuringAMoveEndsTheKeyOfAThiefThatRuns(t *testing.T) {
