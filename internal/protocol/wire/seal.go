@@ -18,7 +18,6 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"github.com/tink-crypto/tink-go/v2/daead/subtle"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -116,7 +115,7 @@ func (s *Sealer) SetKeys(keys []Key) {
 		s.held = append(s.held, keyed{
 			key:     key,
 			counted: derive(key, "fernmoor datagram 4 "+s.network, chacha20poly1305.KeySize, chacha20poly1305.NewX),
-			siv:     derive(key, "fernmoor siv datagram 4 "+s.network, subtle.AESSIVKeySize, newSIV),
+			siv:     derive(key, "fernmoor siv datagram 4 "+s.network, sivKeyBytes, newSIV),
 		})
 	}
 }

@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"crypto/subtle"
 	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
+
+	tink "github.com/tink-crypto/tink-go/v2/daead/subtle"
 )
 
 // sealerOf returns one that states a revision.
@@ -57,16 +61,55 @@ func TestDatagramsOpenOnlyAsSealed(t *testing.T) {
 	}
 }
 
+func TestSIVGivesTheExampleOfItsRFC(t *testing.T) {
+	unhex := func(text string) []byte { b, _ := hex.DecodeString(text); return b }
+	aead, _ := newSIV(unhex("fffefdfcfbfaf9f8f7f6f5f4f3f2f1f0f0f1f2f3f4f5f6f7f8f9fafbfcfdfeff"))
+	associated := unhex("101112131415161718191a1b1c1d1e1f2021222324252627")
+	got := aead.Seal(nil, associated, unhex("112233445566778899aabbccddee"), nil)
+	if want := "40c02b9690c4dc04daef7f6afe5c" + "85632d07c6e8f37f950acd320a2ecc93"; hex.EncodeToString(got) != want {
+		t.Errorf("got %x, want %s", got, want)
+	}
+}
+
+// Release 0.6.1 opens with Tink's.
+func TestSIVAgreesWithTinkAtEveryLength(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	draw := func(size int) []byte {
+		drawn := make([]byte, size)
+		_, _ = random.Read(drawn)
+		return drawn
+	}
+	for size := range MaxDatagramBytes {
+		key, prefix, header, payload := draw(sivKeyBytes), draw(1+size%2), draw(24), draw(size)
+		own, _ := newSIV(key)
+		reference, _ := tink.NewAESSIV(key)
+		want, _ := reference.EncryptDeterministically(payload, slices.Concat(prefix, header))
+		sealed := own.Seal([]byte("before"), header, payload, prefix)[len("before"):]
+		if !bytes.Equal(sealed, slices.Concat(want[16:], want[:16])) {
+			t.Fatalf("%d bytes are sealed otherwise", size)
+		}
+		if opened, err := own.Open(nil, header, sealed, prefix); err != nil || !bytes.Equal(opened, payload) {
+			t.Fatalf("%d bytes do not open: %v", size, err)
+		}
+		sealed[random.Uint64()%uint64(len(sealed))] ^= 1 << (random.Uint64() % 8)
+		if _, err := own.Open(nil, header, sealed, prefix); err == nil {
+			t.Fatalf("%d bytes open with a bit changed", size)
+		}
+	}
+}
+
 func BenchmarkCiphers(b *testing.B) {
-	for name, revision := range map[string]byte{"counted": sivSince - 1, "siv": sivSince} {
-		b.Run(name, func(b *testing.B) {
-			s, payload := sealerOf(revision), make([]byte, 64)
-			var sealed, opened [MaxDatagramBytes]byte
-			for b.ReportAllocs(); b.Loop(); {
-				if _, _, err := s.Open(opened[:], s.Seal(sealed[:], Header{}, payload)); err != nil {
-					b.Fatal(err)
+	for _, size := range []int{16, 64, 256, MaxPayloadBytes} {
+		for _, revision := range []byte{sivSince - 1, sivSince} {
+			b.Run(fmt.Sprintf("bytes=%d/revision=%d", size, revision), func(b *testing.B) {
+				s, payload := sealerOf(revision), make([]byte, size)
+				var sealed, opened [MaxDatagramBytes]byte
+				for b.ReportAllocs(); b.Loop(); {
+					if _, _, err := s.Open(opened[:], s.Seal(sealed[:], Header{}, payload)); err != nil {
+						b.Fatal(err)
+					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
