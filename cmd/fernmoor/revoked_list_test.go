@@ -116,3 +116,11 @@ func TestARefusedRevocationIsNotRenewed(t *testing.T) {
 	o.expect(0, "", "revoke --fleet-key --authority ca --api %s", o.agents[1].API)
 	o.expect(0, "anew: 0", "revoke --renew --authority ca --api %s", o.agents[1].API)
 }
+
+func TestALargeCommandSaysThatItHasNoCutoffs(t *testing.T) {
+	o := enrolled(t, 2)
+	ids := o.sh("seq -f %016.0f 100 200 | tee district.csv")
+	o.expect(0, "", "enroll --authority old --inventory district.csv --out district")
+	o.expect(0, "only the certificates that this copy", "revoke %s --authority old --api %s", ids, o.agents[0].API)
+	o.agents[0].await(t, "GET /v1/revocations?page=ffff000000000000", "", `"revocations":[]`)
+}

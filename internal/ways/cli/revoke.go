@@ -156,10 +156,8 @@ func (r *revoking) revoke(ctx context.Context, texts []string) ([]wire.Entry, er
 	}
 	var cutoffs authority.Cutoffs
 	if len(ids) > 0 && len(r.serials) == 0 {
-		var fit bool
-		cutoffs, fit = authority.NewCutoffs(ids, len(held)+len(numbers))
-		if !fit {
-			r.note("the fleet holds so many revocations that only the certificates which this folder lists can be revoked")
+		if cutoffs, err = authority.NewCutoffs(ids, len(held)); err != nil {
+			r.note("this revokes only the certificates that this copy of the authority's folder lists, since %v", err)
 		}
 	}
 	numbers = append(numbers, cutoffs.Numbers...)
