@@ -1,6 +1,6 @@
 # A revocation while the authority is being replaced splits the fleet
 
-Status: open. It is fixed while the old authority's key is at hand, and cannot be without it.
+Status: open. It is fixed while the old authority's key is at hand. The proof below, for a lost key, waits for a second reader.
 
 ## Found by
 
@@ -27,10 +27,21 @@ The word that step 5 has begun is signed. If `--renew` leaves revocations to lap
 
 ## What is left
 
-If the old key is lost, the new one signs. The roll call misses gateways that are dark, cut off or on 0.6.0. If step 2 has not reached one, it stays out until it has.
-With the key lost, no fix exists. Such a gateway can check nothing that the operator can sign, so it cannot tell the thief from the honest. If it is given the group key, it hands that to the thief.
+If the old key is lost, the new one signs. The roll call misses gateways that are dark or cut off. If step 2 has not reached one, it stays out until it has, and is denied.
 
-Two gateways of 0.6.0 part from each other at step 5 if some revocations were not renewed, whatever newer ones do.
+**The proof.** D trusts only the old authority. It returns, and greets a member M, which shows it a revocation of T under a key that D has never heard of. Then T greets D, with a certificate of the old authority.
+
+1. The operator has lost the old key, and made that revocation with the new one. T is a thief. It must not get a group key that is made after its revocation.
+2. No authority has been replaced. M has made the other key itself, and T is honest. No member can revoke a certificate, so D must go on serving T, for which it may be the only seed.
+
+D's disk, and all that it can check, are the same in both for as long as T's other ways are cut: without the old key, the operator can sign nothing that M could not.
+Run 2 demands that D hands T any group key that it has. So in run 1 the fleet must keep that key from D, which then cannot be a member, against P4 and P8.
+
+**What it does not cover.** The fleet does hear D's signed greetings, so it could tell D from a dead gateway, and answer `retry` in place of not-found. P4 would be broken all the same.
+That would need a veto that lasts from one knock to the next, up to 90 s, on a greeting that anybody can replay. A gateway that has missed a rotation of a fleet key is denied in the same way.
+
+**A second, offline root** was not added. It helps only if it is kept apart from the first key, and then a copy of that key in its place does the same.
+It would also be one more key that can enroll, and would change which certificate step 5 deletes.
 
 ## Cost
 
