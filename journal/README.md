@@ -89,7 +89,8 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [long-silences](long-silences.md) | Carrier, ARP, hung modems and priority | Stands |
 | [wire-security](wire-security.md) | Sealing datagrams | Stands |
 | [authority-list](authority-list.md) | The authority lists its revocations, and a cutoff ends earlier certificates | Stands |
-| [nonces](nonces.md) | A seal that a resumed snapshot cannot weaken | Read now, and sent by the next release |
+| [network-name](network-name.md) | A new authority does not draw its network's name | Stands |
+| [nonces](nonces.md) | A seal that a resumed snapshot cannot weaken | Stands |
 | [wire-4](wire-4.md) | A new wire version, not a grown one | Stands |
 | [core-layers](core-layers.md) | Layers that each own their state | Stands, though the answering layers that it names are gone |
 | [code-map](code-map.md) | No decision: today's packages and terms, with a lookup and a range traced through them | Kept up to date |

@@ -66,3 +66,19 @@ func TestACutOffAgentTakesNoFirstRevocationOfANewAuthority(t *testing.T) {
 	o.expect(3, "nothing has changed", "revoke 9 --authority new --api %s", o.agents[0].API)
 	o.awaitRevocations(o.agents[0], 1)
 }
+
+func TestCredentialsOfAnotherNetworkTakeNoGatewayOutOfAFleetThatIsMoving(t *testing.T) {
+	o := newOffice(t)
+	o.sh("echo " + strings.TrimSpace(o.expect(0, "", "keygen")) + " > fleet.key")
+	key := o.dir + "/fleet.key"
+	first := o.start("", "--id", "1", "--key-file", key)
+	o.awaitFound(first, "2", o.start("", "--id", "2", "--key-file", key))
+	o.signal(syscall.SIGTERM, o.agents[:1])
+	must(t, first.Wait())
+
+	o.expect(0, "", "authority init --dir ca --network grid")
+	o.expect(0, "", "enroll --authority ca --id 1 --out 1")
+	args := append(first.Args[1:], "--credentials", o.dir+"/1")
+	o.expect(2, `authority init --network fernmoor`, "%s", strings.Join(args, " "))
+	(&process{}).run(t, nil, append(args, "--network", "grid")...)
+}
