@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -78,7 +79,7 @@ func TestCredentialsOfAnotherNetworkTakeNoGatewayOutOfAFleetThatIsMoving(t *test
 
 	o.expect(0, "", "authority init --dir ca --network grid")
 	o.expect(0, "", "enroll --authority ca --id 1 --out 1")
-	args := append(first.Args[1:], "--credentials", o.dir+"/1")
+	args := slices.Concat(first.Args[1:], []string{"--credentials", o.dir + "/1"})
 	o.expect(2, `authority init --network fernmoor`, "%s", strings.Join(args, " "))
 	(&process{}).run(t, nil, append(args, "--network", "grid")...)
 }

@@ -38,3 +38,4 @@ Its files, and every datagram that it gets, are the same in both for as long as 
 
 `TestNoChangedBitHidesACertificate` in runtime/authority. `TestAnEndedKeyIsNotUsedWhileTheRevocationsAreBeingChecked`, `TestADiskThatAnswersLateStillBringsItsRevocations` and `TestAFolderThatIsMountedLateStillBringsItsRevocations` in runtime/node.
 `TestAnOldCopyOfTheAuthorityRevokesALaterCertificateButNotTheSpare` in cmd/fernmoor, and `TestACutoffShutsOutEveryEarlierCertificateAndNoLaterOne` in lab/run/sim.
+Expected to fail there: `TestAnEndedKeyFileAdmitsNobodyAtAGatewayThatHasLostItsDisk`, which still demands that the heal ends it.

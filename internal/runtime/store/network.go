@@ -3,11 +3,14 @@ package store
 import (
 	"bytes"
 	"strings"
+
+	"fernmoor.example/fernmoor/internal/base/files"
 )
 
 // NetworkOf returns the name of the network that a folder's gateway last ran in, or none. It neither locks nor changes the folder.
 func NetworkOf(dir string) string {
-	content, _ := (&Folder{dir: dir}).readUpTo(rosterName, maxRosterBytes) // A roster that cannot be read names none.
+	folder := Folder{system: files.Machine, dir: dir}
+	content, _ := folder.readUpTo(rosterName, maxRosterBytes) // A roster that cannot be read names none.
 	network := networkIn(content)
 	if _, err := parseRoster(network, content); err != nil {
 		return ""

@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -69,6 +70,28 @@ func TestARevocationDuringStepTwoSparesThoseBeyondACut(t *testing.T) {
 	knownbug.Always(t, "r121-authority-change-splits-the-fleet", unmarkedDenial(nodes[0], straggler))
 	trustBoth(straggler)
 	f.mustSettle(nodes)
+}
+
+func TestAnEndedKeyFileAdmitsNobodyAtAGatewayThatHasLostItsDisk(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 12)
+	nodes[0].Revoke(f.Authority.Revocation(credential.FleetKey))
+	f.RunFor(time.Minute)
+	filer, thief := nodes[11], f.Add(1, FieldLink)
+	heal := f.Partition([]*Node{filer, thief})
+	filer.PowerCut()
+	filer.SetDisk(nil)
+	filer.Config.Keys, thief.Config.Keys, thief.Config.Credentials = []wire.Key{FleetKey}, []wire.Key{FleetKey}, nil
+	filer.Start(nodes[0].Address())
+	thief.Start(filer.Address())
+	isFound := func(after time.Duration) error {
+		if f.RunFor(after); filer.Lookup(thief.ID()).Outcome == search.Found {
+			return errors.New("a gateway with only the ended key is found")
+		}
+		return nil
+	}
+	knownbug.Always(t, "r040-old-copies-miss-revocations", isFound(time.Minute))
+	heal()
+	f.must(isFound(3 * time.Minute))
 }
 
 func TestSixRevocationsASecondKeepNoKeyInUse(t *testing.T) {
