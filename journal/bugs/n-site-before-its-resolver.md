@@ -16,6 +16,8 @@ Reading Go's resolver beside glibc's showed more. The agent ended a lookup after
 A name is resolved every 10 to 20 s until all its addresses have answered. Above 2,000 gateways in reach that slows down, so that a fleet with one dead name makes 100 lookups a second.
 A lookup has no deadline but that of `resolv.conf`. If it fails or takes over 2 s, package `hostname` makes a second one, with no EDNS and tries of 20 s.
 
+On real agents, with a name server that ignores AAAA, rejects EDNS, drops EDNS, takes 7 s, or is third behind two dead ones, 0.6.1 had not joined after 35 s. It now takes 0.5, 0.5, 2, 9 and 10 s, one run each. The socket was IPv4, so no AAAA was asked for.
+
 ## Cost
 By calculation, about 20 bytes a second for a name that is wrong or dead, in a small fleet.
 

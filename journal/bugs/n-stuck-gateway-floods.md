@@ -28,6 +28,8 @@ A demand to prove a translated address has the gateway state its own, so it stay
 `base.Repeats` slows anything that has been repeated for one peer for two minutes: greetings, loans of seeds, and whole trials where either end has not joined. In between, a call gets one bare try. A joiner that clings to a gateway for that long is challenged.
 Nothing changes between members, or in the first two minutes, so no denial or repair is timed differently.
 
+On real agents the first case went from 143,245 to 2,003 MB a month, measured 30 to 90 s after its start. A routed gateway used 611 there.
+
 ## Cost
 A gateway that has been stuck for minutes, and then gets only a relayed way, waits up to a minute more for its join.
 
@@ -36,6 +38,7 @@ To ration only the helpers' search left the members' rows as in *Before*. To key
 
 **What is left.** The untrusted gateway floods for a while each time that its shunning lapses, every ten minutes. In a large fleet it would go on to ever new gateways, which was not measured. It should stop once it is told, but a refusal is not signed.
 A member that is blocked from all but one gateway has all its edges relayed, which costs that one ten times the idle traffic. That is work, and was left.
+With certificates, a fleet is not idle two minutes after the garbage of `fernlab chaos --mode garbage --shapes faults --seed 10152 --runs 1 --certificates`. It sends about 460 bytes a second where 400 are allowed, in 12 of 12 replays, as 0.6.1 does. That was not traced.
 
 ## Test
 `TestAGatewayThatIsStuckFloodsNoLinkAndSaysWhy`.
