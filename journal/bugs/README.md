@@ -124,6 +124,7 @@ Some came from the fixes above, and were in no release.
 | [A restore and a crash brought back a retirement that a return had ended](n-restore-and-a-crash-forget-a-return.md) | fixed |
 | [The mark's day ended early for a newcomer, and never under a daily fall](n-marks-day-counted-wrongly.md) | fixed |
 | [A small site stayed marked after a merge, if its tie had been replaced](n-merged-site-stays-marked.md) | fixed |
+| [The rest of a fleet stayed marked after many were revoked](n-rest-is-marked-after-a-bulk-revocation.md) | fixed |
 | [A quick restart of a gateway with two interfaces held its feeder for 10 to 17 s](n-restart-with-two-addresses-holds-a-feeder.md) | fixed |
 | [`outage --retire` hung on a frozen disk](n-retire-hangs-on-a-frozen-disk.md) | fixed |
 | [The audit passed over a second column of ids, and took a gateway for a total](n-audit-skips-a-column-and-a-row.md) | fixed |

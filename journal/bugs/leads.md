@@ -27,7 +27,6 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - A crash 12 s after a wall had healed took 11 to 13 s to be denied.
 - One dual-stack restart of 32 held its feeder for 14 s.
 - Opening 90 watches a second, of 200 ids, kept another watch stale for 60 s.
-- A gateway whose source address changed marked answers for seconds.
 - The agent's SERVFAIL takes 5.9 s through dnsmasq.
 - `TestASpellOfPoorLink...` fails on 1 other seed of 60, untraced. `TestGatewaysThatRunOnlyEveryFade...` fails on 3 of 50, where a healthy neighbor warns of a lossy link. `only-a-slow-neighbor-is-left` has a refusal in 1 replay of 200.
 
@@ -36,6 +35,7 @@ Not yet tried: clock steps past the true time, wrong clocks across reboots, the 
 ## Wrong answers that did not come back
 
 - With certificates, `walls` 100294 and 100324 each denied once. As 0.6.0 generates those seeds, neither denied in 40 more replays.
+- A gateway whose source address changed once marked answers for seconds. Among 24 real agents on 0.6.1, we replaced one's address, changed its route's source, and rewrote its datagrams. None of 726 denials was marked. `TestAGatewayWhoseAddressChangesMarksNoAnswer` moves one in eight simulated fleets.
 - A range once listed a gateway that a script took for frozen. Among 12 real agents, we froze one 30 times while ranges were under way, and asked again once all its threads had stopped. None of 660 answers listed it.
 
 ## Tests that pass by their seeds
@@ -65,7 +65,6 @@ Models found these on a1ac54e8 and just after. There was no time to try a fix, o
 These are leads only:
 
 - Of 6,249 fresh searches on a1ac54e8, 7 denied. Their seeds are 774100 followed by 05023, 43058, 54048, 38025, 48001, 49063 and 38045.
-- After two changes of the authority that revoked 10 of 24, the rest stayed marked `partitioned`.
 - On slow, lossy links a cut of 9 s can [still be in no gap](n-long-suspicion-leaves-no-gap.md), if its suspicion comes late. A report that said how long the gateway has been silent would mend that.
 - `audit` took a comment below a CSV header for a bad row, once.
 - One saved case of [a stale watch](r068-watch-stays-stale.md) fails 31 of 40 replays.

@@ -45,7 +45,7 @@ func (g *Gateway) wireIdentity() {
 	id.keyring.Init(keyring.Parts{
 		Parts: register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, Own: own, Certificates: &id.guard.Certificates,
 		Rekeyed: func() { g.Reconnect(g.self.Now) },
-		Revised: id.expel,
+		Revised: g.followRevocations,
 		Hailed:  g.merge.OnFleet,
 		Met: func(other wire.Pointer, canRead bool) {
 			if g.contacts.Knocks.Meet(other.Address, canRead); canRead {
@@ -110,6 +110,12 @@ func (g *Gateway) Keys() []wire.Key {
 		return g.config.Keys
 	}
 	return g.identity.keyring.Keys()
+}
+
+func (g *Gateway) followRevocations() {
+	before := len(g.table.Neighbors)
+	g.identity.expel()
+	g.census.FollowRevocations(g.identity.keyring.Saved().Revocations.Summary().Len, before-len(g.table.Neighbors))
 }
 
 // expel drops the neighbors that have been revoked, and tells them why. Those that have shown no certificate must now.
