@@ -173,7 +173,7 @@ If a separate fleet is heard but cannot be reached, answers that leave out its g
 
 For 3 s after a whole fleet's count has fallen, and until a verdict, only answers that leave out an id of the roster are marked. So a fade marks none.
 
-After a heal the warning ends at once, and the mark once repair has rested for about 3 s. A request that began under the mark keeps it.
+After a heal the warning ends at once, and the mark once repair has rested for about 3 s. After 6 s, deaths and joins no longer disturb that rest at a gateway that holds a tenure and sees no block. A request that began under the mark keeps it.
 Near half, the warning goes by [an estimate](being-cut-off.md), and can be wrong either way. `/readyz` stays 200, because the gateway's own side still finds it.
 
 ## The register

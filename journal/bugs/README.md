@@ -307,7 +307,7 @@ Some came from the fixes above, and were in no release.
 | [A loaded small fleet takes 16 to 38 s to recover from a fault](r066-loaded-fleet-recovers-slowly.md) | open |
 | [A fleet with nearly all links under 128 kbit/s cannot carry the field load](r067-narrow-fleet-under-field-load.md) | open |
 | [A watch can stay stale or marked after 30 calm seconds](r068-watch-stays-stale.md) | open |
-| [The mark outlasts a heal for as long as deaths go on](r069-mark-outlasts-a-heal.md) | open |
+| [The mark outlasts a heal for as long as deaths go on](r069-mark-outlasts-a-heal.md) | fixed |
 | [A last link among hundreds of silent addresses is found late](r072-old-reserve-is-passed-slowly.md) | open |
 | [A black start of 60,000 gives up requests](r075-black-start-gives-up-requests.md) | open |
 | [A blocked gateway is denied when its only way crashes](r078-only-way-crashes.md) | impossible |

@@ -1,6 +1,6 @@
-# The mark outlasts a heal for as long as deaths go on
+# The mark outlasted a heal for as long as deaths went on
 
-Status: open.
+Status: fixed.
 
 ## Found by
 A model that extended [the independent check](../independent-check-features.md).
@@ -9,14 +9,18 @@ A model that extended [the independent check](../independent-check-features.md).
 One answer in twenty was still marked `partitioned` up to 21 s after a heal. No answer was wrong.
 
 ## Cause
-The mark ends once repair has rested for about 3 s, and a death nearby each second leaves it no rest.
+The mark ends once repair has rested for about 3 s, and a death nearby each second leaves it no rest. Those deaths could also take the count under three quarters again, which passed for a heal that was not complete.
 
-## Tried, and not merged
-With [a patch](r069-deaths-stir-no-mark.patch), from about 6 s after the heal, unrest no longer counts if a few deaths explain it: the count is back, over two thirds of the neighbors answer, and the gateway has lately met nobody whom it would have denied.
-The test's marked answers went from over 100 to 10. The rest are not traced. It kills a fifth of the fleet, which some counts may take for the cut's return.
+## Fix
+From about 6 s after the count has come back, unrest no longer counts at a gateway that has its place: it holds a tenure, misses under a third of its neighbors, needs no relay, and knows of no tie.
+To meet a gateway that it would have denied ends its tenure, so a late part of the heal brings the mark back. From then on, only a count under half begins a new mark.
 
-But `TestAWatchFollowsAFeederBehindOnePair` then failed on one of its three seeds, and passed on a later base. It was not traced. Behind a tie, blocked neighbors look like a few deaths, and vetoes rest on the mark. A mark that ends too soon is the worse bug.
-Leaving out the need for a lost neighbor left 40 marked answers over eight seeds, against 53.
+## Result
+The test had over 100 marked answers. It has none on nine seeds of ten, and one on the tenth, which was not traced.
+With 15 of 100 gateways on round trips of 0.7 to 2.9 s, a quarter of the small side's answers are still marked after 12 s. Those gateways are met late, so the heal is not over.
+
+## Tried in vain
+Asking that a neighbor has been lost, as a first patch did, and taking any relayed path for a block, each left 7 or 8 marked answers on some seeds. A lost datagram can leave such a path.
 
 ## Test
-`TestNoAnswerIsMarkedLongAfterAHealWhileDeathsGoOn` is marked to fail.
+`TestNoAnswerIsMarkedLongAfterAHealWhileDeathsGoOn`.

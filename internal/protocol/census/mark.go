@@ -39,6 +39,8 @@ type Mark struct {
 type Repair interface {
 	// Stable reports whether nothing that this gateway knows would change its neighbors.
 	Stable() bool
+	// Placed reports whether the gateway has its place among all whom it can reach, so that any unrest comes from a few deaths or joins.
+	Placed() bool
 	// Link returns what the gateway has measured of itself.
 	Link() safety.Link
 }
@@ -141,7 +143,11 @@ func (m *Mark) review(asked bool) Reach {
 		m.stage, m.healedAt, m.stirredAt = healing, now, now
 	case now >= m.healedAt+link.LongestHeal():
 		m.stage = whole
-	case changed || !m.repair.Stable() || m.deep && reach.fallen():
+	case m.deep && reach.fallen():
+		m.stirredAt = now
+	case now >= m.healedAt+usualHeal(link) && m.repair.Placed():
+		m.deep = false // In a storm repair never rests, and the count falls again.
+	case changed || !m.repair.Stable():
 		m.stirredAt = now
 	}
 	if m.markedAt > now {

@@ -16,6 +16,7 @@ type marked struct {
 }
 
 func (m *marked) Stable() bool      { return !m.unstable }
+func (m *marked) Placed() bool      { return false }
 func (m *marked) Link() safety.Link { return safety.Link{} }
 
 // healed returns a gateway whose count has just come back.

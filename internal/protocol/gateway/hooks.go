@@ -4,6 +4,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -58,6 +59,21 @@ func (h *hooks) Yielded() { h.tenure.Restart() }
 
 // Stable is for the mark. Pointers that only pass through, as they do for a while after a heal, do not count.
 func (h *hooks) Stable() bool { return (*Gateway)(h).edgesInOrder() && !h.contacts.Wanting() }
+
+// Placed is for the mark too. A gateway that meets one whom it would have denied gives up its tenure.
+// Beside a block, or where a third are silent, the heal may be partial, or the cut be back.
+func (h *hooks) Placed() bool {
+	missed := 0
+	for _, n := range h.table.Neighbors {
+		if h.detector.Ways().Relayed(n) {
+			return false
+		}
+		if n.Missing(h.self.Now) {
+			missed++
+		}
+	}
+	return 3*missed < len(h.table.Neighbors) && h.tenure.Holds(tenure.Recent) && !h.tenure.Vetoes.Tied()
+}
 
 func (h *hooks) Link() safety.Link { return h.tenure.Link() }
 

@@ -94,9 +94,8 @@ func TestNoAnswerIsMarkedLongAfterAHealWhileDeathsGoOn(t *testing.T) {
 		}
 		f.RunFor(time.Second)
 	}
-	var shown error
-	if marked := slices.DeleteFunc(f.finish(calls), func(c *Call) bool { return !c.Answer.Partitioned }); len(marked) > 0 {
-		shown = fmt.Errorf("%d answers were marked over %d s after the heal", len(marked), grace)
+	marked := slices.DeleteFunc(f.finish(calls), func(c *Call) bool { return !c.Answer.Partitioned })
+	if len(marked) > 0 {
+		t.Errorf("%d answers were marked over %d s after the heal", len(marked), grace)
 	}
-	knownbug.Always(t, "r069-mark-outlasts-a-heal", shown)
 }
