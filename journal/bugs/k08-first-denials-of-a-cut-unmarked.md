@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open. It last showed in one fleet of 300, with just under half cut off and a quarter of the links slow. It no longer shows in 1,220, but no rule excludes it.
+Status: open. It shows only with just under half cut off, a quarter of the links slow, and the holds switched off: in about one fleet of 700. No rule excludes it.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -133,3 +133,28 @@ We searched again, and found no denial that lacked the mark. The likely reason i
 | 90 or 150 ms, or 20% loss | 200 | 39,977 |
 
 [A patch](k08-mark-while-a-third-is-awaited.patch) marks without any hold, as soon as a third of the neighbors owe an echo. It had nothing left to gain in those 120 fleets. With a fifth cut off, it marked 196 of the large side's 2,529 denials, against none of 2,898. It lost.
+
+## Without the holds
+
+The mark must not rest on those holds, so we switched them off. The bug came back, also in fleets of 300. Each origin at fault counted the lost who were still in the views of its slow or silent neighbors. Those drop them seconds after the quick have denied them.
+
+Such views now count for nothing while neighbors are missed. And during a trial, a gateway whose own count is within a ninth of half marks without waiting for votes.
+
+These are the denials of the first 5 s, with a quarter of the links poor.
+
+| Fleets, and the share cut off | Rule | The small side's with no mark; fleets with one | The large side's with a mark, with a fifth off | With a third off |
+|---|---|---|---|---|
+| 600 of 17 to 40, 49% | Before | 14 of 10,168; 7 | 0 of 3,161 | 181 of 3,087 |
+| | A gateway's own count under three fifths is enough | 4; 4 | 10 | 375 |
+| | Slow gateways in sight count for nothing either | 0 | 3 | 1,336 |
+| | **Slow and silent neighbors' views count for nothing** | 0 | 0 | 129 |
+| 400 of 7 to 30, 49% | Before | 7 of 3,686; 2 | 22 of 1,697 | 83 of 1,128 |
+| | Those views count for nothing | 15; 2 | 22 | 90 |
+| 600 of 7 to 30 | **That, and the ninth** | 0 of 5,284 | 68 of 3,041 | 295 of 1,972 |
+| 48 of 280 to 303, 49% | Before | 13 of 3,038; 9 | Not run | 13 of 739 |
+| | **Both** | 1 of 3,044; 1 | 0 of 789 | 85 of 740 |
+
+On 800 fresh fleets of 17 to 40, one still had 7 unmarked denials. Its origins missed one to three of ten neighbors, and counted 13 to 15 of 23 where 11 were left. The one in the larger fleet counted 74% of a size that was a tenth too low.
+A storm that takes a third reads the same, so only a wait would mark those.
+
+`TestViewsThatMayBeOlderThanTheFirstDenialsDoNotHoldTheCountUp` fails without the first rule.

@@ -77,12 +77,27 @@ const (
 	// presumed: it is a neighbor that is presumed dead, or no view lists it.
 	presumed absence = iota
 	// suspected: it is a neighbor that has been missed for longer than a fade, or another gateway has lately missed it.
+	// Views that may be older than the first denials count for nothing.
 	suspected
 )
 
 // silent reports whether a neighbor is gone, as far as that is sure.
 func (a absence) silent(n *overlay.Neighbor, now base.Time) bool {
 	return n.PresumedDead() || a == suspected && overdue(n, now) && now-n.HeardAt() > safety.LongestFade
+}
+
+// outdated returns the slots of the neighbors whose views may still list many who have gone.
+// A slow gateway misses those only seconds after the quick have denied them.
+func (a absence) outdated(table *overlay.Table, now base.Time) (slots []uint16) {
+	if a != suspected {
+		return nil
+	}
+	for _, n := range table.Neighbors {
+		if a.silent(n, now) || table.PaceOf(n.ID) != overlay.Usual {
+			slots = append(slots, n.Slot)
+		}
+	}
+	return slots
 }
 
 // overdue reports whether a neighbor's echo is. A slow one becomes a suspect only after the quick are denied.
@@ -122,6 +137,12 @@ type sighted struct {
 // inSight lists this gateway, its neighbors and theirs in id order, and says where this one is.
 func inSight(self *base.Self, table *overlay.Table, leftOut absence) (sight []sighted, own int) {
 	hints, tick, looksOut := table.Hints.Entries, overlay.TickOf(self.Now), lookingOut(table)
+	outdated := leftOut.outdated(table, self.Now)
+	if len(outdated) > 0 {
+		hints = slices.DeleteFunc(slices.Clone(hints), func(h overlay.Hint) bool {
+			return slices.Contains(outdated, h.Holder) && !h.Shunned(tick)
+		})
+	}
 	hinted := func(h *overlay.Hint) sighted {
 		return sighted{id: h.ID, top: h.TopBits, gone: leftOut == suspected && h.Shunned(tick)}
 	}
@@ -137,7 +158,8 @@ func inSight(self *base.Self, table *overlay.Table, leftOut absence) (sight []si
 		for _, n := range neighbors {
 			addHintsBefore(n.ID)
 			gone := leftOut.silent(n, self.Now)
-			sight = append(sight, sighted{n.ID, overlay.TopBits(n.Bits), gone, !gone && looksOut(n)})
+			looks := !gone && looksOut(n) && !slices.Contains(outdated, n.Slot)
+			sight = append(sight, sighted{n.ID, overlay.TopBits(n.Bits), gone, looks})
 		}
 	}
 	lower, _ := slices.BinarySearchFunc(table.Neighbors, self.ID, func(n *overlay.Neighbor, id skipplus.ID) int { return cmp.Compare(n.ID, id) })

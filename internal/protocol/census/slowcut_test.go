@@ -40,9 +40,9 @@ func firstDenials(t *testing.T, seed uint64, percentOff int) []*sim.Call {
 	return slices.DeleteFunc(calls[0], func(c *sim.Call) bool { return !denies(c) })
 }
 
-// In each of these, the origin's own count was near half, and one neighbor too few had voted.
+// In each of these, the origin's own count was near half, and too few neighbors had voted.
 func TestTheFirstDenialsOfANearlyEvenCutAreMarkedOnPoorLinks(t *testing.T) {
-	for _, seed := range []uint64{50, 139, 197} {
+	for _, seed := range []uint64{23, 50, 139, 197, 243, 523} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			denials := firstDenials(t, seed, 49)
 			if len(denials) == 0 {
@@ -58,11 +58,19 @@ func TestTheFirstDenialsOfANearlyEvenCutAreMarkedOnPoorLinks(t *testing.T) {
 }
 
 func TestNoFirstDenialOfANearlyEvenCutLacksTheMark(t *testing.T) {
-	var shown error
-	for _, c := range firstDenials(t, 243, 49) {
-		if !c.Answer.Partitioned {
-			shown = fmt.Errorf("%v asked from %v to %v, and had no mark", c.Origin.ID(), c.Began, c.Ended)
+	t.Parallel()
+	rate := knownbug.Rate{Most: 1, Of: 8}
+	shown := make([]error, rate.Of)
+	t.Run("fleets", func(t *testing.T) {
+		for fleet := range shown {
+			t.Run(fmt.Sprint(fleet), func(t *testing.T) {
+				for _, c := range firstDenials(t, 5333+uint64(fleet), 49) {
+					if !c.Answer.Partitioned {
+						shown[fleet] = fmt.Errorf("%v asked from %v to %v, and had no mark", c.Origin.ID(), c.Began, c.Ended)
+					}
+				}
+			})
 		}
-	}
-	knownbug.Sometimes(t, "k08-first-denials-of-a-cut-unmarked", shown)
+	})
+	knownbug.AtMost(t, "k08-first-denials-of-a-cut-unmarked", rate, slices.DeleteFunc(shown, func(err error) bool { return err == nil }))
 }

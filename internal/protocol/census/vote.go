@@ -175,13 +175,17 @@ func (c *Census) inherit() {
 // outvoted reports whether most neighbors are near half, and this gateway's own count has fallen enough to believe them.
 // While some are on trial, or just were, a third will do, of whom this gateway may be one.
 func (c *Census) outvoted(r Reach) bool {
+	inTrial := c.missesSome() || (c.self.Now-c.verdictAt).Abs() < safety.LongestRoundTrip
+	if inTrial && c.allButHalved(r.Before) {
+		return true
+	}
 	if r.Before <= safety.SiteSize {
 		return c.Vote() > 0 // a handful need no second opinion
 	}
 	short := func(count int) bool { return 6*count < 5*r.Before }
 	agrees := c.Vote() > 0 || r.nearly()
 	steps, without := c.votes()
-	if c.missesSome() || (c.self.Now-c.verdictAt).Abs() < safety.LongestRoundTrip {
+	if inTrial {
 		// The first denials come before all have voted, this gateway too, and before slow neighbors' views have changed.
 		aThird := func(voters int) bool { return voters >= fewVoters && 2*voters >= without }
 		if aThird(len(steps) + 1) {
@@ -193,4 +197,10 @@ func (c *Census) outvoted(r Reach) bool {
 		return len(steps)+1 >= without
 	}
 	return short(r.Now) && len(steps) > without
+}
+
+// allButHalved reports whether the count without suspects is within a ninth of half. A slow gateway or two that have yet to be missed make up that much.
+func (c *Census) allButHalved(size int) bool {
+	worthACount := c.Vote() > 0 || size <= safety.SiteSize
+	return size > allInSight && worthACount && 9*c.countWithout(suspected) < 5*size
 }
