@@ -1,6 +1,6 @@
 # A pair that a restart merges with a fleet is denied for a moment
 
-Status: open. Until word of its first datagram has spread, the fleet denies the pair. Only a wait before every range cures that, which was built and lost. Later ones are fixed, unless the tie stopped before it knew itself for a member.
+Status: open. Until word of its first datagram has spread, the fleet denies the pair. That is a limit, by the proof below, which awaits a second reader. The later denials are fixed.
 
 **Found by** the fault search, once a model had put back an input that its generator had dropped: `--mode clean --shapes merges --vary none`, seeds 104 and 227, 2 runs of 150.
 
@@ -57,6 +57,9 @@ Holding before the roster has grown left 8 and 1, but gave a fleet that is never
 300 more merges and heals, from seed 103000000, had two denials, each within 0.25 s of its tie's start.
 
 **One lost datagram.** `both-fleets-list-one-gateway` denies in 22 replays of 1,000. In the six that we read, the tie's first knock or the seed's word to the origin never came.
-With [a patch](n-pair-merged-greets-twice.patch) that sends both twice in a small fleet, none of the 1,000 denies. It was not landed for lack of time, and has not been through the other tests on its own.
+Both now go twice in a small fleet. That took 400 replays from 11 with a denial to none.
 
-**Test.** `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` passes. `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.
+**The slow tie, at last.** It still failed 8 replays of 40. In five, the doubt had lapsed before the roster grew, so the denial was only marked. Answers now also wait while a gateway of that fleet is a neighbor.
+In three, the tie had stopped just before it was acknowledged, and named no fleet. Any gateway that starts with a roster of its own now names that. None of 100 replays denies. 300 fresh merges had 7 runs with a refusal, against 8, and no denial on either build.
+
+**Test.** `TestOneLostDatagramHidesNoMerge` and `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` pass. `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.

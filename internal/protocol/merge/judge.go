@@ -3,6 +3,7 @@ package merge
 import (
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -42,12 +43,18 @@ func (m *Merge) weigh(d *doubt) Verdict {
 	switch {
 	case m.holds(d) && (!apart || !d.failed()):
 		return Withheld
-	case apart && d.foreign && m.Self.Now < d.firstAt+safety.LongestMerge && m.Roster.Saved().Known.Len() > d.knew:
-		return Withheld // its tie has been taken in, and a slow one may take long over the next meeting
+	case apart && d.foreign && m.Self.Now < d.firstAt+safety.LongestMerge && m.takesIn(d):
+		return Withheld // a slow tie may take long over the next meeting
 	case apart:
 		return Marked
 	}
 	return Vouched
+}
+
+// takesIn reports whether a gateway of a doubt's fleet has become a neighbor, or the roster has grown since that called.
+func (m *Merge) takesIn(d *doubt) bool {
+	ofThatFleet := func(n *overlay.Neighbor) bool { return d.leftOut(skipplus.Only(n.ID), Nobody) }
+	return m.Roster.Saved().Known.Len() > d.knew || slices.ContainsFunc(m.Table.Neighbors, ofThatFleet)
 }
 
 // holds reports whether a merge may be under way.

@@ -67,7 +67,11 @@ func (m *Merge) lacks(id skipplus.ID) bool {
 
 // Greet names this gateway's fleet in the datagram that is being built, if its receiver may be of another. The id of a seed is not known.
 func (m *Merge) Greet(id skipplus.ID, seed bool) {
-	if (m.Self.Joined || !m.Novice()) && (seed || m.Roster.Lacks(id)) {
+	if !seed && !m.Roster.Lacks(id) {
+		return
+	}
+	// One that stopped just before it was acknowledged may have left others who were.
+	if m.Self.Joined || !m.Novice() || m.Roster.Recalls() {
 		m.Port.Put(m.ownFleet(true))
 	}
 }
@@ -88,8 +92,29 @@ func (m *Merge) ownFleet(ask bool) *wire.Fleet {
 // OnFleet takes in a member's word of its own fleet, or a neighbor's of another.
 func (m *Merge) OnFleet(from *session.Sender, word *wire.Fleet) {
 	m.hear(wire.Fleet{IDs: word.IDs[:min(len(word.IDs), maxNamed)], More: word.More, Size: word.Size}, word.Lasts.Duration(), from.Address)
-	if word.Ask && m.Self.Joined && m.about(m.holds, from.ID) != nil {
-		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(false))
+	if !word.Ask || !m.Self.Joined {
+		return
+	}
+	d := m.about(m.holds, from.ID)
+	if d == nil {
+		return
+	}
+	m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(false))
+	if d.firstAt == m.Self.Now {
+		m.repeatFirstWord(d)
+	}
+}
+
+// repeatFirstWord has the first to hear of a fleet tell its neighbors twice, if they are few. Their other ways to that word may all be slow.
+func (m *Merge) repeatFirstWord(d *doubt) {
+	if len(m.Table.Neighbors) > fanOut {
+		return
+	}
+	for _, n := range m.Table.Neighbors {
+		word := m.wordFor(n, d)
+		if word.Lasts > 0 && d.listed(n.ID) && m.Pacer.Waiting(pacer.Notices) < m.Self.Budget {
+			m.Pacer.PostApart(pacer.Notices, n.Address, word)
+		}
 	}
 }
 
@@ -186,13 +211,18 @@ func (m *Merge) renew(d *doubt, lasts base.Time, from netip.AddrPort) {
 	}
 }
 
-// tell takes the time of the way off the word, which could otherwise keep itself alive in a circle.
 func (m *Merge) tell(n *overlay.Neighbor, d *doubt) {
-	word := d.word
-	word.Size = d.size.Get()
-	if word.Lasts = wire.SpanOf(d.until - m.Self.Now - n.RoundTrip()); word.Lasts > 0 {
-		m.Pacer.Post(pacer.Notices, n.Address, &word)
+	word := m.wordFor(n, d)
+	if word.Lasts > 0 {
+		m.Pacer.Post(pacer.Notices, n.Address, word)
 	}
+}
+
+// wordFor takes the time of the way off the word, which could otherwise keep itself alive in a circle.
+func (m *Merge) wordFor(n *overlay.Neighbor, d *doubt) *wire.Fleet {
+	word := d.word
+	word.Size, word.Lasts = d.size.Get(), wire.SpanOf(d.until-m.Self.Now-n.RoundTrip())
+	return &word
 }
 
 // Audit drops the doubts that have lapsed, and junk. One that has had its whole time stays while word of it is about, so that it does not begin anew.

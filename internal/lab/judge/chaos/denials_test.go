@@ -82,6 +82,14 @@ func TestNobodyIsDeniedWhileFleetsMerge(t *testing.T) {
 	})
 }
 
+// One replay in forty loses the tie's first datagram, or its seed's word to the origin.
+func TestOneLostDatagramHidesNoMerge(t *testing.T) {
+	t.Parallel()
+	if err := denialIn(t, readScript(t, "testdata/merging/both-fleets-list-one-gateway.txt"), 60); err != nil {
+		t.Error(err)
+	}
+}
+
 // In these the deniers receive just what they would if the others were off. The one gateway that knows better is heard by nobody.
 func TestFleetsWhoseOnlyTieIsMuteAreJudgedApart(t *testing.T) {
 	eachCase(t, "unseen", func(t *testing.T, script *Script) {
@@ -101,7 +109,7 @@ func TestAPairThatARestartMergesWithAFleetIsNotDenied(t *testing.T) {
 }
 
 func TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied(t *testing.T) {
-	if err := denialIn(t, readScript(t, "testdata/rare/tie-joins-slowly.txt"), 1); err != nil {
+	if err := denialIn(t, readScript(t, "testdata/rare/tie-joins-slowly.txt"), 20); err != nil {
 		t.Error(err)
 	}
 }
@@ -120,7 +128,6 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		"rare/weak-tie-denies-long-into-its-block":      {"n-weak-pair-is-proved-too-late", 1, 1},
 		"rare/only-tie-is-deaf-and-loses-its-disk":      {"k04-fleets-whose-only-tie-is-blocked", 20, 6},
 		"rare/pair-merged-by-a-restart":                 {"n-pair-merged-by-a-restart", 8, 3},
-		"rare/tie-joins-slowly":                         {"n-pair-merged-by-a-restart", 20, 8},
 		"walled/bridge-has-no-neighbor-behind-the-wall": {"k36-bridge-denies-healthy-gateways", 12, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
