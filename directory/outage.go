@@ -53,7 +53,7 @@ type Dark struct {
 	RetiredAt time.Time `json:"retired_at,omitzero"`
 	// UnretiredAt is when its last retirement ended, if it has had one and that is known.
 	UnretiredAt time.Time `json:"unretired_at,omitzero"`
-	// OrderUnknown says that it was both retired and unretired, by agents that could not hear each other, and that no clock shows which came last.
+	// OrderUnknown says that it was retired, but that no clock shows whether an undoing or a run beyond a partition came later.
 	// It is listed in case it should be. Retire it again if it is gone for good.
 	OrderUnknown bool `json:"order_unknown,omitempty"`
 }

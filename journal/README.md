@@ -44,6 +44,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [busy-agent](busy-agent.md) | A control center remembers addresses, and what a lookup costs it | Stands. An express lane for HTTP won too, and is not merged |
 | [confirming](confirming.md) | A decision is confirmed only by another machine's disk | Stands |
 | [crossing-decisions](crossing-decisions.md) | Where no clock orders two decisions, the gateway is listed | Stands |
+| [recorder](recorder.md) | Saving and confirming are a state machine, which the simulator runs too | Stands. It lists what is left |
 | [returns](returns.md) | A return that crosses a retirement | Stands. Two losers lie beside it |
 | [history](history.md) | A history that consumers can resume | Stands |
 | [identity](identity.md) | Certificates, the group key and revocations | Stands |

@@ -15,6 +15,7 @@ A test holds imports to pointing downward in these lists.
 | `internal/ways/...` | The agent, commands, audit, forwarder, list of outages, HTTP, DNS and status page |
 | root package, `client` | What other Go programs import: an embedded gateway, and the client of an agent |
 | `internal/runtime/...` | Socket, clock and disk around one core, and the loops that serve many |
+| `internal/runtime/recorder` | What is saved when, and when a decision is confirmed: [a state machine](recorder.md) like the core. `node` drives it, and so does `lab/run/recorded` in the simulator |
 | `directory` | The public requests, answers and errors. It imports nothing of the core, so neither does `client` |
 | `internal/protocol/...` | The core: a state machine with no goroutine, lock, clock or socket |
 | `internal/base/...` | Small utilities |
@@ -34,7 +35,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `tenure` | The rule for not-found, and the place that it starts from |
 | `veto` | Vetoes by name, on gateways that some hear and others do not; ties, and their inquests |
 | `roster` | The fleet's ids: bulletins, gossip, pulls, and the outward build of a new fleet's |
-| `register` | Tables that every gateway has a copy of: the retirements |
+| `register` | Tables that every gateway has a copy of: the retirements, and for other packages the revocations and leaves |
 | `proof` | Signatures on what leaves the port, and messages that wait for one |
 | `reply` | Reports on their way to origins |
 | `known` | Neighbors and hints as one list |

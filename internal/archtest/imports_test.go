@@ -133,6 +133,15 @@ func TestForbiddenDependencies(t *testing.T) {
 	}
 }
 
+// The outage list that it feeds has a lock, so this goes only by its own imports.
+func TestTheRecorderHasNoFileLockOrStore(t *testing.T) {
+	for _, path := range imports(t)["internal/runtime/recorder"] {
+		if under(path, "net", "os", "sync", "context", "log", "internal/runtime/store", "internal/base/files") {
+			t.Errorf("it imports %s", path)
+		}
+	}
+}
+
 // reachedFrom returns what a package imports, directly or through others of the module.
 func reachedFrom(graph map[string][]string, folder string) map[string]bool {
 	seen := map[string]bool{}

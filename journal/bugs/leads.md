@@ -3,7 +3,7 @@
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
 - A bulk revocation through a slow agent kept the key changing for three minutes, with 1 to 11% retries.
-- Clocks that step have been [tried only in the ledger](n-first-setting-of-the-clock.md), and not on a real agent.
+- Clocks that step have been tried only in [the ledger](n-first-setting-of-the-clock.md) and in [the recorder's search](../recorder.md), and not on a real agent.
 - `TestAFleetWithCertificatesRecoversFromJunk` had one seed that never settled on a draft, and none of 158 afterwards.
 - With 40 of 96 tied by one pair, 49 of 52 ranges across the block were refused after 30 s, in one run on a busy machine. Rejoins beside a bridge took up to 35 s, against 24 on 0.6.0.
 - With half of the fleet on 0.5.0, `walls` 70782472 denies; it fails on 0.5.0 alone too.

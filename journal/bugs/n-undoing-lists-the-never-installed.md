@@ -17,7 +17,7 @@ The same happened if the undoing was made at a center with no inventory.
 
 ## Fix
 
-The first retirement says so, in the bit that undoings already had, and each later decision copies it. 0.6.1 ignores that bit in a retirement.
+The first retirement says so, in the bit that undoings already had, and each later decision copies it. 0.6.1 ignores that bit in a retirement. A center that knows the id from nowhere else keeps no entry for it.
 
 A retirement of 0.6.1 lacks the bit. To a new disk, its id looks just like that of a true gateway which the roster has let expire, so it is listed.
 

@@ -1,6 +1,6 @@
 # A retired gateway stays retired if no disk has its last run
 
-Status: impossible. It is narrowed for witnesses that know they are cut off.
+Status: impossible. What remains has the proof below, which no second reader has checked yet.
 
 ## Found by
 
@@ -18,20 +18,40 @@ Sightings are saved after a change of neighbors, and not while all is steady.
 
 ## Fix
 
-A gateway that is cut off, and has a neighbor, now saves its sightings every 12 s. From the cut's ninth minute that grows to a fortieth of its length, and at most 15 minutes. So there a run is lost only if it ends within that pause and 5 s of the retirement.
-[A center that saw the run](r108-run-behind-a-cut.md), and stays on, ends the retirement too.
+- **On the small side of a cut,** a gateway knows that it is cut off, and saves its sightings every 12 s. From the cut's ninth minute that grows to a fortieth of its length, and at most 15 minutes.
+- **The large side** cannot tell a cut from an outage. Each gateway that loses a neighbor saves again 30 and 90 s later. By itself that helps only with a retirement in the cut's first 90 s.
+- **So a center that is cut off says since when** it has not seen each gateway that it retires, in a small second register. A neighbor whose last run ended with that gateway still running, later than that, lists it with `order_unknown`. That holds however late the retirement comes.
+- [A center that saw the run](r108-run-behind-a-cut.md), and stays on, ends the retirement too.
 
-No whole fix exists. The far side's disks are the same whether its power failed just before the retirement or at any time up to its next save, and no clock of theirs says for how long it was off.
-The large side of a cut cannot tell that from an outage, so it would have to save so at all times: 7,200 writes a day on every gateway's flash.
+## What remains, and the proof
+
+The gateway and all its witnesses lose power after the retirement, and before any of them has saved a sighting that tells. On the large side that is a cut's first 40 s. On the small side it is one pause between saves.
+
+Take a save at time S, and let the next be due at S + P. The gateway is retired at S + P/2, by a center that lost sight of it at the cut.
+
+- **Run A:** its side loses power at S + P - 1 s. It has run after its retirement, so it must be listed.
+- **Run B:** its side loses power at S + 1 s. The retirement came after its end, so it must stand.
+
+Power returns at the same true time, and then the cut heals. No steady clock runs while the power is off, and the time of day may be wrong. So every disk and every datagram is the same in both runs, for ever.
+
+Listing it in both is right only where S shows that it outlived the center's sight, which is what the second register does. On the large side before the second save, run B is a storm that takes the links first and the power 10 s later. To list that would undo the retirement of whatever such a storm destroys, whenever its feeder returns.
+On the small side, the center is on the large one, and cannot tell its retirement from any other. It could say since when for all of them, at twice the register's traffic. That is not built.
+
+A shorter P only moves the two runs closer. To leave them no more than the timeline's 5 s apart would take 17,000 writes a day on every gateway's flash.
+
+If the center too has lost power in the cut, it shares no clock with the witnesses: [the limits](../../docs/limits.md#a-retired-gateway-that-ran-behind-a-partition) have that case.
 
 ## Cost
 
-About 270 saves in a cut of a day.
+About 270 saves in a cut of a day, and two more for each silent loss of a neighbor.
+A gateway that ran beyond a cut, lost power with a neighbor, and was only then retired by a center that was still cut off, is listed again. It must be retired again.
 
 ## Tried in vain
 
 [Letting an undoing win, and ending a doubt in dark](../returns.md). Each lost confirmed retirements.
+Taking a sighting for unended if it was within 10 s, and then 2 s, of the last on its disk: each listed a gateway that had said goodbye, the second on two seeds of four. The file now says which are unended.
+Dating the retirement itself at the loss of sight was not built: it would yield to every undoing and run since then, even where their order is known.
 
 ## Test
 
-`TestARunThatNoWitnessHasSavedOutlastsTheirPowerCut` in protocol/register is marked. `TestSightingsAreSavedAgainAndAgainDuringACut` in runtime/node passes.
+In lab/run/recorded, `TestARetirementByACenterThatIsCutOffHidesNoRunThatEndsInABlackout` passes, and `TestARunThatEndsInABlackoutBeforeTheSecondSaveIsOnNoDisk` is marked. `TestSightingsAreSavedAgainAndAgainDuringACut` in runtime/node passes.

@@ -71,6 +71,12 @@ func (g *Gateway) SawRun(now base.Time, id skipplus.ID, at base.Time) {
 	g.retirements.Ran(id, at)
 }
 
+// LostSight says that this gateway, which is cut off, has been unable to see a retired one since a time.
+func (g *Gateway) LostSight(now base.Time, id skipplus.ID, since base.Time) {
+	g.setClock(now)
+	g.retirements.Unseen(id, since)
+}
+
 func (g *Gateway) versionCeiling() uint64 {
 	if g.identity == nil {
 		return register.MaxVersion

@@ -1,13 +1,10 @@
 package register_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
-	"fernmoor.example/fernmoor/internal/protocol/register"
 )
 
 // Both sides have run since the cut began, so each can say how long after that its event came.
@@ -118,27 +115,5 @@ func TestARunOfSecondsAfterARetirementOutlastsTheWitnessesPowerCut(t *testing.T)
 		gone.PowerCut()
 		f.blackOut(parts.far[1:])
 		parts.mustEndWith(undone(retired))
-	})
-}
-
-func TestARunThatNoWitnessHasSavedOutlastsTheirPowerCut(t *testing.T) {
-	eachFleet(t, func(f fleet) {
-		f.addCenter()
-		gone, parts := f.Nodes()[0], f.cutOff(5)
-		f.RunFor(3 * time.Minute) // until saves are rare
-		reverse(parts.near[0], gone.ID())
-		f.RunFor(2 * spreadsWithin)
-		for _, n := range parts.far {
-			if n.PowerCut(); n != gone {
-				n.Start()
-			}
-		}
-		parts.heal()
-		f.RunFor(4 * healsWithin)
-		var shown error
-		if f.mustAgree("after the heal", 0); register.IsRetired(parts.near[0].Retirements().Get(gone.ID()).Version) {
-			shown = errors.New("it has run after its retirement, and stays retired")
-		}
-		knownbug.Sometimes(t, "r001-run-that-no-disk-has", shown)
 	})
 }

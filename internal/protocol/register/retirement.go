@@ -132,7 +132,7 @@ func unordered(e Entry) Entry {
 	return withMoment(e, m)
 }
 
-// IsUnordered reports whether an undoing stands only because it has crossed a retirement, and no clock shows which was the later.
+// IsUnordered reports whether an undoing stands only because no clock shows that a retirement was later than it, or than a run.
 func IsUnordered(e Entry) bool {
 	m, _ := momentOf(e)
 	return m.Timeline != 0 && e.Note[lastByteOfName]%2 == 0

@@ -28,6 +28,9 @@ type Retirements struct {
 	sightings []sighting
 	timeline  timeline
 	disk      disk
+	unseen    Register
+	// outlived are the sightings that an earlier run has left as unended, until there are newer ones.
+	outlived []Sighting
 	// compared: this copy has, in this run, had all that another had.
 	compared bool
 	// dateOffset is the Unix time in milliseconds at which this run's clock read zero, or zero if that is not known.
@@ -44,6 +47,8 @@ type Sighting struct {
 type Witnessed struct {
 	// Sightings are in order, the oldest first.
 	Sightings []Sighting
+	// Unended are those among them whose gateways still ran, as far as this one knew.
+	Unended []Sighting
 	// Timeline, unless zero, is the one that began at Began. Only a driver whose clock has run on since may give it to the next run, in that run's time.
 	Timeline uint32
 	Began    base.Time
@@ -71,6 +76,7 @@ func NewRetirements(parts Parts, saved Table, earlier Witnessed, center bool, ce
 		return len(e.Note) <= momentNote && e.Version <= ceiling()
 	}
 	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), center: center, timeline: timeline{toldAt: base.LongAgo}}
+	r.unseen = newUnseen(parts)
 	r.Recall(earlier)
 	return r
 }
@@ -83,6 +89,7 @@ func (r *Retirements) Recall(earlier Witnessed) {
 			s.check = s.hash()
 		}
 	}
+	r.outlived = append(r.outlived, earlier.Unended...)
 	t := &r.timeline
 	switch {
 	case earlier.Timeline != 0 && earlier.Began <= r.Self.Now && (!t.exists() || t.name != earlier.Timeline && earlier.Began < t.began):
@@ -106,8 +113,12 @@ func (r *Retirements) inUse() bool { return r.center || len(r.table.pieces) > 0 
 // Witnessed returns what is for the disk.
 func (r *Retirements) Witnessed() (w Witnessed) {
 	for _, s := range slices.SortedStableFunc(slices.Values(r.sightings), byTime) {
-		if s.check == s.hash() {
-			w.Sightings = append(w.Sightings, s.Sighting)
+		if s.check != s.hash() {
+			continue
+		}
+		w.Sightings = append(w.Sightings, s.Sighting)
+		if r.mayStillRun(s.Sighting) {
+			w.Unended = append(w.Unended, s.Sighting)
 		}
 	}
 	if w.Past = r.timeline.soundPast(); r.timeline.exists() {
@@ -260,6 +271,7 @@ func (r *Retirements) addSighting(s sighting) *sighting {
 
 // Hear also holds each retirement that a message has against what this gateway has seen.
 func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
+	r.unseen.Hear(from, message)
 	var entries []wire.AgedEntry
 	if m, is := message.(*wire.Digest); is && m.Topic == retirementTopic {
 		entries = m.News
@@ -337,9 +349,9 @@ func (r *Retirements) Advance() base.Time {
 	r.askNeighbor()
 	next := r.Register.Advance()
 	if r.askNeighbor() {
-		return r.Register.Advance()
+		next = r.Register.Advance()
 	}
-	return next
+	return min(next, r.unseen.Advance())
 }
 
 // Audit also drops junk sightings.
@@ -347,4 +359,6 @@ func (r *Retirements) Audit() {
 	r.Register.Audit()
 	r.auditTimeline()
 	r.sightings = slices.DeleteFunc(r.sightings, func(s sighting) bool { return s.check != s.hash() })
+	r.unseen.Audit()
+	r.listUnseen()
 }

@@ -176,6 +176,7 @@ func (r *Retirements) needTimeline() {
 // Accompany may also tell of the timeline. An edge that is new may follow a stall that no clock here has counted.
 func (r *Retirements) Accompany(n *overlay.Neighbor) {
 	r.Register.Accompany(n)
+	r.unseen.Accompany(n)
 	r.noteChallenge(n)
 	t, now := &r.timeline, r.Self.Now
 	due := n.ID == t.behind || now >= t.toldAt+t.pause || !n.Confirmed() || n.Joining

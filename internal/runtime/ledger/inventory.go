@@ -36,7 +36,7 @@ func (l *Ledger) shown(r skipplus.Range) []*member {
 }
 
 // expected yields, each once, the ids of a range that there should be.
-// The register's are among them, so that an agent which is new lists those whom the roster has since let expire.
+// The register's are among them, so that an agent which is new lists those whom the roster has since let expire. An id that only an inventory has named is not.
 func (l *Ledger) expected(roster Roster, r skipplus.Range) iter.Seq[skipplus.ID] {
 	var ids []skipplus.ID
 	if len(l.inventory) == 0 {
@@ -46,7 +46,7 @@ func (l *Ledger) expected(roster Roster, r skipplus.Range) iter.Seq[skipplus.ID]
 		ids = append(ids, l.inventory[i])
 	}
 	for e := range l.register.Within(r) {
-		if !endsUnproven(e) {
+		if !register.IsUnproven(e) {
 			ids = append(ids, e.Key)
 		}
 	}

@@ -63,7 +63,15 @@ func (l *Ledger) Unretire(r skipplus.Range, t time.Time) (count int) {
 	now := instantOf(t)
 	var unseen []skipplus.ID
 	for e := range l.register.Within(r) {
-		if _, seen := l.search(e.Key); !seen && register.IsRetired(e.Version) {
+		_, seen := l.search(e.Key)
+		switch {
+		case seen || !register.IsRetired(e.Version):
+		case register.IsUnproven(e) && len(l.inventory) == 0 && !l.rosterHas(e.Key):
+			// It will not be dark here, so it needs no entry.
+			date := l.clock.unixMilli(now)
+			l.made = append(l.made, register.Following(e, register.Unproven(e.Key, register.Unretired(e.Version, date), date)))
+			count++
+		default:
 			unseen = append(unseen, e.Key)
 		}
 	}
@@ -94,13 +102,7 @@ func (l *Ledger) decide(m *member, now instant) {
 	if l.unproven(m) {
 		entry = register.Unproven
 	}
-	e := entry(m.ID, version, date)
-	if endsUnproven(e) && len(l.inventory) == 0 {
-		// It is not dark here, so this ledger too drops it when it next follows the register.
-		l.made = append(l.made, register.Following(l.register.Get(m.ID), e))
-		return
-	}
-	l.reverse(m, e, now)
+	l.reverse(m, entry(m.ID, version, date), now)
 }
 
 // undo follows a sighting.
@@ -250,7 +252,7 @@ func (l *Ledger) unordered(m *member) bool {
 	return m.phase == dark && register.IsUnordered(e) && !ranSince
 }
 
-// Run says that a gateway ran at a time of the steady clock.
+// Run is a gateway and a time of the steady clock.
 type Run struct {
 	ID skipplus.ID
 	At time.Time
@@ -274,6 +276,21 @@ func (l *Ledger) RunsOfRetired() (runs []Run) {
 		}
 	}
 	return runs
+}
+
+// RetiredBeyondCut returns, while the agent is cut off, since when in this boot it has been unable to see each gateway that it has itself retired.
+func (l *Ledger) RetiredBeyondCut() (lost []Run) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.cutAt.ofThisBoot() {
+		return nil
+	}
+	for _, m := range l.members {
+		if m.phase == retired && m.retiredAt.ofThisBoot() {
+			lost = append(lost, Run{m.ID, time.UnixMilli(int64(max(m.at, l.cutAt) - thisBoot))})
+		}
+	}
+	return lost
 }
 
 // ranAt is the latest time at which a gateway was known to run.

@@ -130,8 +130,10 @@ func (n *Node) beginTick(tick recorder.Tick) {
 func (n *Node) endTick(tick recorder.Tick) {
 	m := &n.memory
 	m.scribe.flush()
-	if tick.Runs {
-		n.testifyToRuns()
+	if tick.Testify {
+		for _, tell := range recorder.Testimony(m.ledger, steadyAt(0)) {
+			n.call(func() { tell(n.now, n.core) })
+		}
 	}
 	n.logSetAside()
 	n.askAfterDoubted()

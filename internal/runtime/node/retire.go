@@ -14,9 +14,6 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
-// runsInATurn keep the core from other work for well under a millisecond.
-const runsInATurn = 256
-
 // ErrAbandoned says that nobody waits for a change any longer. Made now, it would overrule later ones, and take in later deaths.
 var ErrAbandoned = errors.New("nothing is changed: the caller has given up")
 
@@ -160,17 +157,6 @@ func (n *Node) noticeRegister() {
 }
 
 func (n *Node) dateRegister() { n.core.SetDate(Clock(), n.memory.timeOfDay().UnixMilli()) }
-
-// testifyToRuns has the core end each retirement that is older than a run which a watch has seen. The gateway's neighbors may all have died with it.
-func (n *Node) testifyToRuns() {
-	for runs := range slices.Chunk(n.memory.ledger.RunsOfRetired(), runsInATurn) {
-		n.call(func() {
-			for _, run := range runs {
-				n.core.SawRun(n.now, run.ID, run.At.Sub(steadyAt(0)))
-			}
-		})
-	}
-}
 
 func (n *Node) logSetAside() {
 	for _, r := range n.memory.ledger.TakeSetAside() {

@@ -29,16 +29,15 @@ type RecordSave struct {
 type Tick struct {
 	// Feed is nil while the gateway is paused or leaving.
 	Feed *Feed
-	// Runs asks that the core be told when watches last saw each retired gateway run: see [ledger.Ledger.RunsOfRetired].
-	// The gateway's neighbors may all have died with it.
-	Runs bool
+	// Testify asks that the core be given the list's [Testimony].
+	Testify bool
 }
 
 type recordSaves struct {
 	tickAt base.Time
 	// ticking and saving: Ready has asked for that, and has had no answer. awake: that tick has a feed.
 	ticking, saving, awake bool
-	// runsDue: the register or the list has changed since the last tick with Runs.
+	// runsDue: the register or the list has changed since the last tick with Testify.
 	runsDue bool
 	// due: a save is to begin, from restsUntil on.
 	due, hurry bool
@@ -88,7 +87,7 @@ func (r *Recorder) tickDue() *Tick {
 	tick := &Tick{Feed: r.nextFeed(true)}
 	s.tickAt, s.ticking, s.awake = base.Never, true, tick.Feed != nil
 	if s.awake {
-		tick.Runs, s.runsDue = s.runsDue, false
+		tick.Testify, s.runsDue = s.runsDue, false
 	}
 	return tick
 }

@@ -3,6 +3,7 @@ package recorder_test
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -155,15 +156,16 @@ func TestEndlessChangesOfNeighborsSpareTheFlash(t *testing.T) {
 	}
 }
 
-func TestSightingsAreSavedASecondTimeOnlyAfterANeighborHasGoneWithNoGoodbye(t *testing.T) {
-	for lost, want := range map[bool]time.Duration{false: 3 * time.Second, true: 90 * time.Second} {
+func TestSightingsAreSavedAgainOnlyAfterANeighborHasGoneWithNoGoodbye(t *testing.T) {
+	const second = time.Second
+	for lost, want := range map[bool][]time.Duration{false: {3 * second}, true: {3 * second, 30 * second, 90 * second}} {
 		b := newBench()
 		b.tell(recorder.Event{Kind: base.EventNeighborRemoved})
 		if lost {
 			b.tell(recorder.Event{Kind: base.EventPeerLost})
 		}
 		b.run(time.Hour)
-		if len(b.sightings) == 0 || len(b.sightings) > 2 || b.sightings[len(b.sightings)-1] != want {
+		if !slices.Equal(b.sightings, want) {
 			t.Errorf("lost: %t, it saved at %v", lost, b.sightings)
 		}
 	}

@@ -15,22 +15,25 @@ const (
 	firstSightingPause, lastSightingPause = 3 * time.Second, 15 * time.Minute
 	// Behind a cut it may have only a few. They save with no change, and the pause grows with the length of the cut, so that a day takes about 300 saves.
 	cutOffSightingPause, cutPerPause = 12 * time.Second, 40
-	// The large side of a cut cannot tell that from an outage. It saves once more, secondSavePause after it has lost a neighbor.
-	secondSavePause = 90 * time.Second
+	// The large side of a cut cannot tell that from an outage. It saves again so long after it has lost a neighbor, which shows that the rest outlived that.
+	// The third is for slow links, on which the other side takes longer to know that it is cut off.
+	secondSavePause, thirdSavePause = 30 * time.Second, 90 * time.Second
 )
 
 type sightingSaves struct {
-	// lookAt is when to save them, if the flash has had its rest, and secondAt when to do so once more.
-	lookAt, secondAt base.Time
+	// lookAt is when to save them, if the flash has had its rest, and secondAt and thirdAt when to do so after a loss.
+	lookAt, secondAt, thirdAt base.Time
 	// That rest is pause, from savedAt.
 	savedAt, pause base.Time
 	// cutAt is when the first save of the present cut was made, or zero.
 	cutAt base.Time
 }
 
-func newSightingSaves() sightingSaves { return sightingSaves{lookAt: base.Never, secondAt: base.Never} }
+func newSightingSaves() sightingSaves {
+	return sightingSaves{lookAt: base.Never, secondAt: base.Never, thirdAt: base.Never}
+}
 
-func (s *sightingSaves) wakeAt() base.Time { return min(s.lookAt, s.secondAt) }
+func (s *sightingSaves) wakeAt() base.Time { return min(s.lookAt, s.secondAt, s.thirdAt) }
 
 // noticeSighting follows a neighbor's coming or going, or a new timeline.
 func (r *Recorder) noticeSighting() {
@@ -42,7 +45,7 @@ func (r *Recorder) noticeSighting() {
 // noticeLoss follows a neighbor's going with no goodbye.
 func (r *Recorder) noticeLoss() {
 	if r.HasFolder {
-		r.sightings.secondAt = min(r.sightings.secondAt, r.now+secondSavePause)
+		r.sightings.secondAt, r.sightings.thirdAt = r.now+secondSavePause, r.now+thirdSavePause
 	}
 }
 
@@ -53,6 +56,9 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 	}
 	if s.secondAt <= r.now {
 		s.secondAt = base.Never
+	}
+	if s.thirdAt <= r.now {
+		s.thirdAt = base.Never
 	}
 	unfit := situation.Paused || situation.Loading || situation.Doubted != nil
 	if unfit || !s.maySave(r.now, core.CutOff()) {

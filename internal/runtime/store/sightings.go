@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,12 +13,15 @@ import (
 
 // The sightings file is sealed. Its second line has the machine's boot number, the timeline, and when that began, in nanoseconds after the boot.
 // Each later line has an id, and the timeline and second at which that gateway last ran. It needs no network's name, since no other fleet has that timeline.
+// The unended come first, then endOfUnended, and then all. Release 0.6.1 takes that line for a sighting that shows nothing, and skips the repeats.
 const (
 	sightingsName   = "sightings"
 	sightingsHeader = "fernmoor sightings 1\n"
 	timelineFormat  = "timeline %08x %08x %d\n"
 	sightingFormat  = "%016x %08x %d\n"
 )
+
+var endOfUnended = register.Sighting{Moment: register.Moment{Seconds: math.MaxUint32}}
 
 // MachineClock is a steady clock that outlasts the process.
 type MachineClock struct {
@@ -38,11 +43,17 @@ func (f *Folder) LoadSightings(clock MachineClock) (w register.Witnessed) {
 			_, _ = fmt.Sscanf(line, timelineFormat, &boot, &w.Timeline, (*int64)(&w.Began)) // The comparison finds any fault.
 		}
 	}
-	switch {
-	case stored != string(formatSightings(w, MachineClock{Boot: boot})):
+	if stored != string(formatSightings(w, MachineClock{Boot: boot})) {
 		return register.Witnessed{}
-	case boot == 0 || boot != clock.Boot:
-		return register.Witnessed{Sightings: w.Sightings, Past: f.loadPast(w.Timeline)}
+	}
+	if end := slices.Index(w.Sightings, endOfUnended); end >= 0 {
+		// Release 0.6.1 writes the file again with no repeats.
+		w.Unended, w.Sightings = w.Sightings[:end], w.Sightings[end+1:]
+		unrepeated := slices.DeleteFunc(slices.Clone(w.Unended), func(s register.Sighting) bool { return slices.Contains(w.Sightings, s) })
+		w.Sightings = append(unrepeated, w.Sightings...)
+	}
+	if boot == 0 || boot != clock.Boot {
+		return register.Witnessed{Sightings: w.Sightings, Unended: w.Unended, Past: f.loadPast(w.Timeline)}
 	}
 	w.Began, w.Past = w.Began-clock.Origin, f.loadPast(w.Timeline)
 	return w
@@ -55,7 +66,11 @@ func (f *Folder) SaveSightings(w register.Witnessed, clock MachineClock) error {
 
 func formatSightings(w register.Witnessed, clock MachineClock) []byte {
 	text := fmt.Appendf([]byte(sightingsHeader), timelineFormat, clock.Boot, w.Timeline, w.Began+clock.Origin)
-	for _, s := range w.Sightings {
+	lines := w.Sightings
+	if len(w.Unended) > 0 {
+		lines = slices.Concat(w.Unended, []register.Sighting{endOfUnended}, w.Sightings)
+	}
+	for _, s := range lines {
 		text = fmt.Appendf(text, sightingFormat, uint64(s.ID), s.Timeline, s.Seconds)
 	}
 	return seal(string(text))

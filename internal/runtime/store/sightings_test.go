@@ -2,6 +2,7 @@ package store
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,6 +45,23 @@ func TestATimelinesPastOutlastsAPowerCutButNotAnotherTimeline(t *testing.T) {
 			if got := folder.LoadSightings(MachineClock{Boot: boot}); got.Past != saved.Past {
 				t.Errorf("in boot %d, got %+v for %+v", boot, got, saved)
 			}
+		}
+	}
+}
+
+func TestUnendedSightingsOutlastAPowerCutAndARollback(t *testing.T) {
+	folder := openFolder(t, t.TempDir())
+	ended := register.Sighting{ID: 2, Moment: register.Moment{Timeline: 7, Seconds: 10}}
+	unended := register.Sighting{ID: 3, Moment: register.Moment{Timeline: 7, Seconds: 20}}
+	for name, saved := range map[string]register.Witnessed{
+		"this release":  {Timeline: 7, Sightings: []register.Sighting{ended, unended}, Unended: []register.Sighting{unended}},
+		"release 0.6.1": {Timeline: 7, Sightings: []register.Sighting{unended, endOfUnended, ended}},
+	} {
+		must(t, folder.SaveSightings(saved, MachineClock{Boot: 1}))
+		w := folder.LoadSightings(MachineClock{Boot: 2})
+		whole := len(w.Sightings) == 2 && slices.Contains(w.Sightings, ended) && slices.Contains(w.Sightings, unended)
+		if !whole || !slices.Equal(w.Unended, []register.Sighting{unended}) {
+			t.Errorf("after a save by %s it has %+v", name, w)
 		}
 	}
 }

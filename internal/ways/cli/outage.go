@@ -219,7 +219,7 @@ func darkLine(dark fernmoor.Dark) string {
 		facts += "; retired " + localTime(dark.RetiredAt)
 	}
 	if dark.OrderUnknown {
-		facts += "; both retired and unretired, and no clock shows which came last"
+		facts += "; it was retired, but no clock shows that this came last"
 	}
 	if dark.Gateway.NeverSeen {
 		return fmt.Sprintf("%s  never seen  (%s)", recordLine(dark.Gateway.Record), facts)

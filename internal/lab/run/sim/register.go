@@ -49,3 +49,11 @@ func (n *Node) SetDate(date int64) {
 		n.control(func() { g.SetDate(n.clock(), date) })
 	}
 }
+
+// Recall replaces all that the disk gives the next start, for a driver that keeps a data folder itself.
+// The timeline of its sightings must have begun by the world's clock.
+func (n *Node) Recall(saved gateway.Config) {
+	n.SetDisk(saved.Remembered)
+	n.disk.heard, n.disk.fleet, n.disk.roster, n.disk.rate = saved.Heard, saved.Fleet, saved.Roster, saved.MeasuredRate
+	n.disk.retirements, n.disk.witnessed, n.StaysOn = saved.Retirements, saved.Witnessed, true
+}

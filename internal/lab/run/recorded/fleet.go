@@ -1,0 +1,85 @@
+// Package recorded gives simulated gateways the agent's own recorder, outage list and store, over data folders in memory.
+//
+// It stands in for package node, and like that decides nothing. It leaves out certificates, and folders of another fleet.
+package recorded
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/run/memdisk"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/runtime/link"
+)
+
+// turnEvery is how often the recorders get a turn. A write takes no time.
+const turnEvery = 50 * time.Millisecond
+
+// epoch is the true time of day at which a world begins.
+var epoch = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+
+// Fleet is a world in which every gateway has an agent.
+type Fleet struct {
+	*sim.World
+	Agents []*Agent
+	// Seeds are given to each that starts.
+	Seeds  []netip.AddrPort
+	random *rand.Rand
+}
+
+// NewFleet returns one with no gateway.
+func NewFleet(seed uint64) *Fleet {
+	f := &Fleet{World: sim.NewWorld(sim.Settings{Seed: seed}), random: rand.New(rand.NewPCG(seed, 1))}
+	f.OnEvent = func(_ time.Duration, n *sim.Node, event base.Event) {
+		if r := f.Agents[n.Index()].run; r != nil {
+			r.notice(event)
+		}
+	}
+	return f
+}
+
+// Add returns an agent that is off, and has an empty disk. A center has a standing picture of all ids.
+func (f *Fleet) Add(id skipplus.ID, profile link.Profile, center bool) *Agent {
+	a := &Agent{fleet: f, Node: f.World.Add(id, profile), center: center, boot: 1}
+	a.Node.Config.Center = true
+	a.Node.Config.Lineage = func() ([]uint32, bool) { return lineage.Tags, false }
+	a.ReplaceDisk()
+	if center {
+		a.Node.Watch(sim.Watch{Ranges: everyID, Told: func(_ time.Duration, event watch.Event) {
+			if a.run != nil {
+				a.run.note(event)
+			}
+		}})
+	}
+	f.Agents = append(f.Agents, a)
+	return a
+}
+
+// RunFor advances the world and its agents.
+func (f *Fleet) RunFor(d time.Duration) { f.RunUntil(d, func() bool { return false }) }
+
+// RunUntil does so until done is true, and gives up after a limit.
+func (f *Fleet) RunUntil(limit time.Duration, done func() bool) bool {
+	for end := f.Now() + limit; !done(); {
+		if f.Now() >= end {
+			return false
+		}
+		f.World.RunFor(turnEvery)
+		for _, a := range f.Agents {
+			if a.run != nil {
+				a.run.turn()
+			}
+			if a.Disk.Failed() {
+				a.PowerCut()
+			}
+		}
+	}
+	return true
+}
+
+// ReplaceDisk gives an agent that is off an empty one.
+func (a *Agent) ReplaceDisk() { a.Disk = memdisk.New(a.fleet.random) }

@@ -1,0 +1,408 @@
+package recorded_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/run/memdisk"
+	"fernmoor.example/fernmoor/internal/lab/run/recorded"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
+)
+
+// This file plays decisions, returns, cuts, power cuts in mid-write, full disks, restores, wrong clocks and trims.
+// The model knows no versions and no clocks: for each target it keeps whether the last thing to happen retired it.
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "the first seed of the search")
+	seedCount = flag.Uint64("seeds", 8, "how many fleets the search plays")
+)
+
+const (
+	fleetSize, steps = 12, 40
+	// apart is more than any margin within which two events have no order. settles is enough for a heal, and for a new disk's list.
+	apart, settles = 20 * time.Second, 2 * time.Minute
+	// secondSaveWithin of a cut, its large side has saved its sightings again.
+	secondSaveWithin = 40 * time.Second
+	// ghost is in the first center's inventory, and was never installed.
+	ghost skipplus.ID = 100
+)
+
+// target is an id that decisions are about.
+type target struct {
+	id skipplus.ID
+	// agent is nil for the ghost.
+	agent *recorded.Agent
+	// mayBeRetired and mayBeDark are the states that it may end in. A decision that was not confirmed adds one, and anything else leaves one.
+	mayBeRetired, mayBeDark bool
+	// retiredInCut: it has been retired since the present cut began.
+	retiredInCut bool
+	// ranInCut: it has run after that.
+	ranInCut bool
+	// mayBeHidden: docs/limits.md says that no disk need show such a run.
+	mayBeHidden bool
+	// mayBeUnordered: it was retired in a cut in which power was lost, so that it may be listed with that reason.
+	mayBeUnordered bool
+}
+
+type play struct {
+	*recorded.Fleet
+	t                *testing.T
+	random           *rand.Rand
+	centers, witness []*recorded.Agent
+	targets          []*target
+	backups          map[*recorded.Agent][]map[string][]byte
+	// far is the side of the cut with the second center, and heal is nil unless there is one.
+	far  []*recorded.Agent
+	heal func()
+	// That began at cutAt. Since then centers have lost power so many times, perhaps with a whole side that had yet to make its second save.
+	cutAt         time.Duration
+	powerCuts     int
+	earlyBlackout bool
+	boots         map[*recorded.Agent]uint32
+	// lostDisk: one has been lost since all were last in step, so no other may be.
+	lostDisk bool
+	log      []string
+}
+
+func newPlay(t *testing.T, seed uint64) *play {
+	p := &play{Fleet: recorded.NewFleet(seed), t: t, random: rand.New(rand.NewPCG(seed, 0)), backups: map[*recorded.Agent][]map[string][]byte{}}
+	p.boots = map[*recorded.Agent]uint32{}
+	inventory := []skipplus.ID{ghost}
+	for i := range fleetSize {
+		center := i == 0 || i == fleetSize-1
+		a := p.Add(skipplus.ID(1+i), sim.FieldLink, center)
+		inventory = append(inventory, a.Node.ID())
+		switch {
+		case center:
+			p.centers = append(p.centers, a)
+		case i%3 == 0:
+			p.targets = append(p.targets, &target{id: a.Node.ID(), agent: a, mayBeDark: true})
+		default:
+			p.witness = append(p.witness, a)
+			p.Seeds = append(p.Seeds, a.Node.Address())
+		}
+	}
+	p.centers[0].Inventory, p.targets = inventory, append(p.targets, &target{id: ghost, mayBeDark: true})
+	p.start(p.Agents...)
+	p.RunFor(settles)
+	return p
+}
+
+func (p *play) say(format string, values ...any) {
+	p.log = append(p.log, fmt.Sprintf("%4.0f s: ", p.Now().Seconds())+fmt.Sprintf(format, values...))
+}
+
+func (p *play) fail(format string, values ...any) {
+	p.t.Helper()
+	p.t.Fatalf("%s, after\n%s", fmt.Sprintf(format, values...), strings.Join(p.log, "\n"))
+}
+
+func pick[T any](p *play, from []T) T { return from[p.random.IntN(len(from))] }
+
+func (p *play) oneIn(n int) bool { return p.random.IntN(n) == 0 }
+
+// start demands that no power cut or full disk has damaged a record.
+func (p *play) start(agents ...*recorded.Agent) {
+	for _, a := range agents {
+		if a.Running() {
+			continue
+		}
+		if slices.Contains(p.centers, a) && a.Boots() != p.boots[a] {
+			p.boots[a] = a.Boots()
+			p.powerCuts++
+		}
+		if err := a.Start(); err != nil {
+			p.fail("%d cannot read its record: %v", a.Node.ID(), err)
+		}
+	}
+}
+
+func TestNothingConfirmedIsLostAndNoOutageIsHidden(t *testing.T) {
+	t.Parallel()
+	for i := range *seedCount {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p := newPlay(t, seed)
+			for step := range steps {
+				p.step()
+				p.RunFor(apart)
+				if step%20 == 19 {
+					p.settle()
+					p.judge()
+				}
+			}
+		})
+	}
+}
+
+func (p *play) step() {
+	center, g := pick(p, p.centers), pick(p, p.targets)
+	p.start(p.centers...)
+	p.start(p.witness...)
+	kind := p.random.IntN(24)
+	runs := g.agent != nil && g.agent.Running()
+	switch {
+	case kind < 2 && g.agent != nil, kind < 8 && runs:
+		p.comeOrGo(g)
+	case kind < 13:
+		p.decide(center, g)
+	case kind < 16:
+		p.cutOrHeal()
+	default:
+		faults := []func(*recorded.Agent){p.restart, p.blackOut, p.fillDisk, p.backUp, p.restore, p.loseDisk, p.stepClock, p.churn}
+		faults[kind-16](center)
+	}
+}
+
+func (p *play) comeOrGo(g *target) {
+	p.say("%d runs: %t", g.id, !g.agent.Running())
+	if g.agent.Running() {
+		pick(p, []func(){g.agent.Stop, g.agent.PowerCut})()
+	} else {
+		p.start(g.agent)
+	}
+	// Either way it has run until now, or from now.
+	g.mayBeRetired, g.mayBeDark, g.ranInCut = false, true, g.retiredInCut
+}
+
+func (p *play) has(center *recorded.Agent, state ledger.State, id skipplus.ID) (death ledger.Death, has bool) {
+	deaths, _ := center.List(state)
+	i := slices.IndexFunc(deaths, func(d ledger.Death) bool { return d.Event.Gateway.ID == id })
+	if i < 0 {
+		return death, false
+	}
+	return deaths[i], true
+}
+
+func (p *play) decide(center *recorded.Agent, g *target) {
+	_, undo := p.has(center, ledger.Retired, g.id)
+	if p.oneIn(5) {
+		victim := pick(p, []*recorded.Agent{center, pick(p, p.witness)})
+		victim.Disk.FailAfter(p.random.IntN(12))
+		p.say("the power of %d is about to fail", victim.Node.ID())
+	}
+	q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id), Undo: undo})
+	if !p.RunUntil(apart, func() bool { return q.Done || !center.Running() }) {
+		p.fail("a request does not end")
+	}
+	p.say("%d retires %d: %t; done: %t, count: %d, %v", center.Node.ID(), g.id, !undo, q.Done, q.Count, q.Err)
+	runs := g.agent != nil && g.agent.Running()
+	confirmed := q.Done && q.Err == nil
+	switch {
+	case q.Count == 0:
+	case runs: // behind a cut
+	case confirmed:
+		g.mayBeRetired, g.mayBeDark = !undo, undo
+	default:
+		g.mayBeRetired, g.mayBeDark = g.mayBeRetired || !undo, g.mayBeDark || undo
+	}
+	if q.Count > 0 && !undo && p.heal != nil {
+		g.retiredInCut, g.ranInCut = true, runs
+	}
+	if confirmed && q.Count > 0 {
+		p.mustBeOnTwoDisks(center, g.id)
+	}
+}
+
+// mustBeOnTwoDisks is called at the moment of a confirmation.
+func (p *play) mustBeOnTwoDisks(center *recorded.Agent, id skipplus.ID) {
+	decided := center.Synced().Get(id)
+	_, retired := p.has(center, ledger.Retired, id)
+	stores := func(a *recorded.Agent) bool { return a != center && a.Synced().Get(id).Version >= decided.Version }
+	superseded := center.Retirements().Get(id).Version > decided.Version
+	if decided.Version == 0 || register.IsRetired(decided.Version) != retired && !superseded || !slices.ContainsFunc(p.Agents, stores) {
+		p.fail("what was confirmed of %d is not on two disks", id)
+	}
+}
+
+func (p *play) cutOrHeal() {
+	if p.heal != nil {
+		p.say("the cut heals")
+		p.heal()
+		p.heal = nil
+		for _, g := range p.targets {
+			erased := p.powerCuts >= 2 || p.earlyBlackout
+			g.mayBeHidden = g.mayBeHidden || g.retiredInCut && erased && g.ranInCut
+			g.mayBeUnordered = g.mayBeUnordered || g.retiredInCut && p.powerCuts > 0
+			g.retiredInCut, g.ranInCut = false, false
+		}
+		p.RunFor(settles)
+		return
+	}
+	p.cutOff(pick(p, []int{1, 4, 6, fleetSize - 1}))
+}
+
+func (p *play) cutOff(count int) {
+	p.say("the last %d are cut off", count)
+	p.cutAt, p.powerCuts, p.earlyBlackout = p.Now(), 0, false
+	p.far = p.Agents[fleetSize-count:]
+	p.heal = p.Partition(p.Nodes()[fleetSize-count:])
+}
+
+func (p *play) restart(center *recorded.Agent) {
+	how := p.random.IntN(3)
+	p.say("%d restarts after a %s", center.Node.ID(), []string{"stop", "kill", "power cut"}[how])
+	[]func(){center.Stop, center.Kill, center.PowerCut}[how]()
+	p.RunFor(2 * time.Second)
+	p.start(center)
+}
+
+// blackOut takes the power from a center's side of the cut, or from all. The targets among them stay off.
+func (p *play) blackOut(center *recorded.Agent) {
+	p.say("the side of %d loses power", center.Node.ID())
+	p.earlyBlackout = p.earlyBlackout || p.Now()-p.cutAt < secondSaveWithin
+	for _, a := range p.Agents {
+		if p.heal == nil || slices.Contains(p.far, a) == slices.Contains(p.far, center) {
+			a.PowerCut()
+		}
+	}
+	p.RunFor(apart)
+	p.start(p.centers...)
+	p.start(p.witness...)
+}
+
+func (p *play) fillDisk(center *recorded.Agent) {
+	a := pick(p, []*recorded.Agent{center, pick(p, p.witness)})
+	if a.Disk.Capacity == memdisk.Unlimited {
+		a.Disk.Capacity = a.Disk.Used() + p.random.IntN(200)
+	} else {
+		a.Disk.Capacity = memdisk.Unlimited
+	}
+	p.say("%d has a disk of %d bytes", a.Node.ID(), a.Disk.Capacity)
+}
+
+func (p *play) backUp(center *recorded.Agent) {
+	p.say("%d makes backup %d", center.Node.ID(), len(p.backups[center]))
+	p.backups[center] = append(p.backups[center], center.Disk.Backup())
+}
+
+// restore follows the manual, or puts the backup on a new disk.
+func (p *play) restore(center *recorded.Agent) {
+	if len(p.backups[center]) == 0 {
+		p.backUp(center)
+		return
+	}
+	number, newDisk := p.random.IntN(len(p.backups[center])), !p.lostDisk && p.oneIn(2)
+	p.say("%d restores backup %d, on a new disk: %t", center.Node.ID(), number, newDisk)
+	center.Stop()
+	p.RunFor(2 * time.Second)
+	if newDisk {
+		p.lostDisk = true
+		center.PowerCut()
+		center.ReplaceDisk()
+	}
+	center.Disk.Restore(p.backups[center][number])
+	p.start(center)
+}
+
+func (p *play) loseDisk(center *recorded.Agent) {
+	if !p.lostDisk {
+		p.say("%d loses its disk", center.Node.ID())
+		p.lostDisk = true
+		center.PowerCut()
+		center.ReplaceDisk()
+		p.start(center)
+	}
+}
+
+func (p *play) stepClock(center *recorded.Agent) {
+	const day = 24 * time.Hour
+	center.ClockError = pick(p, []time.Duration{0, time.Minute, -time.Hour, 2 * day, -400 * day})
+	p.say("the clock of %d is ahead by %v", center.Node.ID(), center.ClockError)
+}
+
+// churn restarts a gateway so often that the histories are trimmed.
+func (p *play) churn(*recorded.Agent) {
+	a := pick(p, p.witness)
+	p.say("%d restarts again and again", a.Node.ID())
+	for range 12 {
+		a.Stop()
+		p.RunFor(time.Second)
+		p.start(a)
+		p.RunFor(3 * time.Second)
+	}
+}
+
+// settle ends all faults.
+func (p *play) settle() {
+	for _, a := range p.Agents {
+		a.Disk.Capacity = memdisk.Unlimited
+		a.Disk.FailAfter(memdisk.Unlimited / 2)
+	}
+	p.start(p.centers...)
+	p.start(p.witness...)
+	if p.heal != nil {
+		p.cutOrHeal()
+	}
+	p.RunFor(settles)
+	p.lostDisk = false
+}
+
+func (p *play) judge() {
+	for _, center := range p.centers {
+		if _, complete := center.List(ledger.Dark); !complete {
+			p.fail("%d has no complete list", center.Node.ID())
+		}
+		if err := p.judgeHistory(center); err != nil {
+			p.fail("%d: %v", center.Node.ID(), err)
+		}
+	}
+	for _, g := range p.targets {
+		p.judgeTarget(g)
+	}
+	p.say("all is as it should be")
+}
+
+func (p *play) judgeTarget(g *target) {
+	_, retired := p.has(p.centers[0], ledger.Retired, g.id)
+	runs := g.agent != nil && g.agent.Running()
+	var unordered bool
+	for _, center := range p.centers {
+		_, hasRetired := p.has(center, ledger.Retired, g.id)
+		death, hasDark := p.has(center, ledger.Dark, g.id)
+		expected := g.agent != nil || len(center.Inventory) > 0
+		if hasRetired != retired || hasDark != (expected && !retired && !runs) {
+			p.fail("%d has %d as retired: %t, and as dark: %t", center.Node.ID(), g.id, hasRetired, hasDark)
+		}
+		unordered = unordered || death.Unordered
+	}
+	switch {
+	case retired && !g.mayBeRetired && g.mayBeHidden:
+		p.t.Logf("excused: the outage of %d is hidden", g.id)
+	case !retired && !g.mayBeDark && g.mayBeUnordered && unordered:
+		p.t.Logf("excused: %d is listed for want of an order", g.id)
+	case retired && !g.mayBeRetired:
+		p.fail("the outage of %d is hidden", g.id)
+	case !retired && !g.mayBeDark:
+		p.fail("the retirement of %d is lost; unordered: %t", g.id, unordered)
+	}
+	*g = target{id: g.id, agent: g.agent, mayBeRetired: retired, mayBeDark: !retired}
+}
+
+// judgeHistory wants it to add up to the list.
+func (p *play) judgeHistory(center *recorded.Agent) error {
+	events, err := center.History()
+	dark := map[skipplus.ID]bool{}
+	for _, e := range events {
+		if e.Kind != ledger.KindGap {
+			dark[e.IDs.From] = e.Kind == ledger.KindDown || e.Kind == ledger.KindUnretired
+		}
+	}
+	for _, g := range p.targets {
+		if _, listed := p.has(center, ledger.Dark, g.id); listed != dark[g.id] {
+			err = errors.Join(err, fmt.Errorf("its history has %d as dark: %t", g.id, dark[g.id]))
+		}
+	}
+	return err
+}
