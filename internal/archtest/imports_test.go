@@ -34,6 +34,7 @@ var layers = [][]string{
 	{"internal/runtime/authority", "internal/runtime/transport", "internal/runtime/profile", "internal/runtime/link"},
 	{"directory"},
 	{"internal/protocol/gateway"},
+	{"internal/protocol/leafwatch"},
 	{"internal/protocol/census", "internal/protocol/inquiry", "internal/protocol/watch", "internal/protocol/leaf", "internal/protocol/leafsearch", "internal/protocol/host"},
 	{"internal/protocol/search"},
 	{"internal/protocol/route"},

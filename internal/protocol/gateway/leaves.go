@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"net/netip"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/host"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/leafsearch"
+	"fernmoor.example/fernmoor/internal/protocol/leafwatch"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
@@ -20,13 +22,19 @@ import (
 // ownTags are the bits that no client's tag has, besides that of the watches.
 const ownTags = leafsearch.TagBit | host.TagBit | seekTag
 
+// maxToSelf caps the messages that a host sends itself in one turn.
+const maxToSelf = 4096
+
 // leaves is the layers that a gateway has only once there is a sign that its fleet has a host. Nil has the methods that the rest calls, and changes nothing.
 type leaves struct {
 	g        *Gateway
 	list     leaflist.List
 	searches leafsearch.Searches
+	follower leafwatch.Follower
 	// host is nil unless the settings make this gateway one.
 	host *host.Host
+	// toSelf are the messages that wait to pass between the host and the layers that ask it.
+	toSelf [][]byte
 	// blindUntil is when the sign came, if leaves may have been acknowledged before. A request that began earlier has not asked about them.
 	blindUntil base.Checked[base.Time]
 }
@@ -54,10 +62,13 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 	l := &leaves{g: g}
 	g.leaves = l
 	l.list = leaflist.New(register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, saved)
-	l.searches = leafsearch.New(leafsearch.Parts{
-		Self: &g.self, Pacer: &g.pacer, List: &l.list, Members: &g.searches, Deliver: g.finish,
-		Send: func(to wire.Pointer, m wire.Message) bool { return l.send(pacer.Queries, to, m) },
-	})
+	ask := func(to wire.Pointer, m wire.Message) bool { return l.send(pacer.Queries, to, m) }
+	l.searches = leafsearch.New(leafsearch.Parts{Self: &g.self, Pacer: &g.pacer, List: &l.list, Members: &g.searches, Deliver: g.finish, Send: ask})
+	l.follower.Init(leafwatch.Parts{
+		Self: &g.self, Pacer: &g.pacer, List: &l.list, Searches: &l.searches, Send: ask,
+		InTouch:  func() bool { return g.self.Joined && !g.Isolated() },
+		IsMember: func(id skipplus.ID) bool { return watch.IsUp(&g.watcher, id) },
+	}, &g.watches)
 	if g.config.Host != nil {
 		l.host = host.New(host.Parts{
 			Self: &g.self, Port: &g.port, Pacer: &g.pacer, List: &l.list, Lookup: g.lookup, Range: g.list,
@@ -112,7 +123,10 @@ func (g *Gateway) finish(answer search.Answer) {
 // send passes a message between an origin and a host, which may both be this gateway.
 func (l *leaves) send(lane pacer.Lane, to wire.Pointer, m wire.Message) bool {
 	if to.ID == l.g.self.ID {
-		l.hearMember(to, m)
+		if len(l.toSelf) >= maxToSelf {
+			return false
+		}
+		l.toSelf = append(l.toSelf, slices.Clone(l.g.port.Encode(m)))
 		return true
 	}
 	return l.g.pacer.Post(lane, to.Address, m)
@@ -191,6 +205,12 @@ func (l *leaves) hearMember(from wire.Pointer, message wire.Message) bool {
 		l.searches.OnTell(from, m)
 	case *wire.Listed:
 		l.searches.OnListed(from, m)
+	case *wire.News:
+		l.follower.OnNews(from, m)
+	case *wire.Follow:
+		if l.host != nil {
+			l.host.OnFollow(from, m)
+		}
 	case *wire.Ask:
 		if l.host != nil {
 			l.host.OnAsk(from, m)
@@ -231,15 +251,27 @@ func (g *Gateway) answerAll() base.Time {
 	if l.searches.DueAt() <= g.self.Now {
 		next = min(l.advance(), g.answer())
 	}
-	return min(next, l.searches.DueAt())
+	return min(next, l.searches.DueAt(), l.follower.DueAt())
 }
 
 func (l *leaves) advance() base.Time {
+	l.follower.Advance()
 	next := min(l.list.Advance(), l.searches.Advance())
 	if l.host != nil {
-		next = min(next, l.host.Advance())
+		l.hearSelf()
+		l.host.Advance()
+		l.hearSelf()
+		next = min(next, l.host.DueAt())
 	}
 	return next
+}
+
+func (l *leaves) hearSelf() {
+	self := wire.Pointer{ID: l.g.self.ID, Address: l.g.port.Address()}
+	for ; len(l.toSelf) > 0; l.toSelf = l.toSelf[1:] {
+		message, _, _ := new(wire.Decoder).Next(l.toSelf[0])
+		l.hearMember(self, message)
+	}
 }
 
 func (l *leaves) accompany() {
@@ -255,6 +287,7 @@ func (l *leaves) wokeLate(late base.Time) {
 	if late >= safety.Stall {
 		l.list.Stalled()
 		l.searches.Stalled()
+		l.follower.Stalled()
 	}
 	if l.host != nil {
 		l.host.Stalled(late)

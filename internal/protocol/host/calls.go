@@ -45,9 +45,9 @@ type call struct {
 
 // asker is one Ask.
 type asker struct {
-	to       wire.Pointer
-	ticket   wire.Ticket
-	detailed bool
+	to                wire.Pointer
+	ticket            wire.Ticket
+	detailed, watched bool
 	// A leaf is found if it has run since then. The asker is forgotten at until.
 	since, until base.Time
 	// open are the leaves that it has not had a final word on, and ringing counts those that have yet to answer.
@@ -76,7 +76,7 @@ func (h *Host) OnAsk(from wire.Pointer, m *wire.Ask) {
 		return
 	}
 	a := &asker{
-		to: from, ticket: m.Ticket, detailed: m.Detailed, open: slices.Clone(m.IDs),
+		to: from, ticket: m.Ticket, detailed: m.Detailed, watched: m.Watched, open: slices.Clone(m.IDs),
 		since: now - base.Time(m.WithinMs)*time.Millisecond, until: now + wire.AskLasts,
 	}
 	for _, id := range a.open {

@@ -44,13 +44,17 @@ func (h *Host) OnHold(from *session.Sender, m *wire.Hold) {
 		h.refer(from, m)
 		return
 	}
+	var before face
+	if e := h.leases.find(from.ID); e != nil {
+		before = e.face(h.Self.Now)
+	}
 	e := h.admit(from, m)
 	if e == nil {
 		return
 	}
 	moved := e.source.IsValid() && e.source != from.Source
 	if m.Goodbye {
-		e.left, e.until = true, h.Self.Now
+		e.left, e.power, e.until = true, m.Power, h.Self.Now
 	} else {
 		h.renew(e, m)
 	}
@@ -59,6 +63,9 @@ func (h *Host) OnHold(from *session.Sender, m *wire.Hold) {
 		h.answer(e, m, moved)
 	}
 	e.seal()
+	if e.face(h.Self.Now) != before {
+		h.noteChange(e.id)
+	}
 }
 
 // admit returns the lease with the sender as its run, or nil if the Hold is not to be heeded.

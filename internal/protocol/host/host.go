@@ -69,6 +69,7 @@ type Host struct {
 	listening listening
 	fellows   fellows
 	calls     calls
+	news      news
 	errands   errands
 	// owed are the answers to leaves that wait for the budget.
 	owed []owed
@@ -87,8 +88,8 @@ func New(parts Parts, config Config) *Host {
 	return h
 }
 
-// Advance does the work that is due, and returns when it is next needed.
-func (h *Host) Advance() base.Time {
+// Advance does the work that is due.
+func (h *Host) Advance() {
 	now := h.Self.Now
 	if now >= h.sweepAt || h.sweepAt > now+sweepEvery {
 		h.sweepAt = now + sweepEvery
@@ -99,21 +100,31 @@ func (h *Host) Advance() base.Time {
 		h.sendHelds()
 	}
 	h.tellWhatIsDue()
+	h.spreadNews()
 	h.Pacer.Drain(pacer.Notices, pacer.Lookups)
 	h.sendHelds()
 	h.ringWhatIsDue()
+}
 
+// DueAt returns when Advance is next needed.
+func (h *Host) DueAt() base.Time {
 	next := h.calls.rings.Earliest()
 	if len(h.owed) > 0 {
-		next = now
+		next = h.Self.Now
 	}
-	return min(max(next, h.Pacer.OpensAt(pacer.Lookups)), h.calls.tells.Earliest(), h.sweepAt)
+	return min(max(next, h.Pacer.OpensAt(pacer.Lookups)), h.calls.tells.Earliest(), h.sweepAt, h.news.dueAt)
 }
 
 func (h *Host) sweep() {
 	h.enlist()
 	seen := h.leases.survey(h.Self.Now, h.listening.witness)
+	if !h.leases.intact() {
+		h.news.noteLoss()
+	}
 	h.reviewListening(&seen)
+	for _, id := range seen.lapsed {
+		h.noteChange(id)
+	}
 	h.greetFellows(seen.alone)
 }
 
@@ -135,6 +146,7 @@ func (h *Host) Audit() {
 	}
 	h.leases.audit(h.Self.Now, isOwn)
 	h.listening.countListed(h.List.Saved(), isOwn)
+	h.auditNews()
 	h.enlisting.audit(h.Self.Now)
 	h.fellows.audit(h.Self.Now, hosts)
 	h.owed = h.owed[:min(len(h.owed), h.mostOwed())]

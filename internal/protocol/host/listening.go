@@ -107,6 +107,7 @@ func mostlyOverdue(seen *survey) bool {
 // reviewSilence lets no lease lapse unless other leaves reach the site meanwhile. If none comes by itself, it calls some.
 func (h *Host) reviewSilence(seen *survey) {
 	l, now := &h.listening, h.Self.Now
+	l.began = min(l.began, now)
 	l.heardAt, l.siteHeardAt = min(l.heardAt, now), min(l.siteHeardAt, now)
 	if now-l.siteHeardAt < safety.HostQuiet {
 		l.silent = false

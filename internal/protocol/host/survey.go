@@ -21,6 +21,8 @@ type survey struct {
 	latest, next *entry
 	// alone are the leaves that have lost the other site, in no order.
 	alone []skipplus.ID
+	// lapsed are those whose lease, or whose twin's, has ended since the last look.
+	lapsed []skipplus.ID
 }
 
 // survey looks at the table. The last witness was the one with this id.
@@ -29,6 +31,11 @@ func (t *table) survey(now base.Time, witness skipplus.ID) (s survey) {
 		if e == nil {
 			continue
 		}
+		leased, twinned := now < max(e.until, e.former.until), e.hasTwin(now)
+		if e.wasLeased && !leased || e.hadTwin && !twinned {
+			s.lapsed = append(s.lapsed, e.id)
+		}
+		e.wasLeased, e.hadTwin = leased, twinned
 		if e.own {
 			s.countOwn(now, e)
 		}

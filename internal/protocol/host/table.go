@@ -38,8 +38,8 @@ type run struct {
 	source  netip.AddrPort
 	terms   wire.Terms
 	profile string
-	// described: the profile has been given. left: it has said goodbye. slow and alone are as in its last Hold.
-	described, left, slow, alone bool
+	// described: the profile has been given. left: it has said goodbye, and power: for lack of that. slow and alone are as in its last Hold.
+	described, left, power, slow, alone bool
 	// It was first heard at firstAt, and last at heardAt. It surely ran at ranAt or later. Its lease lasts until then.
 	firstAt, heardAt, ranAt, until base.Time
 }
@@ -58,6 +58,8 @@ type entry struct {
 	check base.Check
 	// own: the leaf ranks this host first.
 	own bool
+	// wasLeased and hadTwin are as at the last sweep.
+	wasLeased, hadTwin bool
 	// It was last rung at rungAt. So many rings have gone unanswered, and the last answer took roundTrip.
 	rungAt, roundTrip base.Time
 	rings             uint8
@@ -104,6 +106,27 @@ func (t *table) find(id skipplus.ID) *entry {
 	}
 	return e
 }
+
+// face is all of a lease that a watcher tells.
+type face struct {
+	boot              uint64
+	address           netip.AddrPort
+	leased, described bool
+}
+
+func (e *entry) face(now base.Time) face {
+	return face{e.boot, e.address(), now < e.until, e.described}
+}
+
+// address is not valid if a NAT hides the leaf.
+func (r *run) address() netip.AddrPort {
+	if r.terms.Advertised || r.terms.Address == r.source {
+		return r.terms.Address
+	}
+	return netip.AddrPort{}
+}
+
+func (l *lease) hasTwin(now base.Time) bool { return l.former.twin && now < l.former.until }
 
 func (t *table) leased(now base.Time, id skipplus.ID) bool {
 	e := t.find(id)

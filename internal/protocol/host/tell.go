@@ -6,13 +6,18 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// listedRoom is what a Listed has for its ids.
-const listedRoom = session.MaxMessageBytes - 48
+const (
+	// listedRoom is what a Listed has for its ids.
+	listedRoom = session.MaxMessageBytes - 48
+	// seniorAfter is how long a run must have been known for every watch to have seen it.
+	seniorAfter = time.Minute
+)
 
 // stateOf takes nil for a leaf that is not known.
 func (h *Host) stateOf(e *entry, a *asker) wire.LeaseState {
@@ -33,12 +38,19 @@ func (h *Host) stateOf(e *entry, a *asker) wire.LeaseState {
 func (e *entry) leasedState(now base.Time, a *asker) wire.LeaseState {
 	known := e.described || !a.detailed
 	switch {
+	case known && a.watched && e.onTime(now):
+		return wire.Running
 	case known && e.ranAt >= a.since.Truncate(time.Microsecond):
 		return wire.Running
 	case e.affords(now) || e.rungAt >= max(a.since, now-e.repeatAfter()):
 		return wire.Calling
 	}
 	return wire.Metered
+}
+
+// onTime reports whether a run has been heard since its last keep-alive was due.
+func (r *run) onTime(now base.Time) bool {
+	return !r.overdue(now) && now-r.heardAt < r.keepalive()+safety.Grace-lastTries
 }
 
 func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {
@@ -57,7 +69,7 @@ func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {
 		e.describe(now, a, &word)
 	case word.State == wire.NoLease:
 	case now >= e.former.until:
-		word.Boot = e.boot
+		word.Boot, word.Power = e.boot, e.power
 	case now >= e.until:
 		word.Boot = e.former.boot
 	}
@@ -65,10 +77,11 @@ func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {
 }
 
 func (e *entry) describe(now base.Time, a *asker, word *wire.Lease) {
-	if e.terms.Advertised || e.terms.Address == e.source {
-		word.Address = e.terms.Address
+	word.Address = e.address()
+	if a.watched {
+		word.Boot, word.Senior = e.boot, now-e.firstAt > seniorAfter
 	}
-	if e.former.twin && now < e.former.until {
+	if e.hasTwin(now) {
 		word.Twin = e.former.source
 	}
 	if a.detailed {

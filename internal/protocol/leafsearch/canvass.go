@@ -29,7 +29,7 @@ type question struct {
 	words   words
 	// began is when a host was first asked, and unsureFrom since when the verdict has been that.
 	began, unsureFrom base.Time
-	// lease is the word that has found it. heard is the least time for which any host has not heard it.
+	// lease is the word that has found it, or has told of its goodbye. heard is the least time for which any host has not heard it.
 	lease wire.Lease
 	heard base.Time
 	// told is the last that a stream has said of it.
@@ -153,7 +153,7 @@ func (ss *Searches) ask(r *request, due []asking) {
 	slices.SortStableFunc(due, func(a, b asking) int { return cmp.Compare(a.host, b.host) })
 	for len(due) > 0 {
 		host, _ := ss.List.Hosts().Find(due[0].host)
-		m := wire.Ask{Ticket: ss.ticket(r), WithinMs: uint32(within), Detailed: r.asked.Detailed}
+		m := wire.Ask{Ticket: ss.ticket(r), WithinMs: uint32(within), Detailed: r.asked.Detailed, Watched: r.report != nil}
 		m.IDs, _ = wire.FittingIDs(func(yield func(skipplus.ID) bool) {
 			for _, a := range due {
 				if a.host != host.ID || !yield(a.id) {
@@ -216,6 +216,9 @@ func (q *question) hear(host skipplus.ID, lease wire.Lease, askedAt base.Time) {
 	case askedAt >= w.saidAt:
 		w.tries, w.saidAt = 0, askedAt
 		w.state, w.sure, w.boot = lease.State, lease.Sure, lease.Boot
+		if lease.State == wire.GaveUp {
+			q.lease = lease
+		}
 		if heard > 0 {
 			q.heard = min(cmp.Or(q.heard, heard), heard)
 		}

@@ -19,6 +19,8 @@ type request struct {
 	began, deadline, dueAt base.Time
 	// shed: a question has found no room in the budget.
 	shed bool
+	// report is set for a watch's check.
+	report func(Finding)
 
 	browsing browsing
 	// Once it is fixed, page is the part of the range that is answered for, and questions has each of its leaves, in order.

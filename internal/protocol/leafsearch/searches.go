@@ -83,21 +83,26 @@ func (ss *Searches) Range(asked search.RangeRequest) {
 }
 
 func (ss *Searches) start(r *request) {
-	all, now := &ss.requests, ss.Self.Now
+	all := &ss.requests
 	if len(all.byNumber) >= perDatagram*ss.Self.Budget || all.questions >= questionsPerDatagram*ss.Self.Budget {
 		ss.Self.Counters.Shed++
 		ss.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
 		ss.Deliver(search.Answer{Tag: r.asked.Tag, Reason: search.ReasonBusy})
 		return
 	}
-	all.serial++
-	r.number, r.began, r.deadline = uint32(all.serial), now, now+min(r.asked.Timeout, search.MaxTimeout)
-	r.page, r.dueAt, r.members.answeredAt = r.asked.Range, base.Never, base.Never
-	all.byNumber[r.number] = r
+	ss.open(r)
 	known := !r.isRange && ss.List.Saved().Has(r.page.From)
 	if known || ss.List.Current() {
 		ss.fixPage(r)
 	}
+}
+
+func (ss *Searches) open(r *request) {
+	all, now := &ss.requests, ss.Self.Now
+	all.serial++
+	r.number, r.began, r.deadline = uint32(all.serial), now, now+min(r.asked.Timeout, search.MaxTimeout)
+	r.page, r.dueAt, r.members.answeredAt = r.asked.Range, base.Never, base.Never
+	all.byNumber[r.number] = r
 	ss.wake(r, now)
 }
 
@@ -127,6 +132,21 @@ func (ss *Searches) DueAt() base.Time { return min(ss.requests.due.Earliest(), b
 
 // step does all that a request calls for now.
 func (ss *Searches) step(r *request) {
+	var next base.Time
+	if r.report != nil {
+		next = ss.stepCheck(r)
+	} else {
+		next = ss.stepRequest(r)
+	}
+	if next == base.Never {
+		ss.end(r)
+	} else {
+		ss.wake(r, min(max(next, ss.Self.Now+time.Millisecond), r.deadline))
+	}
+}
+
+// stepRequest returns when it is next needed, or never once it has answered.
+func (ss *Searches) stepRequest(r *request) base.Time {
 	next := r.deadline
 	if !r.fixed {
 		next = min(next, ss.browse(r))
@@ -136,14 +156,13 @@ func (ss *Searches) step(r *request) {
 	}
 	ss.askMembers(r)
 	if r.ready() || ss.Self.Now >= r.deadline {
-		ss.end(r)
 		ss.Deliver(r.answer())
-		return
+		return base.Never
 	}
 	if r.asked.Streamed {
 		ss.stream(r)
 	}
-	ss.wake(r, min(max(next, ss.Self.Now+time.Millisecond), r.deadline))
+	return next
 }
 
 func (ss *Searches) end(r *request) {
@@ -166,7 +185,9 @@ func (ss *Searches) Stop() {
 	for _, number := range slices.Sorted(maps.Keys(ss.requests.byNumber)) {
 		r := ss.requests.byNumber[number]
 		ss.end(r)
-		ss.Deliver(search.Answer{Tag: r.asked.Tag, Reason: search.ReasonStopping})
+		if r.report == nil {
+			ss.Deliver(search.Answer{Tag: r.asked.Tag, Reason: search.ReasonStopping})
+		}
 	}
 }
 

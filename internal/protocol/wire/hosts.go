@@ -82,13 +82,15 @@ type Ask struct {
 	WithinMs uint32
 	// Detailed asks for profiles.
 	Detailed bool
-	IDs      []skipplus.ID
+	// Watched: a leaf whose keep-alive is not overdue is found with no call, and its boot is given.
+	Watched bool
+	IDs     []skipplus.ID
 }
 
 func (m *Ask) fields(c *codec) {
 	m.Ticket.fields(c)
 	integer(c, &m.WithinMs, 4)
-	c.flags(&m.Detailed)
+	c.flags(&m.Detailed, &m.Watched)
 	c.ascending(&m.IDs, 0)
 }
 
@@ -137,9 +139,11 @@ type Lease struct {
 	State LeaseState
 	// Sure, with NoLease or GaveUp, says that the leaf would have a lease in this site if it ran.
 	Sure bool
+	// Power, with GaveUp, says that that was for lack of power. Senior, with Running, says that the run began long ago.
+	Power, Senior bool
 	// HeardMs is how long ago the host last heard it, or zero if it never has.
 	HeardMs uint32
-	// Boot names the run that has the lease or has given it up. It is zero with NoLease and Running, and if two runs have one.
+	// Boot names the run that has the lease or has given it up. It is zero with NoLease, if two runs are being called, and with Running unless it was asked for.
 	Boot uint64
 	// The rest is sent only with Running. Address is not valid if the leaf is behind NAT.
 	Address netip.AddrPort
@@ -151,7 +155,10 @@ type Lease struct {
 func (l *Lease) fields(c *codec, before skipplus.ID) {
 	c.idNear(&l.ID, before)
 	booted, twinned, described := l.Boot != 0, l.Twin.IsValid(), len(l.Profile) > 0
-	c.flagsBelow((*uint8)(&l.State), &l.Sure, &booted, &twinned, &described)
+	// One bit serves two states.
+	either := l.Power || l.Senior
+	c.flagsBelow((*uint8)(&l.State), &l.Sure, &booted, &twinned, &described, &either)
+	l.Power, l.Senior = either && l.State == GaveUp, either && l.State == Running
 	c.failed = c.failed || l.State >= leaseStates
 	integer(c, &l.HeardMs, 4)
 	if c.reading {

@@ -12,6 +12,8 @@ func leafSamples() []Message {
 			{Word: Word{Pointer: four, Detail: Detail{Given: true, Profile: []byte("name")}, Twin: six.Address}},
 			{Word: Word{Pointer: Pointer{ID: skipplus.MaxID}}, HeardMs: 3},
 		}},
+		&Follow{Range: skipplus.WholeLine, Feed: 1, Number: 2, Asks: true},
+		&News{Feed: 1, Number: 2, List: 3, Listening: true, Range: skipplus.WholeLine, IDs: []skipplus.ID{4, 5}},
 		&Ring{Stamp: 1},
 		&Rung{Stamp: 1},
 		&Listing{Sum: 1, Current: true},
@@ -21,7 +23,7 @@ func leafSamples() []Message {
 		&Ask{Ticket: Ticket{1, 2}, WithinMs: 3, Detailed: true, IDs: []skipplus.ID{4, skipplus.MaxID}},
 		&Tell{Ticket: Ticket{1, 2}, Hosts: 3, Missing: []skipplus.ID{4}, Leases: []Lease{
 			{ID: 5, State: Running, HeardMs: 6, Address: four.Address, Twin: six.Address, Profile: []byte("name")},
-			{ID: 7, State: GaveUp, Sure: true, Boot: 8},
+			{ID: 7, State: GaveUp, Sure: true, Power: true, Boot: 8},
 			{ID: 9},
 		}},
 	}

@@ -67,6 +67,7 @@ func (p *plan) planLeaves() {
 		p.planMischief()
 	}
 	l.planAsks()
+	l.planWatches()
 	p.finish()
 	for i, id := range l.hosts {
 		p.names[id] = fmt.Sprintf("h%d", i)
@@ -146,6 +147,18 @@ func (l *leafPlan) planAsks() {
 			a.isRange, a.ids = false, skipplus.Only(id+pick(l.random, []skipplus.ID{0, 0, 0, 0, 1}))
 		}
 		l.asks = append(l.asks, a)
+	}
+}
+
+// planWatches has a center watch everything, and two members a feeder each.
+func (l *leafPlan) planWatches() {
+	if l.oneIn(3) {
+		return
+	}
+	center := pick(l.random, pick(l.random, [][]skipplus.ID{l.members, l.members, l.hosts}))
+	l.scenario.Watches[center] = []skipplus.Range{skipplus.WholeLine}
+	for _, id := range l.someOf(l.members, 2) {
+		l.scenario.Watches[id] = append(l.scenario.Watches[id], pick(l.random, l.feeders))
 	}
 }
 

@@ -23,6 +23,8 @@ type leafJudge struct {
 	hosts  [2][]int32
 	truth  leafTruth
 	usages []record.Usage
+	// watched is what the client at each gateway was told.
+	watched map[skipplus.ID][]record.Watched
 	// originates marks the gateways that have made a request that concerns leaves, and asked those too and the leaves in one.
 	originates, asked []bool
 }
@@ -36,7 +38,7 @@ func newLeafJudge(s *scenario.Scenario, members *requestJudge) (*leafJudge, erro
 	c.report, c.listed, c.seconds, c.see = members.report, members.listed, members.seconds, members.see
 	j := &leafJudge{
 		requestJudge: &requestJudge{checker: c, byTag: members.byTag}, members: members, settings: s.Leaves.WithDefaults(),
-		roles: make([]scenario.Role, len(c.ids)), originates: make([]bool, len(c.ids)), asked: make([]bool, len(c.ids)),
+		watched: map[skipplus.ID][]record.Watched{}, roles: make([]scenario.Role, len(c.ids)), originates: make([]bool, len(c.ids)), asked: make([]bool, len(c.ids)),
 	}
 	for _, g := range s.Fleet {
 		j.roles[c.places[g.ID]] = g.Role
@@ -73,6 +75,8 @@ func (j *leafJudge) ignoresEvent(event record.Event) bool {
 		return false
 	case record.Traffic:
 		return !j.isLeaf(e.Gateway)
+	case record.Watched:
+		j.watched[e.Gateway] = append(j.watched[e.Gateway], e)
 	case record.Usage:
 		j.usages = append(j.usages, e)
 	}
@@ -89,6 +93,8 @@ func ofLeaves(s *scenario.Scenario) func(record.Event) bool {
 		switch e := event.(type) {
 		case record.Join:
 			return leaves[e.Gateway]
+		case record.Watched:
+			return leaves[e.Peer.ID] && e.News != record.Begun && e.News != record.Synced && e.News != record.Stale
 		case record.TableSize:
 			return leaves[e.Gateway]
 		case record.Traffic:

@@ -196,3 +196,40 @@ func (h *history) foundAsItIs(leaf int) record.Reply {
 	}
 	return foundLeaf(leaf, h.slots[leaf])
 }
+
+func TestAWatchIsHeldToThePromisesForLeaves(t *testing.T) {
+	// The watch at gateway 0 has one leaf, which is up and synced from the start unless it is told otherwise.
+	watchOf := func(tell func(h *history, say func(time.Duration, record.News, bool))) func(*history) {
+		return func(h *history) {
+			h.Watches = map[skipplus.ID][]skipplus.Range{id(0): {skipplus.Only(id(leaf))}}
+			say := func(at time.Duration, news record.News, marked bool) {
+				h.add(record.Watched{At: at, Gateway: id(0), News: news, Partitioned: marked, Peer: scenario.Pointer{ID: id(leaf), Slot: hidden}})
+			}
+			say(0, record.Up, false)
+			say(0, record.Synced, false)
+			tell(h, say)
+		}
+	}
+	type sayer = func(time.Duration, record.News, bool)
+	runLeafStories(t, []story{
+		{"a death, told", "", watchOf(func(h *history, say sayer) {
+			h.on(10*sec, scenario.OpStop, leaf)
+			say(50*sec, record.Silent, false)
+		})},
+		{"a death, missed", "L3", watchOf(func(h *history, _ sayer) { h.on(10*sec, scenario.OpStop, leaf) })},
+		{"a death, told as a goodbye", "L1", watchOf(func(h *history, say sayer) {
+			h.on(10*sec, scenario.OpStop, leaf)
+			say(50*sec, record.Left, false)
+		})},
+		{"up after its lease", "L1", watchOf(func(h *history, say sayer) {
+			h.on(10*sec, scenario.OpStop, leaf)
+			say(56*sec, record.Up, false)
+			say(57*sec, record.Silent, false)
+		})},
+		{"down while it runs", "L2", watchOf(func(_ *history, say sayer) {
+			say(50*sec, record.Silent, false)
+			say(51*sec, record.Up, false)
+		})},
+		{"down with the mark, for good", "L4", watchOf(func(_ *history, say sayer) { say(50*sec, record.Silent, true) })},
+	})
+}

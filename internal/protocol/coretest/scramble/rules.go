@@ -91,6 +91,10 @@ var spared = map[string]string{
 	"leaf.port.recent":  sent,
 	"leaf.port.waiting": "it is sent within a few rounds",
 
+	"gateway.Gateway.watches":      clients,
+	"leafwatch.Follower.clients":   wiring,
+	"leafwatch.Follower.leaves":    clients,
+	"gateway.leaves.toSelf":        scratch,
 	"gateway.leaves.g":             wiring,
 	"leafsearch.Searches.requests": clients,
 	"host.Host.config":             setting,

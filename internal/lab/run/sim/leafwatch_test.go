@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+)
+
+// leafLog is what a watch has been told, as words.
+type leafLog struct {
+	*leafFleet
+	words []string
+}
+
+func (f *leafFleet) watchAt(origin *Node, ids skipplus.Range) *leafLog {
+	log := &leafLog{leafFleet: f}
+	origin.Watch(Watch{Ranges: []skipplus.Range{ids}, Told: func(_ time.Duration, e watch.Event) {
+		word := [...]string{"up", "suspect", "down", "synced", "stale"}[e.Kind]
+		if e.Kind <= watch.Down {
+			word = fmt.Sprintf("%s %x", word, uint32(e.Gateway.ID))
+		}
+		if e.Kind == watch.Down {
+			word += " " + e.Reason
+		}
+		if e.Partitioned {
+			word += " marked"
+		}
+		if e.Kind != watch.Suspect {
+			log.words = append(log.words, word)
+		}
+	}})
+	return log
+}
+
+// expect runs for a while, and wants just these words since the last time, in any order.
+func (l *leafLog) expect(within time.Duration, want ...string) {
+	l.t.Helper()
+	l.RunFor(within)
+	if !slices.Equal(slices.Sorted(slices.Values(l.words)), slices.Sorted(slices.Values(want))) {
+		l.t.Fatalf("by %v the watch was told %q, want %q", l.Now(), l.words, want)
+	}
+	l.words = nil
+}
+
+var firstThreeLeaves = skipplus.Range{From: firstLeaf, To: firstLeaf + 4}
+
+func TestAWatchTellsOfLeavesAsTheyComeAndGo(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 2, leaves: 40})
+	log := f.watchAt(f.members[0], skipplus.Range{From: firstLeaf - 1, To: firstLeaf + 4})
+	log.expect(5*time.Second, "up 0", "up 2", "up 4", "synced")
+
+	f.leaves[0].LastGasp()
+	f.leaves[1].Stop()
+	log.expect(2*time.Second, "down 0 power", "down 2 left")
+	f.leaves[2].PowerCut()
+	log.expect(14 * time.Second)
+	log.expect(31*time.Second, "down 4 silent")
+
+	f.start(f.leaves[0])
+	log.expect(2*time.Second, "up 0")
+	f.start(f.leaves[0])
+	log.expect(2*time.Second, "up 0")
+	newcomer := f.addLeaf()
+	newcomer.Config.ID = firstLeaf + 1
+	f.start(newcomer)
+	log.expect(10*time.Second, "up 1")
+	log.expect(2 * time.Minute)
+
+	second := f.watchAt(f.members[0], firstThreeLeaves)
+	second.expect(5*time.Second, "up 0", "up 1", "synced")
+	log.expect(0)
+}
+
+func TestAWatchCostsLeavesNothing(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	f.watchAt(f.members[0], skipplus.WholeLine)
+	f.watchAt(f.hosts[0], skipplus.WholeLine)
+	// That is two exchanges of 102 bytes in each keep-alive.
+	if used := f.monthlyMB(f.leaves, 10*keepalive); used > 21.2 {
+		t.Errorf("a watched leaf used %.2f MB a month", used)
+	}
+}
+
+func TestAWatchOutlastsASiteAndMarksTheLossOfTheCarrier(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	log := f.watchAt(f.members[0], firstThreeLeaves)
+	log.expect(5*time.Second, "up 0", "up 2", "up 4", "synced")
+	cutPower(f.site(0))
+	f.leaves[0].PowerCut()
+	log.expect(time.Minute, "down 0 silent")
+
+	mend := f.sever(f.leaves, f.hosts)
+	log.expect(time.Minute, "down 2 silent marked", "down 4 silent marked", "stale", "synced marked")
+	mend()
+	log.expect(30*time.Second, "up 2", "up 4")
+	log.expect(listensAfter, "stale", "synced")
+}
+
+func TestAWatcherThatIsCutOffTellsNoLeafDown(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	log := f.watchAt(f.members[0], firstThreeLeaves)
+	log.expect(5*time.Second, "up 0", "up 2", "up 4", "synced")
+	heal := f.Partition(f.members[:1])
+	f.leaves[0].Stop()
+	log.expect(2*time.Minute, "stale")
+	heal()
+	f.RunFor(time.Minute)
+	log.words = slices.DeleteFunc(log.words, func(word string) bool { return word == "stale" || word == "synced marked" })
+	log.expect(0, "down 0 left", "synced")
+}
+
+func TestAWatchedMemberThatBecomesALeafAndBackIsNeverDownWhileItRuns(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	n := f.members[5]
+	log, up := f.watchAt(f.members[0], skipplus.Only(n.ID())), fmt.Sprintf("up %x", uint32(n.ID()))
+	log.expect(5*time.Second, up, "synced")
+	for _, role := range []*LeafSettings{{Keepalive: keepalive}, nil, {Keepalive: keepalive}} {
+		n.PowerCut()
+		n.leaf = role
+		f.start(n)
+		f.RunFor(2 * leaseLasts)
+		told := slices.DeleteFunc(log.words, func(word string) bool { return word == "stale" || word == "synced" })
+		if len(told) == 0 || told[len(told)-1] != up {
+			t.Fatalf("as a leaf (%t), the watch was told %q", role != nil, told)
+		}
+		log.words = nil
+	}
+}

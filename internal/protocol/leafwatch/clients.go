@@ -1,0 +1,93 @@
+// Package leafwatch adds the leaves to a gateway's watches.
+//
+// A [Follower] has each host send news of the leases that change, and checks those leaves by the rule of a lookup.
+// It has no leaf called that keeps its lease on time, so a watch costs leaves nothing.
+// [Clients] merges its events with those of the members' watcher. A watch is synced while both are.
+package leafwatch
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+)
+
+// Clients are the open watches. Until there is a Follower they get the members' events as those are.
+type Clients struct {
+	all      []*client
+	follower *Follower
+}
+
+type client struct {
+	tag    uint64
+	ranges watch.Ranges
+	emit   func(watch.Event)
+	// since is when it was opened. It hears of a leaf once a later check has found that.
+	since base.Time
+	// members is their last Synced or Stale, and told the last that the client has had. Either has the kind Up before the first.
+	members, told watch.Event
+	// The leaves are whole if they can be vouched for, and else doubt may say why not. With marked, some denial is.
+	whole, marked bool
+	doubt         string
+}
+
+// Open adds a watch, and returns the request for the members' watcher. If that refuses it, the caller must Close it.
+func (cs *Clients) Open(now base.Time, request watch.Request) watch.Request {
+	c := &client{tag: request.Tag, emit: request.Emit, since: now, whole: cs.follower == nil}
+	c.ranges.Add(request.Ranges...)
+	cs.all = append(cs.all, c)
+	cs.follower.noteClients()
+	request.Emit = func(event watch.Event) { cs.fromMembers(c, event) }
+	return request
+}
+
+// Close ends a watch.
+func (cs *Clients) Close(tag uint64) {
+	cs.all = slices.DeleteFunc(cs.all, func(c *client) bool { return c.tag == tag })
+	cs.follower.noteClients()
+}
+
+func (cs *Clients) fromMembers(c *client, event watch.Event) {
+	switch event.Kind {
+	case watch.Synced, watch.Stale:
+		c.members = event
+		c.review()
+	default:
+		// A member that has gone may be back as a leaf.
+		if event.Kind == watch.Up || !cs.follower.isUp(event.Gateway.ID) {
+			c.emit(event)
+		}
+	}
+}
+
+// review tells a client if it has become synced or stale, or if its mark has changed.
+func (c *client) review() {
+	want := c.members
+	switch {
+	case want.Kind == watch.Stale:
+	case c.doubt != "":
+		want = watch.Event{Kind: watch.Stale, Reason: c.doubt}
+	case want.Kind != watch.Synced || !c.whole:
+		return
+	case c.marked:
+		// The gateway itself is not cut off, so the mark holds only for this watch.
+		want.Partitioned, want.Apart = true, want.Apart || !want.Partitioned
+	}
+	if want.Kind == c.told.Kind && want.Partitioned == c.told.Partitioned && want.Apart == c.told.Apart {
+		return
+	}
+	if want.Kind == watch.Synced && c.told.Kind == watch.Synced {
+		c.emit(watch.Event{Kind: watch.Stale, Reason: ReasonSure})
+	}
+	c.told = want
+	c.emit(want)
+}
+
+// has reports whether any of some ids, which are in order, is watched.
+func (c *client) has(ids []skipplus.ID) bool {
+	return slices.ContainsFunc(c.ranges.All(), func(r skipplus.Range) bool {
+		first, _ := slices.BinarySearch(ids, r.From)
+		return first < len(ids) && ids[first] <= r.To
+	})
+}

@@ -1,0 +1,256 @@
+package leafwatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/alike"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
+	"fernmoor.example/fernmoor/internal/protocol/leafsearch"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// A check has up to checkSize leaves, and up to mostChecked are being checked at once.
+	checkSize, mostChecked = 128, 1024
+	// A leaf whose check has run out of time rests for recheckAfter.
+	recheckAfter = 5 * time.Second
+)
+
+// leaves are those that are watched, and what clients have been told of each.
+type leaves struct {
+	// all is in order.
+	all []*leaf
+	// watched is the union of the clients' ranges, and hull the one range that holds it. With recount, they are to be worked out again.
+	watched watch.Ranges
+	hull    skipplus.Range
+	recount bool
+	// listed is the list as it was when all was last brought up to date, and hosts are those that serve any of them.
+	listed leaflist.Saved
+	hosts  []skipplus.ID
+	// openedAt is when the newest client came.
+	openedAt base.Time
+	checking int
+}
+
+type leaf struct {
+	id skipplus.ID
+	// It has been in doubt since doubtedAt, or never. It is next checked at checkAt, or never.
+	doubtedAt, checkAt base.Time
+	// checking: a check is under way. checkedAt is when the last that has decided anything began.
+	checking  bool
+	checkedAt base.Time
+	// told is its last Up. The run in that was last heard at heardAt.
+	told    watch.Event
+	heardAt base.Time
+	// marked: it is down, and no site is sure of that.
+	up, suspect, marked bool
+}
+
+func (l *leaf) doubt(now base.Time) {
+	l.doubtedAt, l.checkAt = min(l.doubtedAt, now), min(l.checkAt, now)
+}
+
+func (ls *leaves) search(id skipplus.ID) (int, bool) {
+	return slices.BinarySearchFunc(ls.all, id, func(l *leaf, id skipplus.ID) int { return cmp.Compare(l.id, id) })
+}
+
+func (ls *leaves) find(id skipplus.ID) *leaf {
+	if i, found := ls.search(id); found {
+		return ls.all[i]
+	}
+	return nil
+}
+
+// enter returns the leaf with an id. One for which there is no room is not kept.
+func (ls *leaves) enter(id skipplus.ID) *leaf {
+	i, found := ls.search(id)
+	if found {
+		return ls.all[i]
+	}
+	l := &leaf{id: id, doubtedAt: base.Never, checkAt: base.Never, checkedAt: base.LongAgo, heardAt: base.LongAgo}
+	if len(ls.all) < watch.MaxMembers {
+		ls.all = slices.Insert(ls.all, i, l)
+	}
+	return l
+}
+
+func (ls *leaves) doubtAll(now base.Time, chosen func(*leaf) bool) {
+	for _, l := range ls.all {
+		if chosen(l) {
+			l.doubt(now)
+		}
+	}
+}
+
+// followList takes in the changes of the clients and of the list.
+func (f *Follower) followList() {
+	ls, now, list := &f.leaves, f.Self.Now, f.List.Saved()
+	if !ls.recount && list.Sum() == ls.listed.Sum() {
+		return
+	}
+	if ls.recount {
+		f.recount()
+	}
+	for _, r := range ls.watched.All() {
+		for id := range list.Within(r) {
+			if ls.find(id) == nil {
+				ls.enter(id).doubt(now)
+			}
+		}
+	}
+	ls.listed, ls.hosts, ls.recount = list, nil, false
+	hosts := f.List.Hosts()
+	for i := 0; i < len(ls.all) && len(ls.hosts) < len(hosts.All()); i++ {
+		ranking := hosts.Rank(ls.all[i].id)
+		for _, host := range ranking.All() {
+			if !slices.Contains(ls.hosts, host) {
+				ls.hosts = append(ls.hosts, host)
+			}
+		}
+	}
+}
+
+// recount forgets the leaves that nobody watches, and has those of a new client checked, since they may have just died.
+func (f *Follower) recount() {
+	ls := &f.leaves
+	ls.watched, ls.hull = watch.Ranges{}, skipplus.Range{}
+	for _, c := range f.clients.all {
+		ls.watched.Add(c.ranges.All()...)
+		if c.since >= ls.openedAt {
+			ls.doubtAll(f.Self.Now, func(l *leaf) bool { return l.checkedAt < c.since && c.ranges.Contains(l.id) })
+		}
+	}
+	if all := ls.watched.All(); len(all) > 0 {
+		ls.hull = skipplus.Range{From: all[0].From, To: all[len(all)-1].To}
+	}
+	ls.all = slices.DeleteFunc(ls.all, func(l *leaf) bool { return !ls.watched.Contains(l.id) })
+	ls.openedAt = f.Self.Now
+}
+
+func (f *Follower) startChecks() {
+	ls, now := &f.leaves, f.Self.Now
+	var due []skipplus.ID
+	for _, l := range ls.all {
+		switch {
+		case l.checking:
+		case l.checkAt > now:
+			f.dueAt = min(f.dueAt, l.checkAt)
+		case ls.checking < mostChecked && !f.Pacer.Busy():
+			l.checking, l.checkAt, due = true, base.Never, append(due, l.id)
+			ls.checking++
+		}
+	}
+	for ids := range slices.Chunk(due, checkSize) {
+		f.Searches.Check(ids, func(found leafsearch.Finding) { f.take(found, now) })
+	}
+}
+
+// take takes in the finding of a check that began at a time.
+func (f *Follower) take(found leafsearch.Finding, began base.Time) {
+	f.leaves.checking--
+	f.wake()
+	l, now := f.leaves.find(found.ID), f.Self.Now
+	if l == nil || !l.checking {
+		return
+	}
+	l.checking = false
+	// Hosts also seem silent to a gateway that hears nobody.
+	believed := !found.Marked || f.outAt < began && f.InTouch()
+	switch {
+	case found.Up:
+		f.tellUp(l, &found.Lease, began)
+	case found.Down && believed:
+		f.tellDown(l, found)
+		l.checkedAt = began
+	case found.Held && l.up && l.checkedAt >= f.leaves.openedAt:
+		f.tellSuspect(l)
+		l.checkAt, l.doubtedAt = min(l.checkAt, now+recheckAfter), base.Never
+		return
+	default:
+		l.checkAt = min(l.checkAt, now+recheckAfter)
+		return
+	}
+	// News that came meanwhile stands.
+	l.doubtedAt = l.checkAt
+}
+
+// tell passes an event to the clients that have been told of a leaf.
+func (f *Follower) tell(l *leaf, event watch.Event) {
+	for _, c := range f.clients.all {
+		if c.since <= l.checkedAt && c.ranges.Contains(l.id) {
+			c.emit(event)
+		}
+	}
+}
+
+// tellUp tells all clients of a change, and new ones in any case.
+func (f *Follower) tellUp(l *leaf, lease *wire.Lease, began base.Time) {
+	up := watch.Event{
+		Kind: watch.Up, Gateway: wire.Pointer{ID: l.id, Address: lease.Address}, Run: uint32(lease.Boot) | 1,
+		Profile: alike.Of(lease.Profile), Twin: lease.Twin, Senior: lease.Senior,
+	}
+	heardAt := f.Self.Now - base.Time(lease.HeardMs)*time.Millisecond
+	// A host that the leaf has left may still have the lease of its last run.
+	if l.up && heardAt < l.heardAt-f.Pacer.RoundTrip() {
+		up, heardAt = l.told, l.heardAt
+	}
+	same := up.Gateway == l.told.Gateway && up.Run == l.told.Run && up.Twin.IsValid() == l.told.Twin.IsValid()
+	changed := !l.up || l.suspect || !same
+	for _, c := range f.clients.all {
+		isNew := c.since > l.checkedAt
+		if c.since <= began && c.ranges.Contains(l.id) && (changed || isNew) {
+			c.emit(up)
+		}
+	}
+	l.told, l.heardAt, l.checkedAt = up, heardAt, began
+	l.up, l.suspect, l.marked = true, false, false
+}
+
+func (f *Follower) tellDown(l *leaf, found leafsearch.Finding) {
+	down := l.told
+	down.Kind, down.Reason, down.Partitioned, down.Senior = watch.Down, watch.ReasonSilent, found.Marked, false
+	if found.Lease.State == wire.GaveUp {
+		down.Reason = watch.ReasonLeft
+		if found.Lease.Power {
+			down.Reason = watch.ReasonPower
+		}
+	}
+	// A leaf that has gone may be back as a member.
+	isMember := f.IsMember(l.id)
+	if l.up && !isMember {
+		f.tell(l, down)
+	}
+	l.up, l.suspect, l.marked = false, false, found.Marked && !isMember
+}
+
+func (f *Follower) tellSuspect(l *leaf) {
+	if !l.suspect && !f.IsMember(l.id) {
+		suspect := l.told
+		suspect.Kind, suspect.Senior = watch.Suspect, false
+		f.tell(l, suspect)
+	}
+	l.suspect = true
+}
+
+// survey has, in order, the leaves that are in doubt, those that have long been, and those whose denial is marked.
+type survey struct{ doubted, overdue, marked []skipplus.ID }
+
+func (ls *leaves) survey(now base.Time) (s survey) {
+	for _, l := range ls.all {
+		if l.doubtedAt != base.Never {
+			s.doubted = append(s.doubted, l.id)
+		}
+		if now-l.doubtedAt >= overdueAfter {
+			s.overdue = append(s.overdue, l.id)
+		}
+		if l.marked {
+			s.marked = append(s.marked, l.id)
+		}
+	}
+	return s
+}
