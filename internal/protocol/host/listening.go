@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -20,11 +21,13 @@ type Saved struct {
 
 // listening decides whether the lack of a lease means anything.
 //
-// A host listens once it has, for a keep-alive and the slow grace, been joined, had no stall, lost no lease and not been deaf.
-// Every leaf that reaches the site has got a lease by then.
+// A host listens once it has, for a keep-alive and the slow grace, been joined, had no stall, lost no lease and not
+// been deaf, and its site has had the same hosts. Every leaf that reaches the site has got a lease by then.
 type listening struct {
 	// from is when that wait began. Junk begins it again.
 	from base.Checked[base.Time]
+	// site is the digest of the site's hosts since then. The leaves of one that has gone may have yet to move.
+	site uint32
 	// began is when this run did, or its last stall ended.
 	began base.Time
 	// heardAt is when this host last heard a leaf, and siteHeardAt when any of its site did.
@@ -68,10 +71,16 @@ func (l *listening) countListed(list leaflist.Saved, isOwn func(skipplus.ID) boo
 }
 
 func (h *Host) listens() bool {
-	from := &h.listening.from
-	waited := h.Self.Now-from.Get() >= h.config.Keepalive+safety.SlowGrace
-	return from.Held() && waited && h.leases.intact()
+	waited := h.Self.Now-h.listening.from.Get() >= h.config.Keepalive+safety.SlowGrace
+	return waited && h.undisturbed()
 }
+
+// undisturbed reports whether no junk, lost lease or change of hosts has come since the wait began.
+func (h *Host) undisturbed() bool {
+	return h.listening.from.Held() && h.leases.intact() && h.listening.site == h.siteDigest()
+}
+
+func (h *Host) siteDigest() uint32 { return h.List.Hosts().SiteDigest(hostid.Site(h.Self.ID)) }
 
 // Saved returns what is to be kept on disk.
 func (h *Host) Saved() Saved { return Saved{Gone: h.listening.gone} }
@@ -90,8 +99,9 @@ func (h *Host) reviewListening(seen *survey) {
 
 	dwindled := l.expected >= fewLeaves && 2*l.own < l.expected
 	l.deaf = l.silent || dwindled || mostlyOverdue(seen)
-	if l.deaf || !h.Self.Joined || !h.leases.intact() || !l.from.Held() {
+	if l.deaf || !h.Self.Joined || !h.undisturbed() {
 		l.from.Set(now)
+		l.site = h.siteDigest()
 		h.leases.forgive()
 	}
 }

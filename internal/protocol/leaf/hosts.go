@@ -96,7 +96,7 @@ func (l *Leaf) knock() base.Time {
 	}
 	for _, seed := range l.config.Seeds {
 		if !slices.ContainsFunc(l.hosts, func(h host) bool { return h.Address == seed }) {
-			l.port.post(seed, &wire.Hold{Terms: l.terms(seed)}, false)
+			l.postInFull(seed, wire.Hold{Described: true})
 		}
 	}
 	l.seedAt = now + l.self.Jitter(min(time.Second<<min(l.seedTries/2, 5), safety.SlowTryEvery*4/5))

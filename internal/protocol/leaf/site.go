@@ -19,6 +19,8 @@ const (
 	tryGap, hurryAfter, wideTry = time.Second, 5 * time.Second, 2
 	// quickSlowTries go to the holder as a site is lost, in case only its answers were.
 	quickSlowTries = 3
+	// Slow tries may go on for days, so only one in describeEvery has the profile. It is prime, so each host has its turn.
+	describeEvery = 7
 	// A leaf that no site holds tries every strandedGap, which is three times before L4 wants it back. After a long time it slows down.
 	strandedGap, strandedSlowing = 9 * time.Second, 100
 	// unlistedGap is the time between renewals while the members are being told of this leaf.
@@ -153,21 +155,23 @@ func (s *site) gapAfter(now base.Time) base.Time {
 func (l *Leaf) try(s *site) {
 	holder, ranked := l.hosts.find(s.holder), l.ranked(s)
 	hold := wire.Hold{Turn: s.turn, Alone: l.other(s).state == lost}
+	full := hold
+	full.Described = true
 	s.telling = l.terms(holder.address())
 	switch {
 	case s.tries == 0 && s.telling == s.told:
 		l.port.post(holder.address(), &hold, s.moves == 0)
 	case s.tries < wideTry:
-		l.postInFull(holder.ID, hold)
+		l.postInFull(holder.address(), full)
 	default:
 		for _, id := range ranked {
-			l.postInFull(id, hold)
+			l.postInFull(l.hosts.find(id).address(), full)
 		}
 	}
 	if s.tries == 0 && s.better && s.holder != ranked[0] && l.self.Now >= s.betterAt {
 		s.betterGap = min(max(2*s.betterGap, l.keepalive()), longestBetterGap)
 		s.betterAt = l.self.Now + s.betterGap - tryGap
-		l.postInFull(ranked[0], hold)
+		l.postInFull(l.hosts.find(ranked[0]).address(), full)
 	}
 }
 
@@ -183,16 +187,17 @@ func (l *Leaf) trySlowly(s *site) {
 	default:
 		hosts = hosts[s.tries%len(hosts):][:1]
 	}
+	hold := wire.Hold{Turn: s.turn, Slow: true, Alone: alone}
+	hold.Described = s.tries%describeEvery == 0 || len(l.config.Profile) == 0
 	for _, id := range hosts {
-		l.postInFull(id, wire.Hold{Turn: s.turn, Slow: true, Alone: alone})
+		l.postInFull(l.hosts.find(id).address(), hold)
 	}
 	s.tries, s.dueAt = s.tries+1, l.self.Now+gap
 }
 
-// postInFull adds the terms. Slow tries may go on for days, so they do without the profile.
-func (l *Leaf) postInFull(host skipplus.ID, hold wire.Hold) {
-	to := l.hosts.find(host).address()
-	hold.Terms, hold.Described = l.terms(to), !hold.Slow || len(l.config.Profile) == 0
+// postInFull adds the terms, and the profile if the Hold is to have that.
+func (l *Leaf) postInFull(to netip.AddrPort, hold wire.Hold) {
+	hold.Terms = l.terms(to)
 	if hold.Described {
 		hold.Profile = l.config.Profile
 	}
@@ -211,7 +216,7 @@ func (l *Leaf) onHeld(from skipplus.ID, m *wire.Held) {
 	}
 	switch s.state {
 	case lost:
-		// The slow lease would keep a death from being known, and has no profile.
+		// The slow lease would keep a death from being known.
 		s.holder = from
 		l.renew(s)
 	case trying:

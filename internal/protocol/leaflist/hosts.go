@@ -52,6 +52,8 @@ func parseHost(e register.Entry) (host Host, ok bool) {
 type Hosts struct {
 	all []Host
 	ids []skipplus.ID
+	// digests has one for each site.
+	digests [hostid.Sites]uint32
 	// source sums up the register that they were read from.
 	source base.Checked[register.Summary]
 }
@@ -66,6 +68,7 @@ func (h *Hosts) Follow(s Saved) {
 		host, ok := parseHost(e)
 		if ok && len(h.all) < MaxHosts {
 			h.all, h.ids = append(h.all, host), append(h.ids, host.ID)
+			h.digests[hostid.Site(host.ID)] += base.Fingerprint(wire.Pointer{ID: host.ID})
 		}
 	}
 	h.source.Set(s.Hosts.Summary())
@@ -87,9 +90,7 @@ func (h *Hosts) Find(id skipplus.ID) (Host, bool) {
 func (h *Hosts) Rank(leaf skipplus.ID) hostid.Ranking { return hostid.Rank(leaf, h.ids) }
 
 // Digest differs between two lists that would rank some leaf's hosts differently.
-func (h *Hosts) Digest() (sum uint32) {
-	for _, id := range h.ids {
-		sum += base.Fingerprint(wire.Pointer{ID: id})
-	}
-	return sum
-}
+func (h *Hosts) Digest() uint32 { return h.digests[0] + h.digests[1] }
+
+// SiteDigest is the same for the hosts of one site.
+func (h *Hosts) SiteDigest(site int) uint32 { return h.digests[site] }

@@ -42,6 +42,7 @@ func (ss *Searches) canvass(r *request) base.Time {
 	if ss.Pacer.Slowed() {
 		room = slowWindow
 	}
+	r.followHosts(ss.List.Hosts().Digest())
 	var due []asking
 	for i := 0; i < len(r.questions) && room > 0; i++ {
 		q := &r.questions[i]
@@ -66,6 +67,16 @@ func (ss *Searches) canvass(r *request) base.Time {
 	}
 	ss.ask(r, due)
 	return next
+}
+
+// followHosts forgets the words once the hosts have changed. A site may seem whole without one that had the lease.
+func (r *request) followHosts(digest uint32) {
+	if r.hosts != digest {
+		r.hosts = digest
+		for i := range r.questions {
+			r.questions[i].words = nil
+		}
+	}
 }
 
 // judge applies the rule, and returns when time alone may change the verdict.

@@ -27,6 +27,8 @@ type request struct {
 	fixed     bool
 	page      skipplus.Range
 	questions []question
+	// hosts is the digest of those that the questions' words are from.
+	hosts uint32
 
 	members members
 }

@@ -143,6 +143,7 @@ func (f *Follower) doubtLeavesOf(host skipplus.ID, onlyDown bool) {
 	hosts := f.List.Hosts()
 	f.leaves.doubtAll(f.Self.Now, func(l *leaf) bool {
 		ranking := hosts.Rank(l.id)
-		return ranking.Has(host) && !(onlyDown && l.up)
+		spared := onlyDown && l.up
+		return ranking.Has(host) && !spared
 	})
 }

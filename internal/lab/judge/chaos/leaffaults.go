@@ -40,6 +40,7 @@ func (l *leafPlan) faults() []func() {
 		func() { l.block(l.someHosts(), l.someOf(l.members, 4)) },
 		func() { l.move(l.someOf(l.hosts, 1)) },
 		func() { l.pause(l.shareOf(l.leaves, 0.2)) },
+		func() { l.restart(l.shareOf(l.members, 0.8)) },
 	)
 }
 

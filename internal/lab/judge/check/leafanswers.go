@@ -97,7 +97,7 @@ func (j *leafJudge) excuseUnmarked(origin, leaf int32, during span) report.Excus
 		recent = slowly
 	}
 	recent = j.lives[leaf].sinceBoot(recent, during.from)
-	lost := [2]*leafCut{j.lostSite(leaf, 0, recent), j.lostSite(leaf, 1, recent)}
+	lost := [2][]*leafCut{j.lostSite(leaf, 0, recent), j.lostSite(leaf, 1, recent)}
 	hostOnBadLink := slices.ContainsFunc(j.allHosts(), func(host int32) bool { return j.onBadLink(host, recent) })
 	switch {
 	case t.beyond[leaf].touch(recent), t.junk[leaf].touch(recent), hostOnBadLink, lost[0] != nil && lost[1] != nil:
@@ -105,8 +105,8 @@ func (j *leafJudge) excuseUnmarked(origin, leaf int32, during span) report.Excus
 	case j.mayLackLeaf(origin, leaf, during):
 		return report.DeniedInUpheaval
 	}
-	for site, k := range lost {
-		if k != nil && !j.toldOfLoss(leaf, site, k, during) {
+	for site, cuts := range lost {
+		if slices.ContainsFunc(cuts, func(k *leafCut) bool { return !j.toldOfLoss(leaf, site, k, during) }) {
 			return report.LeafOnOneSite
 		}
 	}
@@ -120,22 +120,22 @@ func (j *leafJudge) onBadLink(host int32, during span) bool {
 	})
 }
 
-// lostSite returns a cut that has kept a leaf from a host of a site, and that the host could not tell from a storm.
+// lostSite returns the cuts that have kept a leaf from a host of a site, and that the host could not tell from a storm.
 // A site that has no host is lost for good.
-func (j *leafJudge) lostSite(leaf int32, site int, during span) *leafCut {
+func (j *leafJudge) lostSite(leaf int32, site int, during span) (cuts []*leafCut) {
 	if len(j.hosts[site]) == 0 {
-		return &leafCut{cut: &cut{span: span{longAgo, forever}}}
+		return []*leafCut{{cut: &cut{span: span{longAgo, forever}}}}
 	}
 	many := time.Duration(j.perHost())*scenario.DefaultKeepalive >= manyPerHost*j.settings.Keepalive
 	for i, k := range j.truth.cuts {
 		for _, host := range j.hosts[site] {
 			told := k.parted[host] == len(j.leaves) || many && 4*k.parted[host] >= 3*len(j.leaves)
 			if !told && k.touches(during) && k.parts(host, leaf) {
-				return &j.truth.cuts[i]
+				cuts = append(cuts, &j.truth.cuts[i])
 			}
 		}
 	}
-	return nil
+	return cuts
 }
 
 // toldOfLoss reports whether the other site could tell a site that a leaf has lost it, and that site has kept its memory since.

@@ -235,3 +235,30 @@ func TestJunkInHostsLeavesAndMembersListsNobodyAndEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatGivesUpItsPlaceWithTheOtherSiteOffDeniesNobody(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 2, leaves: 60})
+	cutPower(f.site(1))
+	f.RunFor(leaseLasts)
+	former := f.hosts[0]
+	former.Config.Host = nil
+	f.start(former)
+	f.mustNeverDeny(f.leaves, f.scan(time.Minute))
+}
+
+func TestADistrictThatReturnsWithEmptyDisksDeniesNoLeaf(t *testing.T) {
+	f := unstartedLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4})
+	var district []*Node
+	for i := range 30 {
+		district = append(district, f.Add(f.members[5].ID()+skipplus.ID(i+1), FieldLink))
+	}
+	f.must(f.warmUpAll(slices.Concat(f.members, district, f.hosts), f.leaves))
+	cutPower(district)
+	f.RunFor(time.Minute)
+	for i, n := range district {
+		n.SetDisk(nil)
+		// Each can join only through the one before.
+		n.Start(append(f.members[:1:1], district...)[i].Address())
+	}
+	f.mustNeverDeny(f.leaves, f.finish(f.schedule(30*time.Second, 50, district, *RangeCall(allLeaves))))
+}

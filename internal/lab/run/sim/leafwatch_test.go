@@ -130,3 +130,17 @@ func TestAWatchedMemberThatBecomesALeafAndBackIsNeverDownWhileItRuns(t *testing.
 		log.words = nil
 	}
 }
+
+func TestALeafThatHearsNoHostDoesNotKeepAWatchStale(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	newcomer := f.addLeaf()
+	newcomer.Config.ID, newcomer.Config.Profile, f.leaves[0].Config.Profile = firstLeaf+1, []byte("new"), []byte("old")
+	f.start(f.leaves[0])
+	f.RunFor(time.Second)
+	f.Block(f.hosts, []*Node{newcomer, f.leaves[0]})
+	f.start(newcomer)
+	f.RunFor(leaseLasts)
+	f.start(f.hosts...)
+	f.RunFor(listensAfter)
+	f.watchAt(f.members[0], firstThreeLeaves).expect(5*time.Second, "up 0", "up 1", "up 2", "up 4", "synced")
+}
