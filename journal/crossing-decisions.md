@@ -18,7 +18,8 @@ Any gateway that was off meanwhile brings that undoing back, with no age, and on
 | Each undoing sets three of fifteen idle bits of the version, and later versions keep them | Chosen |
 
 The bits are a Bloom filter of a decision's ancestors. A retirement that lacks one has surely crossed that undoing, so no ordinary case is ever doubted. 0.6.1 keeps them by adding one.
-The filter errs the other way: by arithmetic, a crossing passes for a succession in 1 of 455 cases after one other undoing, about 3% after two, and 10% after three. Then the dates decide, as in 0.6.1. Returns set no bits, since all their witnesses must write one version.
+The filter errs the other way: [a crossing can pass for a succession](bugs/n-marks-agree-by-chance.md), and then the dates decide, as in 0.6.1. At first an undoing drew among all fifteen bits. By arithmetic that erred in 3% of cases after one earlier undoing, and 10% after two. Drawing among those still free gives 0.5% and 1.3%, and uses them up after five.
+Returns set no bits, since all their witnesses must write one version.
 
 Whoever does know the order writes it down, by giving the later decision the other's bits. It steps two further than one who doubts, so knowledge wins.
 

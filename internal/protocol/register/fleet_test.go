@@ -79,7 +79,7 @@ func (f fleet) mustAgree(what string, within time.Duration, entries ...register.
 	differs := func(n *sim.Node) bool { return n.Retirements().Summary() != up[0].Retirements().Summary() }
 	lacks := func(e register.Entry) bool {
 		held := up[0].Retirements().Get(e.Key)
-		if register.IsReturn(e) && register.IsReturn(held) {
+		if register.Read(e).Kind == register.Returned && register.Read(held).Kind == register.Returned {
 			e.Note = held.Note
 		}
 		return held != e

@@ -1,12 +1,16 @@
 package register
 
-import "fernmoor.example/fernmoor/internal/protocol/skipplus"
+import (
+	"math/bits"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
 
 // A retirement that follows an undoing must stand, however old the disk that brings that undoing back. One that has only crossed it must not,
 // unless a clock shows it to be the later. Their counts do not tell the two apart, and a note has no room left.
 //
 // So each undoing by an operator sets a few bits of its version, its marks, and every later version keeps them.
-// A retirement that lacks any has surely crossed that undoing. One that has them all by chance, as 1 in 455 does after one other undoing, passes for its successor.
+// A retirement that lacks any has surely crossed that undoing. One that has them all by chance passes for its successor: see journal/bugs/n-marks-agree-by-chance.md.
 
 const (
 	// The marks lie between the count and the bit that begins beyondDates.
@@ -35,15 +39,21 @@ func withMarks(version, other uint64) uint64 {
 
 func lacksMarks(version, other uint64) bool { return withMarks(version, other) != version }
 
-// Unretired is [Reversed] for an operator who undoes a retirement. Its date only draws the marks, so that all of one request are alike.
-func Unretired(version uint64, date int64) uint64 {
-	draws, marks := hashOf(Entry{Key: skipplus.ID(date)}), uint64(0)
+// Undone is [Reversed] for an operator who undoes a retirement. It adds marks that the version lacks, while there are any.
+// The date only draws them, so that all of one request are alike.
+func Undone(version uint64, date int64) uint64 {
+	version = Reversed(version)
+	draws := hashOf(Entry{Key: skipplus.ID(date)})
 	for range marksEach {
-		mark := uint64(1) << (firstMark + draws%markCount)
-		for marks&mark != 0 {
-			mark = max(mark<<1&allMarks, 1<<firstMark)
+		free := allMarks &^ version
+		count := uint32(bits.OnesCount64(free))
+		if !isCounted(version) || count == 0 {
+			break
 		}
-		marks, draws = marks|mark, draws/markCount
+		for range draws % count {
+			free &= free - 1
+		}
+		version, draws = version|free&-free, draws/count
 	}
-	return withMarks(Reversed(version), firstDecision|marks)
+	return version
 }

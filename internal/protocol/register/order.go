@@ -22,7 +22,7 @@ func Following(earlier, e Entry) Entry {
 		return e
 	}
 	e.Version = pastDates(e.Version)
-	if IsInherited(e) {
+	if Read(e).Form == Imported {
 		return Copied(Retirement(e.Key, e.Version, date))
 	}
 	return e
@@ -52,12 +52,16 @@ func above(other, e Entry) Entry {
 }
 
 func goByDates(lower, higher Entry) bool {
-	return IsInherited(higher) || IsInherited(lower) && higher.Version < beyondDates
+	if Read(higher).Form == Imported {
+		return true
+	}
+	return Read(lower).Form == Imported && higher.Version < beyondDates
 }
 
 // undatedAgainst reports whether two are an undoing and a retirement under release 0.5.0, of which 0.6.0 has taken the first over with no date.
 func undatedAgainst(undoing, retirement Entry) bool {
-	return undoing.Note == "" && !IsRetired(undoing.Version) && RankDate(undoing.Version) != 0 && len(retirement.Note) == earlierRetirementNote
+	u, r := Read(undoing), Read(retirement)
+	return u.Kind == Unretired && u.Form == Bare && RankDate(u.Version) != 0 && r.Kind == Retired && r.Form == Imported
 }
 
 // settle returns the entry that is to stand of two, and which of them it has come of. That is the higher itself if nothing need change.
@@ -131,7 +135,7 @@ func seemsLater(lower, higher Entry) bool {
 	case !known || !both:
 		return false
 	case first.Timeline == second.Timeline:
-		return IsRetired(lower.Version) && first.Seconds > second.Seconds && !IsUnordered(higher)
+		return IsRetired(lower.Version) && first.Seconds > second.Seconds && !Read(higher).Unordered
 	}
 	return higher.Version < beyondDates && DateOf(higher) != 0 && DateOf(lower) > DateOf(higher)
 }

@@ -106,7 +106,7 @@ func (f fleet) decide(at *sim.Node, times int, clock func() int64) {
 		held := at.Retirements().Get(firstAbsent).Version
 		version := register.Reversed(held)
 		if register.IsRetired(held) {
-			version = register.Unretired(held, clock())
+			version = register.Undone(held, clock())
 		}
 		at.WriteRetirements(register.Retirement(firstAbsent, version, clock()))
 	}
@@ -140,7 +140,7 @@ func TestOfDecisionsThatNoClockOrdersTheUndoingStandsAndSaysWhy(t *testing.T) {
 				f.decide(parts.far[0], c.last, func() int64 { return date + f.Now().Milliseconds() + c.skew })
 				f.blackOut(parts.far)
 				parts.mustEndRetired(firstAbsent, false)
-				if e := parts.near[0].Retirements().Get(firstAbsent); register.IsUnordered(e) != c.unordered {
+				if e := parts.near[0].Retirements().Get(firstAbsent); register.Read(e).Unordered != c.unordered {
 					t.Errorf("it ends as %x, with the note %x", e.Version, e.Note)
 				}
 			})

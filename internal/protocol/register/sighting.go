@@ -73,7 +73,7 @@ func (s sighting) hash() uint16 {
 // NewRetirements is [New] for that register. It admits no version above the ceiling. A center is a gateway at which the first retirement may be made.
 func NewRetirements(parts Parts, saved Table, earlier Witnessed, center bool, ceiling func() uint64) Retirements {
 	admits := func(e Entry) bool {
-		return len(e.Note) <= momentNote && e.Version <= ceiling()
+		return len(e.Note) <= placedNote && e.Version <= ceiling()
 	}
 	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), center: center, timeline: timeline{toldAt: base.LongAgo}}
 	r.unseen = newUnseen(parts)
@@ -152,7 +152,7 @@ func (r *Retirements) Write(entries ...Entry) {
 func (r *Retirements) WriteAged(entries ...wire.AgedEntry) {
 	entries = slices.DeleteFunc(slices.Clone(entries), func(e wire.AgedEntry) bool { return e.Version > MaxVersion })
 	for i, e := range entries {
-		if len(e.Note) == freshNote {
+		if Read(e.Entry).Form == Fresh {
 			entries[i].Entry = r.placed(e.Entry, r.present())
 		}
 	}
@@ -168,7 +168,7 @@ func (r *Retirements) WriteAged(entries ...wire.AgedEntry) {
 // No clock shows whether a run came just before a retirement or just after it. If the maker has not seen that run, the gateway is to be listed.
 // So a new retirement starts as old as the timeline's margin, but younger than the outage that it ends.
 func AgeAtBirth(e Entry, darkFor time.Duration) uint64 {
-	if !IsRetired(e.Version) || len(e.Note) != freshNote {
+	if !IsRetired(e.Version) || Read(e).Form != Fresh {
 		return 0
 	}
 	// Whole seconds keep the entries of one request alike.

@@ -107,8 +107,9 @@ func (l *Ledger) TakeCleared() (ids []skipplus.ID) {
 // ranAfter reports whether a gateway has returned since another agent retired it under an earlier release. That agent may have stopped watching long before its upgrade.
 // Only dates can show that, and they are believed only of another run.
 func (l *Ledger) ranAfter(m *member, e register.Entry) bool {
-	run, known := register.RunOf(e)
-	return known && m.run != 0 && m.run != run && l.clock.unixMilli(m.heardAt()) > register.DateOf(e)
+	d := register.Read(e)
+	imported := d.Kind == register.Retired && d.Form == register.Imported
+	return imported && m.run != 0 && m.run != d.Run && l.clock.unixMilli(m.heardAt()) > d.Date
 }
 
 // restore brings back what a stay with release 0.3.0 has dropped. That keeps no gaps or dates of retirements, and takes the seals for damage.

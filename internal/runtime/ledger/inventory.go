@@ -46,7 +46,7 @@ func (l *Ledger) expected(roster Roster, r skipplus.Range) iter.Seq[skipplus.ID]
 		ids = append(ids, l.inventory[i])
 	}
 	for e := range l.register.Within(r) {
-		if !register.IsUnproven(e) {
+		if !register.Read(e).Unproven {
 			ids = append(ids, e.Key)
 		}
 	}
@@ -61,7 +61,7 @@ func (l *Ledger) unproven(m *member) bool {
 	switch {
 	case m.run != 0:
 		return false
-	case register.IsUnproven(held):
+	case register.Read(held).Unproven:
 		return !l.rosterHas(m.ID)
 	case m.phase == retired: // Release 0.6.1 marked only undoings.
 		return len(l.inventory) > 0 && l.clock.fixed(m.at) <= l.clock.fixed(m.retiredAt)
@@ -71,7 +71,7 @@ func (l *Ledger) unproven(m *member) bool {
 
 // endsUnproven reports whether an entry undoes the retirement of an id that only an inventory has named.
 func endsUnproven(e register.Entry) bool {
-	return register.IsUnproven(e) && !register.IsRetired(e.Version)
+	return register.Read(e).Unproven && !register.IsRetired(e.Version)
 }
 
 // dropUnproven comes before some entries are followed. It forgets an id that has come only with its retirement, if that is undone

@@ -66,10 +66,10 @@ func (l *Ledger) Unretire(r skipplus.Range, t time.Time) (count int) {
 		_, seen := l.search(e.Key)
 		switch {
 		case seen || !register.IsRetired(e.Version):
-		case register.IsUnproven(e) && len(l.inventory) == 0 && !l.rosterHas(e.Key):
+		case register.Read(e).Unproven && len(l.inventory) == 0 && !l.rosterHas(e.Key):
 			// It will not be dark here, so it needs no entry.
 			date := l.clock.unixMilli(now)
-			l.made = append(l.made, register.Following(e, register.Unproven(e.Key, register.Unretired(e.Version, date), date)))
+			l.made = append(l.made, register.Following(e, register.Unproven(e.Key, register.Undone(e.Version, date), date)))
 			count++
 		default:
 			unseen = append(unseen, e.Key)
@@ -96,7 +96,7 @@ func (l *Ledger) SetLagging(lagging bool) {
 func (l *Ledger) decide(m *member, now instant) {
 	date, version := l.clock.unixMilli(now), register.Reversed(m.version)
 	if !register.IsRetired(version) {
-		version = register.Unretired(m.version, date)
+		version = register.Undone(m.version, date)
 	}
 	entry := register.Retirement
 	if l.unproven(m) {
@@ -147,7 +147,7 @@ func (l *Ledger) follow(m *member, e register.Entry, now instant) {
 	case l.ranAfter(m, e):
 		l.made = append(l.made, register.Inherited(m.ID, e.Version+1, l.clock.unixMilli(m.heardAt()), 0))
 		l.setVersion(m, e.Version+1, 0, now)
-	case m.phase == retired && register.IsReturn(e):
+	case m.phase == retired && register.Read(e).Kind == register.Returned:
 		l.awaitReturn(m, e, now)
 	default:
 		l.noteSetAside(m, e)
@@ -249,7 +249,7 @@ func (l *Ledger) Aged(entries []register.Entry, t time.Time) []wire.AgedEntry {
 func (l *Ledger) unordered(m *member) bool {
 	e := l.register.Get(m.ID)
 	ranSince := l.clock.unixMilli(m.heardAt()) > register.DateOf(e)+NoticeWithin.Milliseconds()
-	return m.phase == dark && register.IsUnordered(e) && !ranSince
+	return m.phase == dark && register.Read(e).Unordered && !ranSince
 }
 
 // Run is a gateway and a time of the steady clock.

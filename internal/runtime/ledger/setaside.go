@@ -16,8 +16,8 @@ type SetAside struct {
 // noteSetAside comes before a member takes an entry.
 func (l *Ledger) noteSetAside(m *member, e register.Entry) {
 	held := l.register.Get(m.ID)
-	undated := register.IsInherited(e) || e.Note == "" && (register.IsInherited(held) || register.RankDate(m.version) != 0)
-	doubted := undated || register.IsUnordered(e)
+	undated := register.Read(e).Form == register.Imported || e.Note == "" && (register.Read(held).Form == register.Imported || register.RankDate(m.version) != 0)
+	doubted := undated || register.Read(e).Unordered
 	if doubted && m.phase == retired && !register.IsRetired(e.Version) {
 		l.setAside = append(l.setAside, SetAside{m.ID, l.clock.time(m.retiredAt)})
 	}

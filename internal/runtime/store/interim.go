@@ -85,7 +85,7 @@ func (r *Record) Accept() error {
 func (i *interim) noteOrders(decisions []register.Entry) {
 	var orders []register.Entry
 	for _, e := range decisions {
-		if stored := register.Copied(e); stored != e && !register.IsReturn(e) {
+		if stored := register.Copied(e); stored != e && register.Read(e).Kind != register.Returned {
 			orders = append(orders, stored)
 		}
 	}
