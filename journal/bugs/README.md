@@ -139,6 +139,7 @@ Some came from the fixes above, and were in no release.
 | [A site that started before its backhaul forgot its own dead](n-new-site-forgets-its-dead.md) | fixed |
 | [A newcomer with a seed at loopback stayed isolated beside agents of 0.4.0](n-loopback-caller-answered-elsewhere.md) | fixed |
 | [Junk marked a gateway long after it was planted](n-junk-marks-late.md) | fixed |
+| [A district that returned behind a pair was denied after its acknowledgement](n-returning-district-is-acknowledged-too-soon.md) | fixed |
 | [A large site that gave up its seed can lose its mark](n-site-loses-its-mark-with-its-tie.md) | fixed |
 | [A small fleet was marked with a fifth of it stopped](n-small-fleet-is-marked-after-a-storm.md) | fixed |
 | [With two agents, a complete outage list had an outdated date, or lacked a gateway](n-two-agents-outage-stale-or-short.md) | fixed |

@@ -51,7 +51,6 @@ Models that tested the builds from a172c572 to 849c6f53 left these. None has a s
 
 | Lead | Seen |
 |---|---|
-| One or two denials follow the acknowledgements when a whole tied district restarts, on full cores | Twice |
 | A watch of the whole fleet is `stale` 100 s after a partial heal | Three times |
 | With seven tied sites, 19% of requests are refused. The cap of eight ways is a suspect | Once |
 

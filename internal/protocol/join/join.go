@@ -19,6 +19,9 @@ import (
 // With under fewNeighbors, a gateway may be outside a fleet whose seed is slow, or that will knock on it only now and then.
 const fewNeighbors = 8
 
+// blockedOneIn is the share of neighbors with relays that loss alone does not explain.
+const blockedOneIn = 8
+
 // Parts are the layers that a join works with.
 type Parts struct {
 	Self     *base.Self
@@ -141,12 +144,36 @@ func (j *Join) acknowledge(spread base.Time) {
 	}
 	// A neighbor that has made room for this gateway names whom it displaced only in its referrals.
 	sure := w.vouched && j.Tenure.Place.Consented() && !j.Contacts.Wanting() && now >= w.sureAt && j.Tenure.UnsureFor(j.Self.ID) == 0
-	if anchored := j.Table.Anchored(); sure && anchored || j.Tenure.Place.Since()+wait <= now && (anchored || j.mayFound()) {
-		*w = waits{}
-		j.Tenure.Place.Acknowledge()
-		j.Self.Notice(base.Event{Kind: base.EventJoined})
-		j.tellChildren()
+	anchored, waited := j.Table.Anchored(), j.waitsFrom()+wait <= now
+	switch {
+	case anchored && sure:
+	case !waited:
+		return
+	case !anchored && !j.mayFound():
+		return
 	}
+	*w = waits{}
+	j.Tenure.Place.Acknowledge()
+	j.Self.Notice(base.Event{Kind: base.EventJoined})
+	j.tellChildren()
+}
+
+// waitsFrom returns when the wait of a joiner that is not sure of its place begins. That is later where many neighbors need relays.
+// A district that returns behind a block has let its tie lapse, at least on the far side. That denies it until repair or a new proof has crossed.
+func (j *Join) waitsFrom() base.Time {
+	placedAt, blocked := j.Tenure.Place.Since(), 0
+	for _, n := range j.Table.Neighbors {
+		if n.Blocked {
+			blocked++
+		}
+	}
+	switch {
+	case blockedOneIn*blocked < len(j.Table.Neighbors):
+		return placedAt
+	case j.Tenure.Vetoes.Tied():
+		return max(placedAt, min(j.founding.beganAt, j.Self.Now)+safety.RelayedRepair)
+	}
+	return placedAt + safety.RelayedRepair
 }
 
 // trace tells the lab what keeps a join from being acknowledged.
