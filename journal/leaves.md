@@ -12,3 +12,110 @@ K is the time between keep-alives, 25 s by default.
 - **L3.** While a site listens, a dead leaf is denied within K + 20 s, or 1 s of its goodbye. If it had lost a site, that is K + 220 s. Until then its feeder gets `retry` with `unconfirmed`.
 - **L4.** Losing one host or site makes no leaf unreachable, and marks nothing. On good links, leaves can be called within K + 5 s of a NAT's reset, and 30 s of the hosts' or carrier's return. After such a return, marks end within K + 250 s.
 - **L5.** At 1% loss a leaf uses at most 23 MB a month at 25 s, or 2 MB at 5 minutes, plus calls, its joins and its own requests. With a plan, it keeps to that with its calls.
+
+## The parts
+
+| Package | Owns |
+|---|---|
+| `hostid` | Which leaves a host's id serves, its site, and each leaf's ranking of up to four hosts a site |
+| `leaflist` | Two registers that every member copies: the hosts, and the ids that are leaves |
+| `host` | Leases, calls, whether the host is *listening*, news for watches, and requests made for leaves |
+| `leaf` | The whole core of a leaf: renewals, its data plan, its own requests |
+| `leafsearch` | The rule for not-found (`rule.go`), and the merge with the members' answer |
+| `leafwatch` | The leaves in a watch |
+
+`gateway/leaves.go` wires them. A gateway builds those layers only at the first sign of a host, so a fleet without one sends the same bytes as before.
+Records of `mixed` and `storm`, and the logs of chaos runs, were compared byte for byte.
+
+## The rule
+
+A call that goes unanswered proves nothing, since a NAT may have forgotten a running leaf. Only leases count.
+
+1. A leaf renews each K at both sites. A renewal is tried for 15 s, and from the third try on at all hosts of the site. A lease lasts K + 15 s.
+2. A leaf that has lost a site tries it every 25 s, and such a lease lasts K + 215 s. It tells the other site, which passes that on.
+3. A host *listens* after K + 215 s in which it was joined, had no stall, lost no lease, was not deaf, and its site had the same hosts.
+4. It is *deaf* while its site hears no leaf though one is overdue or called, or while most of its own leaves are missing.
+5. The origin denies a leaf once each host that it still waits for has said, within 5 s, that it has no lease, and the members have denied the id too.
+6. The denial is unmarked only if all hosts of one site have said so, all listen, and none knows that the leaf had lost that site.
+
+A goodbye names its run, and one is enough: it cancels that run's lease at every host.
+
+## Choices
+
+| Question | Chosen | The other way, and why not |
+|---|---|---|
+| Who applies the rule? | The origin, which asks the hosts itself | The design had one host hold a round with the others. That costs a hop, and needs a second rule for when that host dies or the sites are cut apart |
+| What do members store? | Each leaf's id | Prefixes need a feeder's length, which the product does not know. With ids, a lookup of a member or of an absent id needs no host at all, and a host with an empty disk knows how many leaves to expect |
+| When is a member's list good enough? | While a neighbor showed the same sum within 5 s. Otherwise it asks a host. A leaf is acknowledged 15 s after its entry | Trusting the disk denies a leaf that came while the member was away. The sum costs each Sync a few bytes |
+| Beside 0.6.1, which passes no list on? | The list is never current, so each denial asks a host. Hosts are found through the roster | Not built: carrying the list past older members |
+| How does a watch learn? | Hosts send the ids that changed, and the watcher checks them by the same rule | Letting hosts say `down` is a second rule for not-found |
+| How does a leaf recover from junk? | One check covers all its state, and it begins anew | All of it is learned again in one round trip |
+
+Only the chosen ways were built. The others were judged on paper.
+
+## The design's four unmarked denials
+
+| Case | Now |
+|---|---|
+| The carrier fails at a host that has few leaves | Mended. A host lets no lease lapse unless other leaves reach its site meanwhile, and calls some to find out. The price: a host's only leaf, or all of them dead at once, is denied with the mark |
+| It fails while a host restarts with an empty disk | Mended. The list says how many to expect |
+| A leaf reaches one site, and that site fails | Mended if it lost the other site first, and that site has not restarted since. The rest is the first limit below |
+| The carrier loses under half of the leaves | The second limit |
+
+Both lie outside L2, whose leaf can reach both sites. **Both proofs wait for a second reader.** The checker counts them apart, as `LeafOnOneSite` and `LeafOutOfReach`.
+
+**A leaf that reaches only a site that is gone.** In both runs, site 1 is off or cut off from time 0, and site 0 has long listened.
+In run A, leaf x dies at time t. In run B it runs on, and from t nothing passes between it and site 0, which still hears all other leaves.
+A leaf speaks only to hosts, so every member and every host of site 0 receives the same in both runs, for ever.
+In A, L3 demands a denial by t + K + 20 s, and L4 forbids a mark, since only one site was lost. So B gets the same unmarked denial.
+The same holds if x lost site 0 first, and site 0 then restarts after site 1 has gone. Compare the run in which x died before that restart: L4 ends the marks within K + 250 s.
+That variant is **not** a full proof, since site 0 could have kept on its disk what it was told. It keeps that in memory only.
+
+**A carrier that loses some leaves.** In run A, a storm cuts the power of a set S of leaves at time t, with no goodbye. In run B, the carrier drops all traffic of S from t.
+Nobody else receives anything different. In A, both sites listen if S is under half of a host's leaves, so L3 demands denials within K + 20 s, and they are unmarked. So they are in B.
+The threshold is a choice: a lower one marks more true denials in each storm. No threshold separates the two runs.
+
+## What the searches found
+
+`fernlab chaos --shapes leaves` draws 2 to 10 faults on hosts, sites, carriers, NATs, disks and members, with up to 280 leaves and 8 hosts. A run takes about 2.4 s of CPU.
+
+| Found | Mended by |
+|---|---|
+| A host with an empty disk took itself for the fleet's first, and denied every leaf unmarked | It waits 4 s for neighbors and other hosts to say otherwise |
+| Junk in a host put ids on the list for good | Only an id with a sound lease is written |
+| Tries every 25 s missed L4's 30 s after an outage | A leaf with no site tries every 9 s |
+| One leaf that could send and not receive kept every watch of it stale, for lack of its profile | Each seventh slow try has the profile |
+| By review: a host restarted as a plain member with the other site off. The rest of its site was sure at once, and its leaves had yet to move | A change of a site's hosts begins the wait again, and a request forgets older words |
+| By measuring: a feeder's last member was streamed only with the verdict on its dead leaves | Survivors' p99 fell from 2.99 s to 1.01 s |
+
+The checker was wrong twice. It forbade the mark on a page that a host had cut short for a leaf, and it looked only at the first of several cuts between a leaf and a site.
+
+## Measured in the simulator
+
+Field links, 1% loss, bytes both ways with IPv4 and UDP headers.
+
+| Measure | Result | Must; aim |
+|---|---|---|
+| C1: idle MB a month at 25 s, with two centers watching (200 leaves) | 21.4 | 25; 14 |
+| C1: at 5 minutes | 1.79, or 2.12 behind a NAT that forgets in 30 s. That is over L5's 2, and the checker allows such a leaf a fifth more | 2.5; 1.2 |
+| C2: a damaged feeder's survivors, p99 (`leaves-storm`, 2,000 gateways) | 1.01 s | 2; 1 |
+| C3: a dead leaf is denied (100 deaths) | Median 28.1 s, longest 40.3 s | 45; 32 |
+| C3: after a last gasp (100) | Median 0.20 s, longest 0.82 s | 1; 0.3 |
+| C4: on a private APN | As C3, since it has no quicker rule yet | 45; 5 |
+
+Under field load with `max_age` zero, a leaf uses 600 to 775 MB a month, for calls and for its own requests. A plan caps only the calls.
+
+## What is left
+
+- The agent: settings, the data folder, the API's fields, and every way in.
+- Certificates. A leaf has no neighbor to get the group key or revocations from, so its holder must give both. The simulator refuses that pairing.
+- Retiring. The list's entries have versions, so they can be withdrawn, and only a host's own is. A dead host that is still listed keeps its site from being sure.
+- Dark leaves. The list is the set that an outage list should expect, and nothing uses it for that yet.
+- A host whose socket overflows loses keep-alives, and should begin its wait again.
+- Quicker verdicts on a private APN, and the warning of a member that should be a leaf.
+
+Leads, none seen in a run:
+
+- A member that is paused through the whole start of the fleet's first host, or that joins among neighbors that have yet to fetch the list, answers before it knows of leaves. A chain of 100 such joins at 15% loss did not show it.
+- A replayed Hold of an earlier run counts as a sign of life for `max_age`, and two of them displace the true lease until its next renewal.
+- The checker takes all hosts for one region.
