@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"fmt"
 	"regexp"
 	"strings"
@@ -67,6 +68,23 @@ func TestALoneGatewayBehindNATWarnsOfItsAddress(t *testing.T) {
 		}
 	}
 	knownbug.Always(t, "r084-lone-gateway-behind-nat", fleet.foundAt(10*time.Second, "10.200.", machines{hidden}))
+	knownbug.Always(t, "n-watch-lacks-address-marks", fleet[0].watchLacks("translated", hidden.id))
+}
+
+// watchLacks returns a watch's first word that a gateway is up, if that lacks a mark.
+func (m *machine) watchLacks(mark string, id fernmoor.ID) error {
+	response, err := m.client.Do(m.agent.request(m.t, fmt.Sprintf("GET /v1/watch?prefix=%v/64", id), ""))
+	must(m.t, err)
+	defer response.Body.Close()
+	lines := bufio.NewScanner(response.Body)
+	for lines.Scan() && !strings.Contains(lines.Text(), `"up"`) {
+		continue
+	}
+	must(m.t, lines.Err())
+	if strings.Contains(lines.Text(), mark) {
+		return nil
+	}
+	return fmt.Errorf("a watch says only %s", lines.Text())
 }
 
 func TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites(t *testing.T) {
@@ -76,10 +94,13 @@ func TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites(t *testing.T) {
 		m.sh("ip route add default via 10.0.0.%d", 10*(site+1))
 	}
 	fleet.awaitJoins()
-	for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+	var shown error
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
 		for _, m := range inner[1:] {
-			fleet[0].mustMark("relayed", m.id, "10.0.0.")
+			if fleet[0].mustMark("relayed", m.id, "10.0.0.") > 0 {
+				shown = fmt.Errorf("%v is given at its site's address", m.id)
+			}
 		}
 	}
-	knownbug.Sometimes(t, "r083-address-that-works-only-at-its-site", fleet[:1].foundAt(5*time.Second, "10.0.0.", inner[1:]))
+	knownbug.Always(t, "r083-address-that-works-only-at-its-site", shown)
 }

@@ -83,7 +83,9 @@ Some came from the fixes above, and were in no release.
 | Bug | Status |
 |---|---|
 | [An address for the API that was gone kept the agent from starting](n-absent-api-address-keeps-the-agent-down.md) | fixed |
-| [A gateway is denied if ARP fails before it has told of loss](n-arp-fails-before-loss-is-known.md) | open |
+| [A gateway is denied if ARP fails before it has told of loss](n-arp-fails-before-loss-is-known.md) | limit |
+| [A gateway that stalls with no warning is denied](n-stall-without-warning.md) | limit |
+| [A gateway is denied if ARP fails for under 10 s as its link turns lossy](n-short-arp-failure-is-denied.md) | open |
 | [The audit took titles for gateways, and a mistyped id for a title](n-audit-titles-and-slips.md) | fixed |
 | [`upgrade back` on a finished gateway started a twin, and its record was lost](n-back-starts-a-twin-after-the-upgrade.md) | fixed |
 | [A picture that was first opened during a cut dated a later death before its opening](n-before-date-false-after-a-cut.md) | fixed |
@@ -109,7 +111,7 @@ Some came from the fixes above, and were in no release.
 | [A hub with 10,000 dead pointers drained none for 200 s](n-hub-full-of-dead-pointers.md) | fixed |
 | [The independent check still fails at 1,000](n-independent-check-fails.md) | open |
 | [A district that returns after weeks brings expired ids back](n-island-brings-expired-ids-back.md) | fixed |
-| [Two spares brought their bench's ids to the whole fleet](n-spares-spread-their-bench.md) | open |
+| [Two spares brought their bench's ids to the whole fleet](n-spares-spread-their-bench.md) | limit |
 | [A small fleet that returned among many newcomers dropped its rosters](n-new-site-erases-the-roster.md) | fixed |
 | [The first gateway of a second machine never joined, and gave 127.0.0.1](n-joiner-gives-another-machines-loopback.md) | fixed |
 | [Junk kept a small fleet marked for over a minute](n-junk-word-of-a-seed-lingers.md) | fixed |
@@ -259,7 +261,7 @@ Some came from the fixes above, and were in no release.
 | [A member can retire a gateway for good](n-last-version-retires-for-good.md) | fixed |
 | [A stolen gateway can have its own revocation refused](n-member-feigns-a-key-file.md) | fixed |
 | [A token whose prefix is narrowed keeps its wider streams](n-narrowed-token-keeps-its-streams.md) | fixed |
-| [A member can undo a retirement with no fresh proof](n-retirements-need-no-proof.md) | open |
+| [A member can undo a retirement with no fresh proof](n-retirements-need-no-proof.md) | limit |
 | [A range through two agents gave up early if one had just been revoked](n-revoked-agent-ends-a-range-early.md) | fixed |
 | [A revoked gateway can choose the next group key](n-revoked-gateway-plants-a-key.md) | fixed |
 | [One lost reply had a distant gateway's lookup refused](n-lost-reply-refuses-a-distant-gateway.md) | fixed |
@@ -274,14 +276,15 @@ Some came from the fixes above, and were in no release.
 
 | Bug | Status |
 |---|---|
-| [A retired gateway stays retired if no disk has its last run](r001-run-that-no-disk-has.md) | impossible |
+| [A retired gateway stays retired if no disk has its last run](r001-run-that-no-disk-has.md) | open |
 | [A leap of the timeline could undo a retirement](r002-leap-undoes-a-retirement.md) | fixed |
 | [A gateway that joined as an agent began to watch could be listed as dark](r004-joiner-at-an-agents-start.md) | fixed |
-| [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | open |
+| [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | limit |
+| [Old disks that start before their backhaul bring expired ids back](n-old-disks-on-an-island.md) | open |
 | [A blackout could forget a gateway that had joined in the last 30 s](r006-newcomer-within-30-s.md) | fixed |
 | [A gateway that returned and died beyond a cut kept its old date](r008-return-beyond-a-cut.md) | fixed |
 | [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | fixed |
-| [An undoing at a center with a new disk lists a gateway that was never installed](n-undoing-lists-the-never-installed.md) | fixed |
+| [An undoing at a center with a new disk lists a gateway that was never installed](n-undoing-lists-the-never-installed.md) | limit |
 | [A process with more work than time had its gateways denied](r019-overrun-process-is-denied.md) | fixed |
 | [A new site that lacks its fleet can deny it with no mark](r023-site-without-its-fleet-is-unmarked.md) | impossible |
 | [A size that garbage had swelled outlasted a restart](r024-early-garbage-outlasts-a-restart.md) | fixed |
@@ -295,7 +298,7 @@ Some came from the fixes above, and were in no release.
 | [With a fleet key, a member could retire a running gateway for good](r034-last-version-with-a-fleet-key.md) | fixed |
 | [Old copies and lost disks miss revocations](r040-old-copies-miss-revocations.md) | open |
 | [DNS clients were charged to no allowance](r045-dns-clients-are-not-charged.md) | fixed |
-| [On a frozen disk the agent cannot exit](r046-frozen-disk-holds-the-process.md) | open |
+| [On a frozen disk the agent cannot exit](r046-frozen-disk-holds-the-process.md) | limit |
 | [A watch goes stale if its link cannot carry the roll call](r047-wide-watch-on-a-narrow-link.md) | open |
 | [Storms in bad weather, and crowds for a weak gateway, have requests refused for 10 s](r049-crowds-and-storms-in-weather.md) | open |
 | [Without the kernel settings, a death on a lossy link holds its feeder for 16 to 19 s](r051-lossy-death-without-kernel-settings.md) | open |
@@ -313,8 +316,9 @@ Some came from the fixes above, and were in no release.
 | [A black start of 60,000 gives up requests](r075-black-start-gives-up-requests.md) | open |
 | [A blocked gateway is denied when its only way crashes](r078-only-way-crashes.md) | impossible |
 | [A spare from a bench with another key or authority brought its ids and retirements](r080-bench-with-another-key.md) | fixed |
-| [A gateway can be found at an address that works only at its own site](r083-address-that-works-only-at-its-site.md) | open |
-| [A lone gateway behind NAT is found at its router's address](r084-lone-gateway-behind-nat.md) | impossible |
+| [A gateway can be found at an address that works only at its own site](r083-address-that-works-only-at-its-site.md) | limit |
+| [A lone gateway behind NAT is found at its router's address](r084-lone-gateway-behind-nat.md) | limit |
+| [A watch and DNS give a doubtful address with no mark](n-watch-lacks-address-marks.md) | open |
 | [A hub took 140 s over 10,000 dead pointers](r086-hub-drains-too-slowly.md) | fixed |
 | [Strangers can crowd newcomers out of the key exchange](r092-strangers-crowd-out-newcomers.md) | fixed |
 | [The proofs of 60,000 gateways took up to 28 MB](r093-proofs-of-a-whole-fleet.md) | fixed |
@@ -410,7 +414,7 @@ Some came from the fixes above, and were in no release.
 | [A start on slow disks forgot the dark for good](n-late-disk-forgets-the-dark.md) | fixed |
 | [A link-local address for clients on a missing interface ended the agent](n-link-local-address-for-clients.md) | fixed |
 | [A loaded district with one healthy pair had members denied as its block began](n-loaded-district-denied-as-its-block-begins.md) | fixed |
-| [A gateway that is cut off alone, and dies later, is dated from the cut](n-lone-cut-is-dated-as-a-death.md) | open |
+| [A gateway that is cut off alone, and dies later, is dated from the cut](n-lone-cut-is-dated-as-a-death.md) | limit |
 | [A long answer that overflowed a queue ruled its agent out](n-long-answer-rules-its-agent-out.md) | fixed |
 | [With a utility's own CA, one blocked pair had lookups refused for 10 to over 33 s](n-long-chain-refused-across-a-blocked-pair.md) | fixed |
 | [With a utility's own CA, a slow gateway jammed as it joined](n-long-chains-jam-a-slow-gateway.md) | fixed |
@@ -441,7 +445,7 @@ Some came from the fixes above, and were in no release.
 | [With an RSA 4096 chain, ordinary load jammed field links](n-real-chains-jam-field-links.md) | fixed |
 | [A reboot with a full disk stopped forwarding](n-reboot-on-a-full-disk-stops-forwarding.md) | fixed |
 | [After a broken stream, a client called goodbyes silent](n-reconnected-watch-calls-goodbyes-silent.md) | fixed |
-| [A fleet can retire only 98,304 different ids in its life](n-register-holds-98304-ids.md) | impossible |
+| [A fleet can retire only 98,304 different ids in its life](n-register-holds-98304-ids.md) | limit |
 | [A spare that got the fleet's key while it ran brought its bench along](n-rekeyed-spare-brings-its-bench.md) | fixed |
 | [A relayed knock took the turn of a direct one](n-relayed-knock-takes-a-turn.md) | fixed |
 | [A renewal in one half of a partition lost a revocation of the other](n-renewal-in-half-a-fleet.md) | fixed |
@@ -484,7 +488,7 @@ Some came from the fixes above, and were in no release.
 | [A watch with `down_after` panicked in a storm](n-held-down-panics-beside-a-suspect.md) | fixed |
 | [`outage --history` never crossed a link that keeps breaking](n-history-command-does-not-resume.md) | fixed |
 | [A merged outage list omitted a gateway that was unretired beyond a cut](n-merged-list-omits-the-unretired.md) | fixed |
-| [On poor links, a cut of 9 s was in no event and no gap](n-long-suspicion-leaves-no-gap.md) | fixed |
+| [On poor links, a cut of 9 s was in no event and no gap](n-long-suspicion-leaves-no-gap.md) | open |
 | [The page undid retirements that it had not named](n-page-undoes-the-unnamed.md) | fixed |
 | [The page denied names that its agent knew, or was about to](n-page-denies-a-known-name.md) | fixed |
 | [The forwarder stayed with a webhook's old address](n-webhook-stays-at-its-old-address.md) | fixed |
@@ -492,6 +496,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway that stopped cleanly twice while a stream was broken was called silent](n-second-goodbye-passes-for-silence.md) | fixed |
 | [A feeder's picture had a gap in which the whole fleet was watched](n-narrow-watch-feigns-a-gap.md) | fixed |
 | [A list that was merged from three sides omitted a dark gateway](n-three-sides-omit-the-unretired.md) | fixed |
+| [A wrong clock hides a dark gateway from a merged list](n-merged-list-goes-by-wall-clocks.md) | open |
 | [The page's "More" replaced a long list of the retired](n-more-replaces-the-retired.md) | fixed |
 | [If nearly all behind a cut restarted, their outages were exact, and as long as the cut](n-nearly-all-restart-behind-a-cut.md) | fixed |
 | [A gateway that restarted just after its retirement was dark for a moment](n-restart-just-after-a-retirement.md) | fixed |
@@ -502,4 +507,5 @@ Some came from the fixes above, and were in no release.
 | [`silent` gave addresses at which a gateway never ran](n-silent-gives-a-garbage-address.md) | fixed |
 | [A site that started before its name server stayed apart](n-site-before-its-resolver.md) | fixed |
 | [A gateway that could not join flooded its link and its fleet](n-stuck-gateway-floods.md) | fixed |
+| [A member that is no longer trusted floods every ten minutes](n-untrusted-member-floods.md) | open |
 | [Retries kept a router's stale translation alive](n-stale-translation.md) | fixed |

@@ -31,7 +31,7 @@ The violations of P1 were not read. They may be answers that came late from agen
 
 So the promises held as far as they go for the starved themselves. Beyond that a starved gateway looks like a dead one: waiting for it breaks P9, and not waiting denies it. [Longer waits](../short-of-cpu.md#processes-that-stop-for-many-seconds) were tried and removed.
 
-**Machines that lag all along.** One run at 99.5% was traced. Of 35 living gateways that were evicted, 23 had stated no lag to their judge, nearly all since their first stall outlasted a verdict. That is the limit below.
+**Machines that lag all along.** One run at 99.5% was traced. Of 35 living gateways that were evicted, 23 had stated no lag to their judge, nearly all since their first stall outlasted a verdict. That is [a limit](n-stall-without-warning.md).
 Two causes were mended. A single pause of many seconds was stated as half a second, and word of a stall that came after the closing tries was ignored.
 Over five seeds, denials went from 5 to 3 at 99%, and from 339 to 260 at 99.5%. Those runs had verdicts of 3.2 s. Among steady gateways a first stall of 2.3 s is now enough.
 
@@ -46,9 +46,8 @@ But beside runaway processes, three runs of five evicted the living, and one had
 **Word that the whole machine lags.** A process of many gateways [now says so](r019-overrun-process-is-denied.md), and gets 20 s. [A patch](k06-overrun-by-a-neighbors-lag.patch) has an agent of one gateway say the same if its lag is 2 s and a neighbor lags too.
 On seeds 1 to 6 at 99.5%, denials went from 50 to 63, evictions of the living from 389 to 381, and refusals from 81 to 79. It lost: no word helps against a first stall.
 
-**Two runs that cannot be told apart.** Take a gateway G that has had every turn on time, and a time T. In run A, G crashes at T. In run B, it gets no turn from T to T + W, and then goes on.
-In both, G sends nothing in that time, so all others receive the same datagrams and give the same answers. Whoever denies G within W in run A does so in run B. G cannot warn of a stall that has not begun.
-Its kernel could tell a crash by "port unreachable", but not a power cut, and a stalled virtual machine's is silent too. A longer wait only moves W, for every death. None is added.
+**Checked by a second reader, a model.** A first stall is [a limit](n-stall-without-warning.md), and the rest of this page is not. On the test's eight seeds, five had refusals that break P9, six had late answers, and two denied a gateway.
+Both of those were on starved machines, where waits for a turn reached 5 s, so P8 does not cover them. But one was denied again 25 s into the shortage, when it had long been able to warn.
 
 **Test.** `TestStarvedMachinesInAStormAreNeitherDeniedNorEvicted` passes. `TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp` is expected to fail.
 On seeds 1 to 8, four had three to five refusals, with waits of 5 to 6 s for a turn. One of those also had two denials.

@@ -64,6 +64,5 @@ Models found these on a1ac54e8 and just after. There was no time to try a fix, o
 These are leads only:
 
 - Of 6,249 fresh searches on a1ac54e8, 7 denied. Their seeds are 774100 followed by 05023, 43058, 54048, 38025, 48001, 49063 and 38045.
-- On slow, lossy links a cut of 9 s can [still be in no gap](n-long-suspicion-leaves-no-gap.md), if its suspicion comes late. A report that said how long the gateway has been silent would mend that.
 - `audit` took a comment below a CSV header for a bad row, once.
 - One saved case of [a stale watch](r068-watch-stays-stale.md) fails 31 of 40 replays.

@@ -1,6 +1,6 @@
 # A gateway is denied if ARP fails before it has told of loss
 
-Status: open. In the first seconds of the loss nothing tells the silence from a crash. The rest of the spell is fixed.
+Status: limit. That is so for a silence of 10 s or more, before the gateway has told of loss. A shorter one is [an open bug](n-short-arp-failure-is-denied.md). The rest of the spell is fixed.
 
 ## Found by
 A model that ran the test of [that silence](n-loss-hits-arp-too.md) on 40 seeds of the simulator, and one that calculated the odds.
@@ -24,7 +24,7 @@ A gateway with a slow link, or beside a full processor, does not do that.
 The host's errors are no evidence either. A gateway that cannot resolve its router can tell nobody, and a router says "host unreachable" of a dead host too. No verdict uses them.
 
 ## Two runs that cannot be told apart
-This proof awaits a second reader. Take a gateway G on a field link, and a time T.
+Take a gateway G on a field link, and a time T.
 
 - **Run B.** G's link begins to lose 30% at T − d. From T to T + 15 s it passes nothing, because that loss has made ARP fail. G runs throughout. Take any such run in which G has not stated loss by T.
 - **Run A.** G's link keeps its usual 1% loss. By chance, that takes exactly the datagrams between T − d and T that run B loses. They are finitely many, so this is a run of the field links. At T, G loses its power.
@@ -57,6 +57,12 @@ Samples beside gateways that lack CPU had a good link warn of loss.
 
 With [a patch](n-arp-onset-is-stated.patch), a gateway that is not steady tells all its neighbors of heavy loss after two lost tries within 3 s. Of 30 gateways, those denied 2 s into the loss went from 17 to 10, and at 5 s from 3 to 2.
 But on field links, at least 15 of 150 plain crashes then took over 15 s to be denied, where the slowest had taken 3.8 s. It lost.
+
+## Checked by a second reader, a model
+
+The proof holds for a silence that outlasts the 10 s for which P9 lets the feeder wait. Run A is unlikely, but P9 has no odds, and the patch below shows that it is common enough to matter.
+It does not cover a shorter silence. The runs then part while the answer may still wait, and the gateway is denied only because verdicts are quicker than the promises ask. By the page's own odds that is about 99 in 100 of these denials, so the one in 1,600 onsets belongs to the open page.
+The tests of the rate have a silence of 10 s, and so lie within the proof. The kernel settings are a remedy, and no condition of P8.
 
 ## Test
 `detector/onset_test.go`. `TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied` is expected to fail, and `TestALinkThatLosesItsRouterSoonAfterLossBeganIsDeniedAtTheKnownRate` bounds the rate.

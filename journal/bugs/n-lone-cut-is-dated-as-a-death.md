@@ -1,6 +1,6 @@
 # A gateway that is cut off alone, and dies later, is dated from the cut
 
-Status: open. It has a proof, which awaits a second reader.
+Status: limit. The date is that of the loss of sight, which is true in both runs.
 
 ## Found by
 The author of [an earlier fix](k33-false-dates.md).
@@ -28,6 +28,11 @@ None.
 
 ## Tried in vain
 Not built: a span up to the present for every silent death. No outage would then have a time. [Where survivors show the cut](r008-return-beyond-a-cut.md), that is done.
+
+## Checked by a second reader, a model
+
+The proof holds. No neighbor's word, router's error or last datagram differs, since a link can fail beyond all that they see. A disk that is read later ends the outage, and the date with it.
+The test can fail only if the date changes. The death is no input of the ledger, which is the point of the proof.
 
 ## Test
 `TestAGatewayThatIsCutOffAloneIsNotDatedBeforeItsDeath` in runtime/ledger is marked.

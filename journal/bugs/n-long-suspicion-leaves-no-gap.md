@@ -1,6 +1,6 @@
 # On poor links, a cut of 9 s was in no event and no gap
 
-Status: fixed. A silence of which the agent hears for under 5 s still leaves no trace: see the cost.
+Status: open. It is mended in four cuts of six. A silence of which the agent hears for under 5 s still leaves no trace: see the cost.
 
 ## Found by
 A model testing the history under 8% loss, once.
@@ -26,3 +26,4 @@ On paper: a `down` and an `up` after the fact. The suspicion may be due to the n
 
 ## Test
 `TestALongSilenceThatEndsBeforeItsVerdictLeavesAGapForItsGateway` in runtime/ledger.
+`TestALongSilenceOfWhichTheAgentHearsLateLeavesAGap` there is marked. A report that said how long the gateway has been silent would mend it.

@@ -1,6 +1,6 @@
 # Two spares brought their bench's ids to the whole fleet
 
-Status: open. What remains has a proof, which awaits a second reader. An earlier fix was undone, since it [lost a site's dead](n-restarted-site-forgets-its-dead.md).
+Status: limit. An earlier fix was undone, since it [lost a site's dead](n-restarted-site-forgets-its-dead.md).
 
 ## What is true of both
 
@@ -42,6 +42,11 @@ Such a roster answers no pull for those seconds, in most of which a sign would h
 
 ## Tried in vain
 Nothing.
+
+## Checked by a second reader, a model
+
+The proof holds. I looked for an input that differs: the seeds, the addresses, the time for which the disks were off, and how many of the eight return. A site can match each. The test's bench has its own seeds, which a site can have too until its backhaul comes.
+A folder of 0.6.0 does not name its key, so run B is then a site that had the bench's key until it was given the fleet's. The one answer that is true in both, `never seen`, is given.
 
 ## Test
 `TestSparesThatStartBeforeTheirBackhaulHaveTheirBenchListedByAll` in protocol/roster has the present rule, and is marked.

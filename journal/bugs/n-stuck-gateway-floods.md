@@ -1,6 +1,6 @@
 # A gateway that could not join flooded its link and its fleet
 
-Status: fixed.
+Status: fixed. [A member that is no longer trusted](n-untrusted-member-floods.md) still floods now and then.
 
 ## Found by
 A model, on real agents: with certificates, one gateway behind a NAT that keeps its port used 143 GB a month. A simulated test of eleven ways to be stuck then found the others.
@@ -36,8 +36,7 @@ A gateway that has been stuck for minutes, and then gets only a relayed way, wai
 ## Tried in vain
 To ration only the helpers' search left the members' rows as in *Before*. To key the rations by address failed where the stuck gateway advertised a living one's, whose echoes reset them.
 
-**What is left.** The untrusted gateway floods for a while each time that its shunning lapses, every ten minutes. In a large fleet it would go on to ever new gateways, which was not measured. It should stop once it is told, but a refusal is not signed.
-A member that is blocked from all but one gateway has all its edges relayed, which costs that one ten times the idle traffic. That is work, and was left.
+**What is left.** A member that is blocked from all but one gateway has all its edges relayed, which costs that one ten times the idle traffic. That is work, and was left.
 With certificates, a fleet is not idle two minutes after the garbage of `fernlab chaos --mode garbage --shapes faults --seed 10152 --runs 1 --certificates`. It sends about 460 bytes a second where 400 are allowed, in 12 of 12 replays, as 0.6.1 does. That was not traced.
 
 ## Test

@@ -1,6 +1,6 @@
 # An undoing at a center with a new disk lists a gateway that was never installed
 
-Status: fixed. A retirement that was made under 0.6.1 still has it.
+Status: limit. It is fixed, but for a retirement that was made under 0.6.1.
 
 ## Found by
 
@@ -20,6 +20,11 @@ The same happened if the undoing was made at a center with no inventory.
 The first retirement says so, in the bit that undoings already had, and each later decision copies it. 0.6.1 ignores that bit in a retirement. A center that knows the id from nowhere else keeps no entry for it.
 
 A retirement of 0.6.1 lacks the bit. To a new disk, its id looks just like that of a true gateway which the roster has let expire, so it is listed.
+
+## Checked by a second reader, a model
+
+Take an id that is in the inventory, and was retired under 0.6.1. In run A it was never installed. In run B it ran, died, and has expired from the rosters. The entry is the same, and no disk that is left knows more.
+Run B must list it again when the retirement is undone, so run A does too. An agent that has not seen it run says `never seen`, which is true in both. `TestAnIDThatWasNeverInstalledIsNotDarkOnceAnOlderRetirementIsUndone` is marked for that.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A retired gateway stays retired if no disk has its last run
 
-Status: impossible. What remains has the proof below, which no second reader has checked yet.
+Status: open. The proof below did not survive its check.
 
 ## Found by
 
@@ -51,6 +51,11 @@ A gateway that ran beyond a cut, lost power with a neighbor, and was only then r
 [Letting an undoing win, and ending a doubt in dark](../returns.md). Each lost confirmed retirements.
 Taking a sighting for unended if it was within 10 s, and then 2 s, of the last on its disk: each listed a gateway that had said goodbye, the second on two seeds of four. The file now says which are unended.
 Dating the retirement itself at the loss of sight was not built: it would yield to every undoing and run since then, even where their order is known.
+
+## Checked by a second reader, a model
+
+The runs do look alike, but they do not demand different answers. The manual's rule is that a gateway is listed, with `order_unknown`, where no clock shows which came last. That is allowed in run B, and right in run A.
+The doubt can be narrow, too. A sighting that was saved in a cut at S, with the next due at S + P, need doubt only a retirement between those times. On the large side, an unended sighting need doubt only one that a cut-off center made within 40 s of losing sight. Retirements after a storm come far later, and would stand.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # An old disk brings expired ids back as dark
 
-Status: open. What remains has a proof, which awaits a second reader. It is fixed unless no timeline shows that the disk was last in this fleet, as when it is of 0.5.0, or its gateway first runs apart from the fleet.
+Status: limit. It is fixed where a timeline shows that the disk was last in this fleet. Disks that first run apart from the fleet are [an open bug](n-old-disks-on-an-island.md).
 
 ## Found by
 
@@ -38,8 +38,6 @@ No time of day tells the disk's age: its clock may have been wrong, and in run B
 
 A timeline is the one trace that parts them, and the proof covers only the runs without it: the disk is of 0.5.0, or the fleet has lost that timeline in a blackout under 0.6.0 or from an empty disk.
 
-If the gateway first runs apart from the fleet, its disk did have the timeline. That case is **not covered** by this proof. There the agent would have to tell X from a gateway that ran and died beside it meanwhile, which the roster does not record. See the second patch below.
-
 Run B's answer is given, in every such run.
 
 ## Cost
@@ -55,6 +53,16 @@ Dropping it if the fleet has three quarters of the disk's own ids ([patch](../ol
 Letting ids expire after a run apart from the fleet too ([patch](r005-expiry-on-an-island.patch)). A gateway that had just run and died there was then in none of 35 rosters.
 
 Not built: a list of every id that has expired, on every gateway. It would grow without end, and a gateway of an earlier release would still spread such ids.
+
+## Checked by a second reader, a model
+
+The proof holds where no timeline parts the runs, with two repairs.
+
+- The six must have new disks in both runs, or the age of their disks would tell. If they kept them for weeks, run B is a site whose six joined weeks ago.
+- In that run B, X has been dead for over two weeks too. But the fleet has never named it, and a control center learns of an id only from the rosters, so the two weeks must count from the disk's return.
+
+To list X as dark without naming it `silent` would need a second roster that spreads the same ids, and both statements are true in both runs.
+The island is not covered, and now has its own page and test.
 
 ## Test
 

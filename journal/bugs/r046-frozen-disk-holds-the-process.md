@@ -1,6 +1,6 @@
 # On a frozen disk the agent cannot exit
 
-Status: open.
+Status: limit. It is the kernel's rule, and gives no wrong answer.
 
 ## Found by
 
@@ -17,6 +17,11 @@ The kernel ends no process while one of its threads waits for a frozen file syst
 ## Fix
 
 None was tried. Only a second process that did all the writing would help, and that one would stay instead.
+
+## Checked by a second reader, a model
+
+No signal ends a thread that waits there. A check before each write leaves a moment in which the disk can freeze, and the kernel's own workers for asynchronous writes belong to the process too.
+With a second process for the writing, the agent could exit. But the service would still have a process that holds the folder, so no new agent could start, and the operator would gain nothing. I did not run the test, which freezes a file system.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A gateway can be found at an address that works only at its own site
 
-Status: open. It is impossible to tell where no other machine has that address.
+Status: limit. The answer says `relayed`. That some answers lack the mark is [an open bug](n-watch-lacks-address-marks.md).
 
 ## Found by
 A model that replayed [the stated limits](../limits-checked.md#addresses-and-returns) on real agents.
@@ -19,7 +19,7 @@ The asker could not judge that itself: it seldom sends to the address, and the w
 Both ends of any blocked pair of neighbors are marked, though their addresses may work for all others. A marked word takes up to 15 bytes more, and a list with one 3 bytes a member.
 
 ## What remains, and its two runs
-The address is still given. This proof awaits a second reader. G has only a LAN address, which no machine at the asker's site answers at. G has joined, through a gateway of its site that has an uplink.
+The address is still given. G has only a LAN address, which no machine at the asker's site answers at. G has joined, through a gateway of its site that has an uplink.
 
 - **Run A.** The sites have separate LANs with one subnet. G's address never works from the asker's site, where it may later be given to another device.
 - **Run B.** They share one LAN, whose switches have lost touch. G's address is the fleet's.
@@ -37,5 +37,10 @@ But one loose cable splits a link too. Eight real agents shared a LAN, five had 
 
 A device with no agent that drops what it is sent looks like no machine at all, so the same holds there. Not built: an ICMP refusal from an address whose gateway answers by relay would prove a device, and needs the socket's error queue.
 
+## Checked by a second reader, a model
+
+The proof holds for the address. The asker could try it, but that fails in both runs. Hardware addresses and the gateway's own routes can be the same in both. The patch below shows that withholding the address denies the living in run B.
+It does not excuse a missing mark, which is true in both runs. Nor does it cover a device that refuses the datagram. Those went to the open page.
+
 ## Test
-`TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites` demands the mark, and is expected to fail for the address. `TestAGatewayIsMarkedRelayedJustWhileItNeedsARelay` has run B. No test has the other three forms.
+`TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites` demands the mark, and fails if the address is no longer given. `TestAGatewayIsMarkedRelayedJustWhileItNeedsARelay` has run B. No test has the other three forms.

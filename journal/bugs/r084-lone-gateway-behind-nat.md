@@ -1,6 +1,6 @@
 # A lone gateway behind NAT is found at its router's address
 
-Status: impossible. Its answers now say `translated`.
+Status: limit. The answer says `translated`. That some answers lack the mark is [an open bug](n-watch-lacks-address-marks.md).
 
 ## Found by
 A model that replayed [the stated limits](../limits-checked.md#addresses-and-returns) on real agents.
@@ -16,7 +16,7 @@ A gateway that gives out an address which is neither its machine's nor advertise
 It takes such an address only if [its own is not reached](n-stale-translation.md), and never with certificates.
 
 ## What remains, and its two runs
-The address is still given. This proof awaits a second reader. G uses the fleet key, and has joined. Nothing from outside reaches its machine's own address.
+The address is still given. G uses the fleet key, and has joined. Nothing from outside reaches its machine's own address.
 
 - **Run A.** Its router masquerades, and keeps G's UDP port. The outer address is the router's.
 - **Run B.** Its router translates one to one, behind a firewall that lets in only replies, and the TCP ports of G's clients. The outer address is G's.
@@ -34,6 +34,11 @@ One behind a true one-to-one translation warns and is marked too, until it is gi
 
 ## Tried in vain
 Nothing.
+
+## Checked by a second reader, a model
+
+The proof holds for the address. A second socket keeps its port in both runs, a call from a third party is dropped in both, and the hop count is the same. Neither router need speak PCP or UPnP.
+It does not excuse a missing mark, which is true in both runs.
 
 ## Test
 `TestALoneGatewayBehindNATWarnsOfItsAddress` demands the warning and the mark, and is expected to fail for the address.

@@ -1,6 +1,6 @@
 # A revocation while the authority is being replaced splits the fleet
 
-Status: open. It is fixed while the old authority's key is at hand. The proof below, for a lost key, waits for a second reader.
+Status: open. It is fixed while the old authority's key is at hand. The proof below, for a lost key, covers the exclusion, but not the denial.
 
 ## Found by
 
@@ -54,6 +54,12 @@ At first the handover itself set those revocations aside. A model testing the fi
 On paper only: admitting entries that cannot be checked lets any member fill the register. Giving the key to a gateway that cannot check a revocation lets it pass the key to the thief.
 Refusing to enroll before step 3 needs a note in the folder, which a copy, or a renewal by 0.6.0, lacks. Signing with both keys leaves only the newer signature for a dark gateway to fetch.
 Keeping whatever the disk holds, as the prototype did, shuts out every empty disk and cures no stolen authority.
+
+## Checked by a second reader, a model
+
+The proof shows that D cannot be given the group key. But the wrong answer is the fleet's unmarked `not_found`, and the two runs are alike only to D.
+The fleet hears D's greetings, under a certificate that it trusts, and a fresh challenge would rule out a replay. So it can tell D from a dead gateway, and `retry` or a marked answer for that id would be true. Answers that leave out another fleet which is heard are marked already.
+The bug stays open. Once the answer is mended, the exclusion is a limit.
 
 ## Test
 

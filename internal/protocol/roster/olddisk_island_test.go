@@ -5,29 +5,19 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // Its id has expired in the fleet, and the others' disks had it all along. So they cannot tell it from one that has stayed dead.
 func TestOneThatRanAndDiedAmongOldDisksBeforeTheirBackhaulIsNamed(t *testing.T) {
 	t.Parallel()
 	world := sim.NewWorld(sim.Settings{Seed: 1})
-	start := func(first, size skipplus.ID) (nodes []*sim.Node) {
-		for id := range size {
-			nodes = append(nodes, world.Add(first+100*id, sim.FieldLink))
-			nodes[id].Config.Center = true
-			nodes[id].Start(world.Nodes()[0].Address())
-		}
-		world.RunFor(2 * time.Minute)
-		return nodes
-	}
-	early := start(1000, 12)
+	early := startCenters(world, 1000, 12, nil)
 	island := early[8:]
 	for _, n := range island {
 		n.Save()
 		n.PowerCut()
 	}
-	start(9000, 24)
+	startCenters(world, 9000, 24, early[0])
 	letWeeksPass(world, 3*7*24*time.Hour)
 	heal := world.Partition(island)
 	for _, n := range island {

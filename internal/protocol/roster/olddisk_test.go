@@ -75,20 +75,11 @@ func TestADiskThatLeftThisFleetWeeksAgoBringsNoExpiredIDBack(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			world := sim.NewWorld(sim.Settings{Seed: 1})
-			start := func(first, size skipplus.ID, seed *sim.Node) (nodes []*sim.Node) {
-				for id := range size {
-					nodes = append(nodes, world.Add(first+100*id, sim.FieldLink))
-					nodes[id].Config.Center = true
-					nodes[id].Start(cmp.Or(seed, nodes[0]).Address())
-				}
-				world.RunFor(2 * time.Minute)
-				return nodes
-			}
 			var seed *sim.Node
 			if c.site {
-				seed = start(5000, 8, nil)[0]
+				seed = startCenters(world, 5000, 8, nil)[0]
 			}
-			early := start(1000, 8, nil)
+			early := startCenters(world, 1000, 8, nil)
 			dead, off := early[0], early[1]
 			dead.PowerCut()
 			for _, n := range early[1:] {
@@ -98,7 +89,7 @@ func TestADiskThatLeftThisFleetWeeksAgoBringsNoExpiredIDBack(t *testing.T) {
 				}
 			}
 			seed = cmp.Or(seed, early[2])
-			start(9000, 24, seed)
+			startCenters(world, 9000, 24, seed)
 			letWeeksPass(world, c.off)
 			for range c.blackouts {
 				blackOut(world)
@@ -110,6 +101,44 @@ func TestADiskThatLeftThisFleetWeeksAgoBringsNoExpiredIDBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Their disks have the fleet's timeline, so nothing hides how old they are.
+func TestOldDisksThatStartBeforeTheirBackhaulBringNoExpiredIDBack(t *testing.T) {
+	t.Parallel()
+	world := sim.NewWorld(sim.Settings{Seed: 1})
+	early := startCenters(world, 1000, 12, nil)
+	seed, dead, island := early[0], early[1], early[8:]
+	dead.PowerCut()
+	for _, n := range island {
+		n.Save()
+		n.PowerCut()
+	}
+	startCenters(world, 9000, 24, seed)
+	letWeeksPass(world, 3*7*24*time.Hour)
+	heal := world.Partition(island)
+	for _, n := range island {
+		n.Start(seed.Address())
+	}
+	world.RunFor(3 * time.Minute)
+	heal()
+	world.RunFor(3 * time.Minute)
+	var shown error
+	if silentAt(world, dead.ID()) > 0 {
+		shown = errors.New("the expired id is named again")
+	}
+	knownbug.Always(t, "n-old-disks-on-an-island", shown)
+}
+
+// startCenters adds gateways that keep a timeline. With no seed, they found a fleet.
+func startCenters(world *sim.World, first, size skipplus.ID, seed *sim.Node) (nodes []*sim.Node) {
+	for id := range size {
+		nodes = append(nodes, world.Add(first+100*id, sim.FieldLink))
+		nodes[id].Config.Center = true
+		nodes[id].Start(cmp.Or(seed, nodes[0]).Address())
+	}
+	world.RunFor(2 * time.Minute)
+	return nodes
 }
 
 // letWeeksPass has all but the running expire from their rosters. No machine is off meanwhile.

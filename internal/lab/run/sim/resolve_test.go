@@ -88,12 +88,16 @@ func TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied(t *testing.T) {
 	}
 }
 
-// denialAfterLossFor has a gateway lose its router once its link has been lossy for a period.
-func denialAfterLossFor(t *testing.T, gateway int, period time.Duration) error {
+// denialAfterLossFor has a gateway lose its router for a silence, once its link has been lossy for a period.
+func denialAfterLossFor(t *testing.T, gateway int, period, silence time.Duration) error {
 	f, nodes := forgetfulFleet(t, 40)
 	f.Degrade(nodes[gateway:gateway+1], link.Profile{Loss: 0.3})
 	f.RunFor(period)
-	if slices.ContainsFunc(f.finish(f.unresolved(nodes[gateway], false, 10*resolveEvery)), func(c *Call) bool { return c.Answer.Outcome == search.NotFound }) {
+	return denialAmong(f.finish(f.unresolved(nodes[gateway], false, silence)))
+}
+
+func denialAmong(calls []*Call) error {
+	if slices.ContainsFunc(calls, func(c *Call) bool { return c.Answer.Outcome == search.NotFound }) {
 		return errors.New("it was denied")
 	}
 	return nil
@@ -102,7 +106,13 @@ func denialAfterLossFor(t *testing.T, gateway int, period time.Duration) error {
 // No datagram has been lost before the silence, so nothing tells it from a crash.
 func TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, "n-arp-fails-before-loss-is-known", denialAfterLossFor(t, 20, 0))
+	knownbug.Always(t, "n-arp-fails-before-loss-is-known", denialAfterLossFor(t, 20, 0, longestRefusal))
+}
+
+// The promises would let the answer wait until this silence is over.
+func TestALinkThatLosesItsRouterBrieflyAsLossBeginsGetsNobodyDenied(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "n-short-arp-failure-is-denied", denialAfterLossFor(t, 20, 0, 6*resolveEvery))
 }
 
 // Word of the loss has gone out by then for only some of them, by chance. The means are 11 and 3.5.
@@ -112,7 +122,7 @@ func TestALinkThatLosesItsRouterSoonAfterLossBeganIsDeniedAtTheKnownRate(t *test
 			t.Parallel()
 			var shown []error
 			for gateway := 20; gateway < 40; gateway++ {
-				if err := denialAfterLossFor(t, gateway, period); err != nil {
+				if err := denialAfterLossFor(t, gateway, period, longestRefusal); err != nil {
 					shown = append(shown, err)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -61,10 +62,12 @@ var waysToBeStuck = []struct {
 	{"another authority", true, base.WarnUntrusted, func(f *stuckFleet) {
 		f.stuck.Config.Credentials = issuer.New("other").Enroll(f.stuck.ID())
 	}},
-	{"trusting but not trusted", true, base.WarnUntrusted, func(f *stuckFleet) {
-		other := issuer.New("other")
-		f.stuck.Config.Credentials = other.Issue(f.stuck.ID()).Under(other.Trust(f.Authority))
-	}},
+	{"trusting but not trusted", true, base.WarnUntrusted, (*stuckFleet).distrust},
+}
+
+func (f *stuckFleet) distrust() {
+	other := issuer.New("other")
+	f.stuck.Config.Credentials = other.Issue(f.stuck.ID()).Under(other.Trust(f.Authority))
 }
 
 // stuckRun is a fleet in which a newcomer gets stuck, or a member as it restarts.
@@ -93,8 +96,8 @@ func (r stuckRun) start(t *testing.T, stick func(*stuckFleet)) *stuckFleet {
 	return f
 }
 
-// mustSendAtMost measures for some minutes, and demands a warning in most of that time.
-func (f *stuckFleet) mustSendAtMost(most float64, warning base.WarningCode) {
+// excessOver measures for some minutes, and demands a warning in most of that time.
+func (f *stuckFleet) excessOver(most float64, warning base.WarningCode) (excess error) {
 	const idleBytes, seconds = 100, 300
 	before, warned := map[*Node]uint64{}, 0
 	for _, n := range f.Nodes() {
@@ -108,12 +111,13 @@ func (f *stuckFleet) mustSendAtMost(most float64, warning base.WarningCode) {
 	}
 	for _, n := range f.Nodes() {
 		if cost := float64(n.Meter().PacketBytes-before[n]) / seconds / idleBytes; cost > most {
-			f.t.Errorf("%v sends %.1f times as much as an idle gateway, with %v stuck", n.ID(), cost, f.stuck.ID())
+			excess = fmt.Errorf("%v sends %.1f times as much as an idle gateway, with %v stuck", n.ID(), cost, f.stuck.ID())
 		}
 	}
 	if warned < seconds/2 {
 		f.t.Errorf("it warns %s in %d s of %d, and now %v", warning, warned, seconds, f.stuck.Status().Warnings)
 	}
+	return excess
 }
 
 func TestAGatewayThatIsStuckFloodsNoLinkAndSaysWhy(t *testing.T) {
@@ -131,7 +135,7 @@ func TestAGatewayThatIsStuckFloodsNoLinkAndSaysWhy(t *testing.T) {
 				t.Parallel()
 				f := run.start(t, way.stick)
 				f.RunFor(10 * time.Minute)
-				f.mustSendAtMost(run.most, way.warning)
+				f.must(f.excessOver(run.most, way.warning))
 				if f.mend != nil {
 					f.mend()
 					f.mustJoin(f.stuck)
@@ -139,4 +143,13 @@ func TestAGatewayThatIsStuckFloodsNoLinkAndSaysWhy(t *testing.T) {
 			})
 		}
 	}
+}
+
+// It still has the group key, so it is heard again each time that its shunning lapses.
+func TestAMemberThatIsNoLongerTrustedSendsNoMoreThanAStuckNewcomer(t *testing.T) {
+	t.Parallel()
+	run := stuckRun{others: 12, certificates: true, member: true, most: 6}
+	f := run.start(t, (*stuckFleet).distrust)
+	f.RunFor(10 * time.Minute)
+	knownbug.Always(t, "n-untrusted-member-floods", f.excessOver(run.most, base.WarnUntrusted))
 }
