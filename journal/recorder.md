@@ -13,6 +13,7 @@ At 0.6.1, `runtime/node` decided what is stored and confirmed, among 11 mutexes 
 | `Recorder`: `peers.go`, `sightings.go`, `record.go` | When each file is saved, put off and tried again, and when the outage list is ticked |
 | `feed.go`, `testimony.go` | When the roster and the retirements can be trusted, what the list is told, and what it tells the core |
 | `Decision` | One request: wait for the retirements, look who is dark, make and save it, have it confirmed |
+| `FolderCheck` | Whether a folder that was kept under another key is this fleet's |
 | `Confirmation` | [Who must have stored it](confirming.md), for revocations too |
 
 `store.Saver` and `store.Record.Update` do the writes, on any `files.System`. There are two drivers: `node/recording.go`, with one timer, and `lab/run/recorded`, over `memdisk`.
@@ -42,8 +43,8 @@ It excuses two cases, by the true state of the run, and logs them: a gateway tha
 
 ## What is left
 
-- **Folders of another fleet** (`node/heritage.go`, `hearing.go`), **kept pictures** (`picture.go`), **the crash loop, doubted ids, and the keyring's saves** are still decided in `node`, so the simulator runs none of them.
+- **When a folder is in doubt, and what follows its check** (`node/heritage.go`), **kept pictures** (`picture.go`), **the crash loop, doubted ids, and the keyring's saves** are still decided in `node`, so the simulator runs none of them.
 - **`node` has not halved.** Most of the rest is sockets, seats and watches.
 - **Each row of `--gateways` still has a recorder and a record of its own** ([r145](bugs/r145-each-api-of-a-site-keeps-a-record.md)). One recorder would need the feeds of several cores.
 - **The simulated driver** opens no watch for a request, pauses nothing, and its writes take no time. So a slow or hung disk is tested only in `node`. Its start repeats `node/opening.go` in ten lines.
-- `sim/disk.go` still has its own copy of the peers' pauses.
+- `sim/disk.go`, which all other simulated tests use, still has its own simpler timer, with the recorder's pauses.

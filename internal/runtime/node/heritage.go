@@ -16,7 +16,7 @@ import (
 )
 
 // A folder that was kept under none of the present keys and authorities may be a bench's, or may only have missed a rotation.
-// Until a hearing has shown which, it is in doubt: this gateway's own lists go by it, but it and the fleet get nothing of each other.
+// Until a check has shown which, it is in doubt: this gateway's own lists go by it, but it and the fleet get nothing of each other.
 
 // heritage is which fleet the data folder is of. No other mutex may be taken under its own.
 type heritage struct {
@@ -110,7 +110,7 @@ func (n *Node) joinInDoubt(fleet gateway.FleetMemory) {
 // reopen does with the folder what a start under the new keys would, until that works.
 func (n *Node) reopen(d *doubt) {
 	present, _, _ := n.heritage.read()
-	for ; n.turn(func() {}); time.Sleep(openHearingPause) {
+	for ; n.turn(func() {}); time.Sleep(recorder.OpenCheckPause) {
 		returned := false
 		err := n.disk.write(func(folder *store.Folder) error {
 			returned = !d.lineage.Has(present.Tags) && folder.HasPutAside(present.Tags)
@@ -122,7 +122,7 @@ func (n *Node) reopen(d *doubt) {
 		case d.strayed:
 			err = n.dropInterim(d)
 		default:
-			n.hear(d)
+			n.checkFolder(d)
 		}
 		if err == nil {
 			return
@@ -279,7 +279,7 @@ func (n *Node) rejectFolder(foreign *doubt, fleetTags []uint32) error {
 	})
 }
 
-// dropInterim goes back to the record as the folder had it, and has that heard.
+// dropInterim goes back to the record as the folder had it, and has that checked.
 func (n *Node) dropInterim(strayed *doubt) error {
 	return n.disk.write(func(folder *store.Folder) error {
 		if n.heritage.doubted() != strayed {
@@ -290,7 +290,7 @@ func (n *Node) dropInterim(strayed *doubt) error {
 		}
 		next := strayed.again()
 		n.recallAnew(next)
-		go n.hear(next)
+		go n.checkFolder(next)
 		return nil
 	})
 }

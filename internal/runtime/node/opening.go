@@ -161,7 +161,7 @@ func (n *Node) takeUpRecord(l legacy) {
 		n.takeUpKept(l.kept)
 		if d := n.heritage.doubted(); d != nil {
 			n.log.Info("the data folder was kept under another key or authority: asking the fleet whether it is theirs")
-			go n.hear(d)
+			go n.checkFolder(d)
 		}
 	}
 	if len(n.memory.kept) > 0 || l.recorded {

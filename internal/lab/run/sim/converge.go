@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 const (
@@ -78,7 +79,7 @@ func (w *World) converge(nodes []*Node, settle func(*Expectation) error) error {
 	w.RunFor(calmPeriod)
 	w.eachOf(nodes, func(i int) {
 		nodes[i].Save()
-		nodes[i].disk.pause = lastSavePause
+		nodes[i].disk.pause = recorder.LastSavePause
 	})
 	return nil
 }

@@ -9,13 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
-)
-
-// As in the agent, a change is saved after a pause that grows with each save.
-const (
-	firstSavePause  = time.Second
-	savePauseGrowth = 8
-	lastSavePause   = time.Hour
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 // disk holds a gateway's remembered peers, its fleet's size, its roster and its link's rate.
@@ -33,12 +27,12 @@ type disk struct {
 	saveAt, pause time.Duration
 }
 
-func (d *disk) boot() { d.saveAt, d.pause = never, firstSavePause }
+func (d *disk) boot() { d.saveAt, d.pause = never, recorder.FirstSavePause }
 
 func (d *disk) planSave(now time.Duration, random *rand.Rand) {
 	if d.saveAt == never {
 		d.saveAt = now + d.pause + time.Duration(random.Int64N(int64(d.pause/4)))
-		d.pause = min(d.pause*savePauseGrowth, lastSavePause)
+		d.pause = min(d.pause*recorder.SavePauseGrowth, recorder.LastSavePause)
 	}
 }
 
