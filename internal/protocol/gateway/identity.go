@@ -197,7 +197,7 @@ func (id *identity) advance() base.Time {
 	if id == nil {
 		return base.Never
 	}
-	if id.guard.Self.LongChain { // A caller that gets no referral sends its whole chain unasked.
+	if id.guard.Self.LongChain { // A caller needs a referral before it can send its chain.
 		return min(id.keyring.Advance(), id.guard.Advance())
 	}
 	return min(id.guard.Advance(), id.keyring.Advance())

@@ -33,7 +33,3 @@ func (b *backoffs) due(to netip.AddrPort, now, first, longest base.Time) bool {
 	b.last.Put(to, backoff{now, gap}, maxBackoffs)
 	return again
 }
-
-func (b *backoffs) putOff(to netip.AddrPort, now, gap base.Time) {
-	b.last.Put(to, backoff{now, gap}, maxBackoffs)
-}

@@ -44,8 +44,6 @@ type exchange struct {
 	// otherPart is the last stranger that had other revocations, and a fleet's key.
 	otherPart      netip.AddrPort
 	otherPartTries uint8
-	// chains spaces the long ones that go to strangers unasked.
-	chains backoffs
 	// ahead has the addresses that have the next key and may lack the current one, with that key's id.
 	ahead proof.Cache[netip.AddrPort, uint64]
 	// accompaniedAt is when the gateway last had a neighbor.
@@ -306,7 +304,7 @@ func (k *Keyring) onHandout(from netip.AddrPort, m *wire.Keying) {
 	case ok && k.isLender(m):
 		k.mirror(given)
 	case ok && k.wants(best) && (k.fits(best) || given.next.ID != 0):
-		k.exchange.lead, k.exchange.chains, k.exchange.repeats = lead{}, backoffs{}, base.Repeats[netip.AddrPort]{}
+		k.exchange.lead, k.exchange.repeats = lead{}, base.Repeats[netip.AddrPort]{}
 		clear(k.exchange.members[:])
 		if k.takeRing(given); given.next.ID == 0 {
 			k.exchange.ahead.Put(from, best.ID, maxStrangers)

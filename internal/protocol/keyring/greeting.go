@@ -16,8 +16,8 @@ const (
 	greetingGap, greetingShare = 100 * time.Millisecond, 8
 	// greetingBurst may go at once. One answer is enough, and each costs its giver a key agreement.
 	greetingBurst = 2
-	// Release 0.6.0 asks for no chain, so one of several datagrams also goes unasked, after gaps that double. A crowd that began with it would fill a seed's link.
-	firstChainGap, lastChainGap = 2 * time.Second, 32 * time.Second
+	// referralLasts is how long a caller goes on asking the members that it was sent on to.
+	referralLasts = 32 * time.Second
 	// followGap spaces the greetings that referrals lead to, so that a caller of several seeds is served by one member.
 	followGap = 300 * time.Millisecond
 	// One greeting in seedOneIn still goes to the seed then, which may be the only member within reach.
@@ -49,15 +49,15 @@ func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 		return
 	}
 	chain := k.chain()
-	if len(chain) > 1 && step == wire.Hello && !k.isNeighbor(to) && !e.chains.due(to, now, firstChainGap, lastChainGap) {
-		chain = nil
+	if len(chain) > 1 && step == wire.Hello && !k.isNeighbor(to) {
+		chain = nil // It is asked for. A crowd that began with it would fill a seed's link.
 	}
 	k.sendGreeting(to, step, chain)
 }
 
 // askForKey is the greeting of a gateway that doubts its key, beside a knock. Once it has been sent on, it leaves the seed to those who have not.
 func (k *Keyring) askForKey(to netip.AddrPort) {
-	if e := &k.exchange; e.members[0].IsValid() && (k.Self.Now-e.referredAt).Abs() < lastChainGap && k.Self.Random.IntN(seedOneIn) > 0 {
+	if e := &k.exchange; e.members[0].IsValid() && (k.Self.Now-e.referredAt).Abs() < referralLasts && k.Self.Random.IntN(seedOneIn) > 0 {
 		to = cmp.Or(e.members[k.Self.Random.IntN(len(e.members))], e.members[0])
 	}
 	k.greet(to, wire.Hello)
@@ -89,7 +89,6 @@ func (k *Keyring) onReferral(from netip.AddrPort, m *wire.Keying) {
 		return
 	}
 	k.Met(wire.Pointer{Address: from}, false)
-	e.chains.putOff(from, now, lastChainGap) // Whoever refers also asks for the chain.
 	switch chain := k.chain(); {
 	case !to.IsValid():
 		if e.invited.allows(now, max(followGap, k.Pacer.Takes(greetingShare*len(chain))), 1) {
