@@ -62,7 +62,7 @@ Only the chosen ways were built. The others were judged on paper.
 | A leaf reaches one site, and that site fails | Mended if it lost the other site first, and that site has not restarted since. The rest is the first limit below |
 | The carrier loses under half of the leaves | The second limit |
 
-Both lie outside L2, whose leaf can reach both sites. **Both proofs wait for a second reader.** The checker counts them apart, as `LeafOnOneSite` and `LeafOutOfReach`.
+Both lie outside L2, whose leaf can reach both sites. The checker counts them apart, as `LeafOnOneSite` and `LeafOutOfReach`.
 
 **A leaf that reaches only a site that is gone.** In both runs, site 1 is off or cut off from time 0, and site 0 has long listened.
 In run A, leaf x dies at time t. In run B it runs on, and from t nothing passes between it and site 0, which still hears all other leaves.
@@ -74,6 +74,9 @@ That variant is **not** a full proof, since site 0 could have kept on its disk w
 **A carrier that loses some leaves.** In run A, a storm cuts the power of a set S of leaves at time t, with no goodbye. In run B, the carrier drops all traffic of S from t.
 Nobody else receives anything different. In A, both sites listen if S is under half of a host's leaves, so L3 demands denials within K + 20 s, and they are unmarked. So they are in B.
 The threshold is a choice: a lower one marks more true denials in each storm. No threshold separates the two runs.
+
+**Checked by a second reader, a model.** Both proofs hold. A call from a host is lost in both runs, a carrier need send no error, and a storm can take any set that a carrier can. To mark every denial while a site is missing would be true in both runs of the first, but L4 forbids it.
+The variant with a restart of site 0 is no limit, since a disk would part its runs. It breaks no promise, but `LeafOnOneSite` excuses it too, which is more than the proof covers.
 
 ## What the searches found
 

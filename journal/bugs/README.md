@@ -13,7 +13,7 @@ A *limit* has a proof that a second reader has checked, and a test of its rate. 
 | K1 | [Newcomers behind a blocked seed founded a second fleet](k01-second-fleet-behind-a-blocked-seed.md) | fixed |
 | K2 | [After a merge, a complete range left out a running gateway](k02-roster-trusted-after-a-merge.md) | fixed |
 | K3 | [A blocked gateway with one slow way left was denied](k03-one-slow-way-left.md) | open |
-| K4 | [Two fleets whose only tie is blocked deny each other](k04-fleets-whose-only-tie-is-blocked.md) | impossible |
+| K4 | [Two fleets whose only tie is blocked deny each other](k04-fleets-whose-only-tie-is-blocked.md) | limit |
 | K5 | [A block, and soon after it the loss of the last view, got a gateway denied](k05-block-and-then-the-last-view.md) | fixed |
 | K6 | [Agents on full cores were evicted and denied](k06-agents-on-full-cores-denied.md) | open |
 | K7 | [A watch stays synced while dead members show as up](k07-watch-synced-with-the-dead.md) | fixed |
@@ -286,7 +286,7 @@ Some came from the fixes above, and were in no release.
 | [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | fixed |
 | [An undoing at a center with a new disk lists a gateway that was never installed](n-undoing-lists-the-never-installed.md) | limit |
 | [A process with more work than time had its gateways denied](r019-overrun-process-is-denied.md) | fixed |
-| [A new site that lacks its fleet can deny it with no mark](r023-site-without-its-fleet-is-unmarked.md) | impossible |
+| [A new site that lacks its fleet can deny it with no mark](r023-site-without-its-fleet-is-unmarked.md) | limit |
 | [A size that garbage had swelled outlasted a restart](r024-early-garbage-outlasts-a-restart.md) | fixed |
 | [A small fleet stayed marked for a day after a merge without its old tie](r024-merged-small-fleet-stays-marked.md) | fixed |
 | [`silent_ms` counted from the start of a block](r025-silence-counted-from-a-block.md) | fixed |
@@ -296,7 +296,8 @@ Some came from the fixes above, and were in no release.
 | [Held downs came out for gateways that had returned during a fade](r029-crowd-of-held-downs.md) | fixed |
 | [The audit exited 0 over a dead gateway that a remark named](r032-audit-passes-a-mentioned-id.md) | fixed |
 | [With a fleet key, a member could retire a running gateway for good](r034-last-version-with-a-fleet-key.md) | fixed |
-| [Old copies and lost disks miss revocations](r040-old-copies-miss-revocations.md) | open |
+| [Old copies and lost disks miss revocations](r040-old-copies-miss-revocations.md) | limit |
+| [An old copy of the authority misses a certificate where there is no cutoff](n-old-copy-without-cutoffs.md) | open |
 | [DNS clients were charged to no allowance](r045-dns-clients-are-not-charged.md) | fixed |
 | [On a frozen disk the agent cannot exit](r046-frozen-disk-holds-the-process.md) | limit |
 | [A watch goes stale if its link cannot carry the roll call](r047-wide-watch-on-a-narrow-link.md) | open |
@@ -314,7 +315,7 @@ Some came from the fixes above, and were in no release.
 | [The mark outlasts a heal for as long as deaths go on](r069-mark-outlasts-a-heal.md) | fixed |
 | [A last link among hundreds of silent addresses is found late](r072-old-reserve-is-passed-slowly.md) | open |
 | [A black start of 60,000 gives up requests](r075-black-start-gives-up-requests.md) | open |
-| [A blocked gateway is denied when its only way crashes](r078-only-way-crashes.md) | impossible |
+| [A blocked gateway is denied when its only way crashes](r078-only-way-crashes.md) | limit |
 | [A spare from a bench with another key or authority brought its ids and retirements](r080-bench-with-another-key.md) | fixed |
 | [A gateway can be found at an address that works only at its own site](r083-address-that-works-only-at-its-site.md) | limit |
 | [A lone gateway behind NAT is found at its router's address](r084-lone-gateway-behind-nat.md) | limit |
@@ -480,7 +481,7 @@ Some came from the fixes above, and were in no release.
 | [A watch of a feeder behind one healthy pair never synced](n-watch-across-a-tie-never-syncs.md) | fixed |
 | [A watch was accepted just after a last gasp](n-watch-after-a-last-gasp.md) | fixed |
 | [As a block begins, gateways behind a slow or narrow pair are denied for seconds](n-weak-pair-is-proved-too-late.md) | open |
-| [A small new fleet stays marked once a founder with a wrong seed has gone](n-whole-fleet-is-marked.md) | impossible |
+| [A small new fleet stays marked once a founder with a wrong seed has gone](n-whole-fleet-is-marked.md) | limit |
 | [Word of a tie went round for 80 s after the heal](n-word-of-a-tie-outlives-the-heal.md) | fixed |
 | [One waiting proof with a wrong number kept a gateway from being proved](n-wrong-number-uses-up-a-certificate.md) | fixed |
 | [A failed reload of the inventory raised no warning](n-failed-inventory-reload-has-no-warning.md) | fixed |

@@ -1,6 +1,6 @@
 # Two fleets whose only tie is blocked deny each other
 
-Status: impossible. The cases that leave evidence are fixed. In the rest, no datagram of either fleet reaches the other.
+Status: limit. The cases that leave evidence are fixed. In the rest, no datagram of either fleet reaches the other.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -41,5 +41,8 @@ So the word is now remembered for 90 s, until the roster has its ids, and answer
 
 **A site of over 16, built.** [The patch](k04-fleets-whose-only-tie-is-blocked.patch) lifts the bound. New fleets of 24, 60 and 200 that started with one of four seeds off were then marked at every gateway, where none is now, and would be for a day.
 Where only one gateway had the silent seed, 21, 44 and 83 were marked, since that word goes two hops. Those runs are the blocked site's too, so each mark gained there is a false one in a healthy fleet. It lost.
+
+**Checked by a second reader, a model.** The proof holds for the fleet that is called: it has no seed, size or datagram that differs from a calm fleet's. The caller's fleet has a silent seed, so its missing mark rests on [the pair of runs for a new site](r023-site-without-its-fleet-is-unmarked.md).
+Neither covers a fleet that is heard one way, whose denials are marked. One saved case denies on its one seed, and the other may in 6 replays of 20.
 
 **Test.** `TestASiteThatFoundsAFleetWithoutOneOfItsSeedsIsMarkedUntilThatAnswers`, and the case `only-tie-is-deaf-and-keeps-its-seed-to-itself`. `TestABlockedSeedIsALinkUnlessNobodyHearsItsHolder` bounds the checker's rule. `TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther` is expected to fail.

@@ -252,3 +252,27 @@ A model that had written none of them read these. It ran nothing.
 
 - `TestConsumersEndWithTheTrueListWhateverBefallsEachParty` has real processes, and its author reports one run of the new pairs. No definite race was found.
 - `TestAVisitToABenchLeavesNothingInTheRecord` and `TestWhatAnEndedWatchHasSeenDecidesNothing` had parallel subtests with one key, so a reused port could merge their fleets. df2fa3fa mends that.
+
+## Changes for 0.7.0
+
+A model that had written none of them read every line that a test, checker or generator has lost or changed since b19cef47, and compared the lists of tests and of marks. It ran only what it says.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Tests of code for running beside 0.5.0 and 0.6.0, and seven of its mutations | Deleted with that code. The detector's fixture no longer runs as 0.5.0, which moved three goldens, one limit from 12.5 to 12.6 s, and two large fleets' waits | Outdated by the order. Those waits depended on `BesideOlder` in b19cef47 |
+| Three mutations, of the mark and the watch | Their code was rewritten, so they no longer applied | **Lost, and restored.** Each was run, and is caught |
+| The checker's deadline | It allows a late answer its origin's wait for a turn | Wider, but by P1's own words and the run's true state. A case 10 ms outside fails |
+| The history's size | 200 MB in place of 100, with longer addresses | Outdated by the order. So is the outside script `history-of-long-names-passes-100-mb.py`. A copy, `history-of-long-names-passes-200-mb.py`, has `200 * 10**6` for `100 * 2**20` and no other change. It passes with 166 MB, and its control with 44 |
+| Decisions at one disk, or with no link | Fleets got data folders, and a lone center demands exit 3 | Outdated by the order. The marked test of r009 became a plain one |
+| Decisions that cross | A later retirement that no clock orders now ends dark. `TestTwoCentersAgree...` waits 7 s before its second decision | **Looser** in that wait, by the ordered rule that a doubt lists. The old case with clocks that agree has [its own open page](n-marks-agree-by-chance.md) |
+| r001 | Its `Sometimes`, on the small side, became an `Always` on the large side, with the real recorder | Stricter as a mark. The small side is now only in the search, which excuses it though [it is no limit](r001-run-that-no-disk-has.md) |
+| The lone gateway behind NAT | Its router also drops new flows | Equal. The old layout has a plain test, which demands the gateway's own address |
+| The split LAN | Its demand for the mark passed if no answer had the address, and its `Sometimes` could not fail | **Tightened:** it fails unless the address is given. 6 runs of 6 passed |
+| ARP 2 s into loss | `Always` on the first of 20 became at most 18 of 20, and 10 at 5 s | Stricter. It now fails if things get worse |
+| Trouble of single gateways | One fleet of 120 with any number late became three of 200, with at most 1 in 8 | Stricter. No denial is allowed, as before |
+| A range's reason `overloaded` | The half-used budget must no longer be blamed | Outdated by the order. A full one must still be |
+| The publisher after junk | Others may get late repeats in one window | **Looser** there, since the old form passed by its seed. It has a second window, with the old demand |
+| The node's timers | Moved to the recorder, on simulated time | Equal, by the figures that they demand |
+| An old copy of the authority, the stolen revoker, the forged flood, the stream of revocations, long profiles, two ties, the mark after a heal, k08's seeds, the slow tie | Marks became plain demands | Stricter. The mark after a heal fails on 1 other seed of 10, its page says |
+| The leaves' checker, which is new | It allows a leaf behind a forgetful NAT a fifth more than L5's bytes, and one on IPv6 two fifths more | **An excuse for a missed figure,** 2.12 MB against 2. [The page](../leaves.md) says so |
+| Pinned bytes, the rollback's and packages' release, the status page's words, new fields | They follow the formats | Equal |

@@ -1,6 +1,6 @@
 # A pair that a restart merges with a fleet is denied for a moment
 
-Status: open. Until word of its first datagram has spread, the fleet denies the pair. That is a limit, by the proof below, which awaits a second reader. The later denials are fixed.
+Status: open. Until word of its first datagram has spread, the fleet denies the pair. The proof below did not survive its check. The later denials are fixed.
 
 **Found by** the fault search, once a model had put back an input that its generator had dropped: `--mode clean --shapes merges --vary none`, seeds 104 and 227, 2 runs of 150.
 
@@ -61,5 +61,8 @@ Both now go twice in a small fleet. That took 400 replays from 11 with a denial 
 
 **The slow tie, at last.** It still failed 8 replays of 40. In five, the doubt had lapsed before the roster grew, so the denial was only marked. Answers now also wait while a gateway of that fleet is a neighbor.
 In three, the tie had stopped just before it was acknowledged, and named no fleet. Any gateway that starts with a roster of its own now names that. None of 100 replays denies. 300 fresh merges had 7 runs with a refusal, against 8, and no denial on either build.
+
+**Checked by a second reader, a model.** The runs part once that datagram has spread, which is within 3 s, while the promises let the answer wait for 10. So the denial is the price of quick answers, as the hold above shows, and no limit.
+One way out would cost calm answers nothing. A gateway that restarts with a seed which it has never heard could put off its acknowledgement for a few seconds, until that seed has answered. For the other of the pair it is then an ordinary merge, which has a heal's 30 s.
 
 **Test.** `TestOneLostDatagramHidesNoMerge` and `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` pass. `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.

@@ -1,6 +1,6 @@
 # A small new fleet stays marked once a founder with a wrong seed has gone
 
-Status: impossible. It is the price of [keeping a site's mark](r023-site-without-its-fleet-is-unmarked.md): on 0.6.0, growth or a restart cleared it.
+Status: limit. It is the price of [keeping a site's mark](r023-site-without-its-fleet-is-unmarked.md): on 0.6.0, growth or a restart cleared it.
 
 ## Found by
 A model testing the core's fixes on real agents.
@@ -19,6 +19,10 @@ No datagram comes from S in either, so all give the same answers in both. In A a
 
 ## Not tried
 The operator could say that the founder is gone for good, by retiring it. `expect_gateways` already says as much.
+
+## Checked by a second reader, a model
+
+The proof holds. The founder's goodbye, the growth and the restart are all in both runs, and P8 demands the mark in run B in so many words. It happens in every such run.
 
 ## Test
 `TestANewFleetLosesItsMarkOnceTheGatewayWithAWrongSeedHasGone` is expected to fail.

@@ -1,6 +1,6 @@
 # A new site that lacks its fleet can deny it with no mark
 
-Status: impossible. What is left is a site that has, or grows to, over 16 gateways, and whose tie has reached one of its seeds.
+Status: limit. What is left is a site that has, or grows to, over 16 gateways, and whose tie has reached one of its seeds.
 
 ## Found by
 A model that tried earlier leads on real agents.
@@ -32,6 +32,11 @@ If a large fleet that was heard one way is switched off, its ids stay marked for
 
 With [a patch](r023-tie-marks-at-any-size.patch), a gateway that has been a small site's tie for 45 s gives the word that holds at any size and distance. A site that grew from 4 to 20 then kept its mark.
 But a model that tested it on real agents had two healthy fleets, of 26 and 30, stay marked at every gateway. One lacked a third of one gateway's seeds. In the other, the founder with a late seed had been stopped. That is run B above, so the patch was taken out.
+
+## Checked by a second reader, a model
+
+The proof holds at any size and distance, so each bound only chooses which run is answered wrongly. A router's error does not part them, since a firewall can drop or refuse as a missing machine does.
+A weaker mark for "a seed is silent" would be true in both. But programs that follow the manual would ignore it, or would exit 3 for a day in a healthy fleet. Only `expect_gateways` tells. It happens in every such run.
 
 ## Test
 `census/tie_test.go`, and `TestALargeFleetThatIsHeardOneWayStaysMarkedBetweenItsCalls`. `TestASiteThatStartsLargeIsMarkedForItsTie` and `TestASiteThatOutgrowsTheWordOfItsTieStaysMarked` are marked to fail.

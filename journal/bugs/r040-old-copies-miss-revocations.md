@@ -1,6 +1,6 @@
 # Old copies and lost disks miss revocations
 
-Status: open. It is fixed but for a key file with no data folder, whose proof below waits for a second reader.
+Status: limit. That is so for a key file with no data folder. A revocation that has no cutoff is [an open bug](n-old-copy-without-cutoffs.md). The rest is fixed.
 
 ## Found by
 
@@ -33,6 +33,11 @@ Its files, and every datagram that it gets, are the same in both for as long as 
 ## Tried in vain
 
 [Serial numbers that every copy can foresee](r040-revoke-ahead.patch), of which `revoke` also ends the next three. On real agents the old copy then shut out the later certificate, but the spare that the other copy enrolled afterwards was revoked too. It also fills the register four times as fast.
+
+## Checked by a second reader, a model
+
+The proof holds for the key file, for as long as the gateway meets nobody who knows. Its certificate's date does not tell, since enrolling comes before the key's end in both runs. To refuse the key until it has met a certificate would shut out run 1, where it may be the first to have one.
+It happens in every such run, and ends with the heal. The proof says nothing of old copies of the authority.
 
 ## Test
 
