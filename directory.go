@@ -36,6 +36,7 @@ type (
 	Event          = directory.Event
 	HistoryRequest = directory.HistoryRequest
 	StoredEvent    = directory.StoredEvent
+	QuietHistory   = directory.QuietHistory
 
 	Outage         = directory.Outage
 	Span           = directory.Span

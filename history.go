@@ -61,7 +61,8 @@ func (g *Gateway) replay(ctx context.Context, request HistoryRequest, yield func
 		return err
 	}
 	// atEnd follows the newest event.
-	atEnd := StoredEvent{Kind: EventSynced, Ranges: spansOf(recorded...), Complete: g.node().CatchUpHistory()}
+	atEnd := StoredEvent{Kind: EventSynced, Ranges: spansOf(recorded...)}
+	atEnd.StoredUntil, atEnd.Complete = g.node().CatchUpHistory()
 	for toldAt := time.Now(); ctx.Err() == nil; {
 		page, err := g.pageAfter(after, request.After != "")
 		if errors.Is(err, ErrCursorGone) {

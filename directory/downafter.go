@@ -13,6 +13,14 @@ import (
 // MaxDownAfter is the longest that [DownAfter] holds an event back.
 const MaxDownAfter = 24 * time.Hour
 
+// CheckDownAfter reports whether a down may be held back for so long.
+func CheckDownAfter(delay time.Duration) error {
+	if delay < 0 || delay > MaxDownAfter {
+		return invalid.Errorf("down may be held back from 0s to %gh, not %s", MaxDownAfter.Hours(), delay)
+	}
+	return nil
+}
+
 // DownAfter holds back each down event of a watch, a gateway's or a client's, so that a fade or a restart raises no alarm.
 // The gateway is a suspect meanwhile. If it has not answered after the delay, and the watch is not stale, the event
 // follows within a second, with its own Time, and marked partitioned as any synced event since then is.
@@ -25,8 +33,8 @@ func DownAfter(delay time.Duration, events iter.Seq2[Event, error]) iter.Seq2[Ev
 		return events
 	}
 	return func(yield func(Event, error) bool) {
-		if delay < 0 || delay > MaxDownAfter {
-			yield(Event{}, invalid.Errorf("down may be held back from 0s to %gh, not %s", MaxDownAfter.Hours(), delay))
+		if err := CheckDownAfter(delay); err != nil {
+			yield(Event{}, err)
 			return
 		}
 		h := &holder{delay: delay}

@@ -56,6 +56,8 @@ type StoredEvent struct {
 	// Complete, with synced, says that the events so far add up to a complete outage list of the present.
 	// Without it, events since After may be missing, with no gap to say so yet.
 	Complete bool `json:"complete,omitempty"`
+	// StoredUntil, with synced, says that all events which were noted before then have come. It is zero if the agent cannot save.
+	StoredUntil time.Time `json:"stored_until,omitzero"`
 }
 
 // Stored is false for what [HistoryRequest.Heartbeats] adds.

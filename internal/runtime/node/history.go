@@ -29,10 +29,19 @@ func (n *Node) Recorded() []skipplus.Range {
 }
 
 // CatchUpHistory stores the events that wait for the next save, and reports whether the history now adds up to a complete outage list.
-func (n *Node) CatchUpHistory() (complete bool) {
-	n.ReadLedger(func(known *ledger.Ledger, now time.Time) { complete = known.Trust(n.memory.standing, now).Complete() })
+// It has all that was noted before storedUntil, which is zero if the disk fails.
+func (n *Node) CatchUpHistory() (storedUntil time.Time, complete bool) {
+	began := time.Now()
+	n.ReadLedger(func(known *ledger.Ledger, now time.Time) {
+		storedUntil = known.TimeOfDay(now).Add(-time.Since(began)).Truncate(time.Millisecond)
+		complete = known.Trust(n.memory.standing, now).Complete()
+	})
+	save := func() error { return errors.Join(n.followDoubt(), n.saveHistory()) }
 	// A disk that fails is tried at the pace of the saves, and not of the clients.
-	return !n.disk.health.Failing(store.OutageFile) && n.useHistory(func() error { return errors.Join(n.followDoubt(), n.saveHistory()) }) == nil && complete
+	if n.disk.health.Failing(store.OutageFile) || n.useHistory(save) != nil {
+		return time.Time{}, false
+	}
+	return storedUntil, complete
 }
 
 // History is [store.History.Read]. Readers that are far behind take turns, so a crowd of them costs about what one does.

@@ -3,12 +3,14 @@ package api
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"iter"
 	"net/http"
 	"net/url"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/answer"
@@ -18,6 +20,9 @@ import (
 // A reader holds historyBytes for a page of events, and for a buffer that saves a write for each.
 const historyBytes, historyBufferBytes = 160 << 10, 32 << 10
 
+// heldDownBytes is what a down takes while down_after holds it back, with a usual profile.
+const heldDownBytes = 700
+
 // maxHistoryReaders leave over half of the memory for streams to watches.
 const maxHistoryReaders = 24
 
@@ -25,7 +30,7 @@ var errManyReaders = &fernmoor.RetryError{Reason: fmt.Sprintf("the history has i
 
 // history streams stored events. As for a watch, the status waits for the first, and a later error is the last event.
 func (h *handler) history(w http.ResponseWriter, r *http.Request) {
-	request, err := historyRequest(r)
+	request, downAfter, err := historyRequest(r)
 	if err != nil {
 		fail(w, err)
 		return
@@ -37,7 +42,8 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) {
 	// Even if the client gets none, they say when to flush, and to look at its token again.
 	shown := request.Heartbeats
 	request.Heartbeats = true
-	events := h.Directory.History(r.Context(), request)
+	quiet := fernmoor.QuietHistory{Read: h.Directory.History, DownAfter: downAfter, Room: roomForDowns(r.Context())}
+	events := quiet.History(r.Context(), request)
 	defer h.Process.historyReaders.Add(-1)
 	if h.Process.historyReaders.Add(1) > maxHistoryReaders {
 		h.Tally.Refused.Add(1)
@@ -71,20 +77,37 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// roomForDowns charges a reader for the most downs that it has held.
+func roomForDowns(ctx context.Context) func(held int) error {
+	paidFor := 0
+	return func(held int) error {
+		if held <= paidFor {
+			return nil
+		}
+		if !door.Reserve(ctx, heldDownBytes) {
+			return errTooMany
+		}
+		paidFor++
+		return nil
+	}
+}
+
 func refusedWith(err error) iter.Seq2[fernmoor.StoredEvent, error] {
 	return func(yield func(fernmoor.StoredEvent, error) bool) { yield(fernmoor.StoredEvent{}, err) }
 }
 
-func historyRequest(r *http.Request) (request fernmoor.HistoryRequest, err error) {
-	q, err := parseRepeatable(r, "prefix", "from", "to", "after", "follow", "heartbeats")
+func historyRequest(r *http.Request) (request fernmoor.HistoryRequest, downAfter time.Duration, err error) {
+	q, err := parseRepeatable(r, "prefix", "from", "to", "after", "follow", "heartbeats", "down_after")
 	if q.Has("prefix") || q.Has("from") || q.Has("to") {
 		request.Ranges, _, err = q.watchedRanges()
 	}
 	follow, followErr := q.flag("follow")
 	heartbeats, heartbeatsErr := q.flag("heartbeats")
+	downAfter, delayErr := q.downAfter()
 	// A browser reconnects to the URL that it began with, so its header is the later word.
 	request.After, request.Follow, request.Heartbeats = cmp.Or(r.Header.Get("Last-Event-ID"), q.Get("after")), follow, heartbeats
-	return request, cmp.Or(err, q.single("after", "follow", "heartbeats"), followErr, heartbeatsErr)
+	err = cmp.Or(err, q.single("after", "follow", "heartbeats"), followErr, heartbeatsErr, delayErr)
+	return request, downAfter, err
 }
 
 func writeStoredLine(w io.Writer, event *fernmoor.StoredEvent, shown bool) error {

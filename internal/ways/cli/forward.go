@@ -35,6 +35,7 @@ func newForwardCommand() *cobra.Command {
 	flags.StringVar(&config.Target.URL, "to", "", "a webhook's `URL`, or mqtt[s]://[USER@]HOST[:PORT]/TOPIC")
 	flags.StringVar(&config.StateFile, "state", "", "`FILE` in which to keep the place; it is made if it is missing")
 	flags.BoolVar(&config.FromNow, "from-now", false, "at the first run, send only who is dark, and none of the outages that have ended")
+	flags.DurationVar(&config.DownAfter, "down-after", 0, "hold each down back for so long, and drop it if the gateway returns")
 	flags.StringVar(&config.Target.PasswordFile, "password-file", "", "`FILE` that holds the password of the URL's user, or else a webhook's bearer token")
 	flags.StringVar(&config.Target.SecretFile, "secret-file", "", "`FILE` that holds a key in base64, to sign requests as Standard Webhooks do")
 	flags.StringVar(&config.Target.CAFile, "to-ca-file", "", "for the target, trust the certificates in this PEM `FILE`")

@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/directory"
 )
 
 // ReasonReset is that of a gap after which a consumer must empty its list. All who are dark follow.
@@ -23,6 +24,9 @@ const epochLetters = 8
 
 // errReopened has a reset sent. Events beyond the saved place may have been sent, and then taken by a restore that left the place itself.
 var errReopened = fmt.Errorf("%w for sure, since the agent was restarted or restored while forwarding was broken off", fernmoor.ErrCursorGone)
+
+// errOtherDelay has one sent too. The numbers that were sent beyond the saved place would go to other events.
+var errOtherDelay = fmt.Errorf("%w in the same epoch, since --down-after has changed", fernmoor.ErrCursorGone)
 
 // Message is what a consumer gets. Its epoch and number are the same only when it is sent again.
 type Message struct {
@@ -48,7 +52,9 @@ type Config struct {
 	StateFile string
 	// FromNow has a first run send only who is dark, in place of all that is stored.
 	FromNow bool
-	Log     *slog.Logger
+	// DownAfter leaves out the outages that last no longer, as in [fernmoor.QuietHistory].
+	DownAfter time.Duration
+	Log       *slog.Logger
 }
 
 type forwarder struct {
@@ -68,6 +74,10 @@ type forwarder struct {
 
 // Run forwards until the context ends. It outwaits any failure of either side, and fails only for bad settings.
 func Run(ctx context.Context, config Config) (err error) {
+	if err = directory.CheckDownAfter(config.DownAfter); err != nil {
+		return err
+	}
+	config.Source = fernmoor.QuietHistory{Read: config.Source.History, DownAfter: config.DownAfter}
 	f := forwarder{Config: config, pause: backoff{log: config.Log}}
 	if f.sink, err = config.Target.open(config.Log); err != nil {
 		return err
@@ -155,6 +165,8 @@ func (f *forwarder) begin(ctx context.Context, s *survey) (err error) {
 	switch {
 	case !s.resumes():
 		f.unsure, err = nil, f.newEpoch(ctx, s)
+	case s.from.DownAfter != f.DownAfter:
+		err = errOtherDelay
 	case s.unchanged():
 		f.unsure = s
 	default:
@@ -186,7 +198,7 @@ func (f *forwarder) newEpoch(ctx context.Context, s *survey) error {
 		line.Earlier = s.past.end.Earlier
 	}
 	err := f.bookmark.commit(ctx, place{
-		Ranges: line.Ranges, Cursor: line.Cursor, Earlier: line.Earlier,
+		Ranges: line.Ranges, Cursor: line.Cursor, Earlier: line.Earlier, DownAfter: f.DownAfter,
 		Epoch: rand.Text()[:epochLetters], Run: cursorOf(s.cursor).Tag, Began: now(), Reset: progress{Digest: s.past.digest()},
 	})
 	if err == nil {

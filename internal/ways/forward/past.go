@@ -53,8 +53,9 @@ func (p *past) restated() (events []fernmoor.StoredEvent) {
 		}
 	}
 	slices.SortFunc(events, func(a, b fernmoor.StoredEvent) int {
-		// Numbers have no leading zeros, and tags all have one length.
-		return cmp.Or(len(a.Cursor)-len(b.Cursor), cmp.Compare(a.Cursor, b.Cursor))
+		// Downs that were held back may come at the same number.
+		byNumber := cmp.Compare(cursorOf(a.Cursor).Number, cursorOf(b.Cursor).Number)
+		return cmp.Or(byNumber, cmp.Compare(a.Gateway.ID, b.Gateway.ID))
 	})
 	return events
 }

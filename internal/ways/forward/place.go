@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
@@ -30,6 +31,8 @@ type place struct {
 	Run   uint32    `json:"run,omitempty"`
 	Began time.Time `json:"began,omitzero"`
 	Reset progress  `json:"reset,omitzero"`
+	// DownAfter is the epoch's.
+	DownAfter time.Duration `json:"down_after_ns,omitempty"`
 	// Last is the last message.
 	Last json.RawMessage `json:"last,omitempty"`
 }
@@ -51,7 +54,7 @@ func (p parcel) id() string { return fmt.Sprintf("%s-%d", p.after.Epoch, p.after
 
 // cursorOf is zero for one that this release cannot read, whose event then counts as new.
 func cursorOf(text string) store.Cursor {
-	c, _ := store.ParseCursor(text)
+	c, _ := store.ParseCursor(directory.PlainCursor(text))
 	return c
 }
 
