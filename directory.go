@@ -48,6 +48,9 @@ type (
 	Picture        = directory.Picture
 	PictureRequest = directory.PictureRequest
 	Layout         = directory.Layout
+	FindRequest    = directory.FindRequest
+	Matches        = directory.Matches
+	Match          = directory.Match
 
 	Status      = directory.Status
 	Neighbor    = directory.Neighbor

@@ -209,7 +209,8 @@ func (r *quietRead) release(now time.Time) {
 	for !r.ended && r.isDue(now) {
 		down := r.held.Remove(r.held.Front()).(*heldEvent)
 		id := down.Gateway.ID
-		if r.byID[id] = r.byID[id][1:]; len(r.byID[id]) == 0 {
+		r.byID[id] = r.byID[id][1:]
+		if len(r.byID[id]) == 0 {
 			delete(r.byID, id)
 		}
 		r.tell(down.StoredEvent)

@@ -54,10 +54,7 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 			p.Retired++
 		}
 		if p.Gateways != nil && changed(m) {
-			p.Gateways = append(p.Gateways, Gateway{
-				ID: m.ID, Address: m.Address, Name: m.name(), Twin: m.twinAddress(), State: states[m.phase],
-				NeverSeen: m.neverSeen(), History: l.clock.history(m),
-			})
+			p.Gateways = append(p.Gateways, l.clock.pictureMember(m))
 		}
 	}
 	for id, feeder := range byPrefix(members, p.Layout.Feeder) {
@@ -66,6 +63,13 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 		}
 	}
 	return p, nil
+}
+
+func (c clock) pictureMember(m *member) Gateway {
+	return Gateway{
+		ID: m.ID, Address: m.Address, Name: m.name(), Twin: m.twinAddress(), State: states[m.phase],
+		NeverSeen: m.neverSeen(), History: c.history(m),
+	}
 }
 
 // byPrefix yields each prefix of a length that some members have, and those members.

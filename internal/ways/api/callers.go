@@ -37,7 +37,7 @@ var (
 	pathsWithNoRange = []string{"/v1/status", "/readyz", "/v1/parse", "/v1/lookups"}
 	pathsWithRanges  = []string{
 		"/v1/gateways", "/v1/watch", "/v1/watch/outage", "/v1/events", "/v1/health",
-		"/v1/picture", "/v1/picture/retire", "/v1/picture/unretire", "/v1/picture/retired",
+		"/v1/picture", "/v1/picture/retire", "/v1/picture/unretire", "/v1/picture/retired", findPath,
 	}
 )
 
@@ -81,6 +81,9 @@ func keepsWithin(caller access.Caller, r *http.Request) bool {
 		return slices.Contains(pathsWithNoRange, r.URL.Path)
 	}
 	q := r.URL.Query()
+	if r.URL.Path == findPath && !namesRange(q) {
+		return true // It searches the caller's prefix.
+	}
 	wider := func(text string) bool {
 		ids, err := fernmoor.ParsePrefix(text)
 		return err != nil || !caller.Covers(ids)

@@ -98,7 +98,7 @@ func refusedWith(err error) iter.Seq2[fernmoor.StoredEvent, error] {
 
 func historyRequest(r *http.Request) (request fernmoor.HistoryRequest, downAfter time.Duration, err error) {
 	q, err := parseRepeatable(r, "prefix", "from", "to", "after", "follow", "heartbeats", "down_after")
-	if q.Has("prefix") || q.Has("from") || q.Has("to") {
+	if namesRange(q.Values) {
 		request.Ranges, _, err = q.watchedRanges()
 	}
 	follow, followErr := q.flag("follow")

@@ -29,7 +29,7 @@ type darkList struct {
 func admitDarkList(w http.ResponseWriter, r *http.Request) (list darkList, admitted bool) {
 	list.limit = math.MaxInt
 	q, err := parseRepeatable(r, "prefix", "from", "to", "page")
-	if q.Has("prefix") || q.Has("from") || q.Has("to") {
+	if namesRange(q.Values) {
 		list.ranges, _, err = q.watchedRanges()
 	}
 	if err == nil && q.Has("page") {

@@ -117,6 +117,8 @@ func (q query) typedRange() []string {
 }
 
 // idRange reads from and to, or a prefix. With a prefix, from asks for a later page.
+func namesRange(q url.Values) bool { return q.Has("prefix") || q.Has("from") || q.Has("to") }
+
 func (q query) idRange() (fernmoor.Range, error) {
 	switch {
 	case q.Has("prefix") && q.Has("to"):

@@ -33,6 +33,7 @@ type Directory interface {
 	History(ctx context.Context, request fernmoor.HistoryRequest) iter.Seq2[fernmoor.StoredEvent, error]
 	OutagePage(start fernmoor.ID, limit int, ranges ...fernmoor.Range) fernmoor.Outage
 	Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error)
+	Find(request fernmoor.FindRequest) (fernmoor.Matches, error)
 	RetireUnless(r fernmoor.Range, abandoned func() bool) (int, error)
 	UnretireUnless(r fernmoor.Range, abandoned func() bool) (int, error)
 	RetiredPage(start fernmoor.ID, limit int, ranges ...fernmoor.Range) fernmoor.Retirements
@@ -93,6 +94,7 @@ func Handler(config Config) http.Handler {
 	route(guarded, http.MethodGet, "/v1/watch/outage", h.outage)
 	route(guarded, http.MethodGet, "/v1/events", h.history)
 	route(guarded, http.MethodGet, "/v1/picture", h.picture)
+	route(guarded, http.MethodGet, findPath, h.find)
 	route(guarded, http.MethodPost, "/v1/picture/retire", h.guardChange(h.retire))
 	route(guarded, http.MethodPost, "/v1/picture/unretire", h.guardChange(h.unretire))
 	route(guarded, http.MethodGet, "/v1/picture/retired", h.retired)

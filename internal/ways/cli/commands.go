@@ -13,6 +13,7 @@ func commands() []*cobra.Command {
 		newLookupCommand(),
 		newLookupsCommand(),
 		newRangeCommand(),
+		newFindCommand(),
 		newWatchCommand(),
 		newOutageCommand(),
 		newForwardCommand(),

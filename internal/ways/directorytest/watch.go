@@ -93,8 +93,22 @@ func (f *Fake) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error
 	if f.Full {
 		return fernmoor.Picture{}, errFull
 	}
-	notes, now := ledger.New().Open([]fernmoor.Range{request.Range}), time.Now()
-	for _, event := range f.listing([]fernmoor.Range{request.Range}) {
+	now := time.Now()
+	return f.noteListing(ledger.New(), request.Range, now).Picture(request, now)
+}
+
+// Find searches a picture of the whole fleet. One that is Full has none.
+func (f *Fake) Find(request fernmoor.FindRequest) (fernmoor.Matches, error) {
+	known, now := ledger.New(), time.Now()
+	if !f.Full {
+		f.noteListing(known, fernmoor.Prefix(0, 0), now)
+	}
+	return known.Find(request, now)
+}
+
+func (f *Fake) noteListing(known *ledger.Ledger, ids fernmoor.Range, now time.Time) *ledger.Watch {
+	notes := known.Open([]fernmoor.Range{ids})
+	for _, event := range f.listing([]fernmoor.Range{ids}) {
 		kinds := map[fernmoor.EventKind]watch.Kind{fernmoor.EventUp: watch.Up, fernmoor.EventStale: watch.Stale, fernmoor.EventSynced: watch.Synced}
 		published, _ := profile.Profile(event.Gateway.Profile).Encode()
 		notes.Note(watch.Event{
@@ -108,7 +122,7 @@ func (f *Fake) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error
 		}
 		return slices.Values(ids)
 	}, now)
-	return notes.Picture(request, now)
+	return notes
 }
 
 // RetireUnless retires nobody.

@@ -77,7 +77,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err = directory.CheckDownAfter(config.DownAfter); err != nil {
 		return err
 	}
-	config.Source = fernmoor.QuietHistory{Read: config.Source.History, DownAfter: config.DownAfter}
 	f := forwarder{Config: config, pause: backoff{log: config.Log}}
 	if f.sink, err = config.Target.open(config.Log); err != nil {
 		return err
@@ -142,7 +141,8 @@ func (f *forwarder) read(ctx context.Context, after string, follow bool, take fu
 	if after == beforeAll {
 		after = ""
 	}
-	for event, err := range f.Source.History(ctx, fernmoor.HistoryRequest{Ranges: f.Ranges, After: after, Follow: follow, Heartbeats: true}) {
+	source := fernmoor.QuietHistory{Read: f.Source.History, DownAfter: f.DownAfter}
+	for event, err := range source.History(ctx, fernmoor.HistoryRequest{Ranges: f.Ranges, After: after, Follow: follow, Heartbeats: true}) {
 		if err != nil {
 			return err
 		}

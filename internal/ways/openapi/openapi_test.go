@@ -195,6 +195,7 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	c.expect(400, "/v1/watch/outage?prefix=north")
 	for target, code := range map[string]int{
 		"/v1/picture?prefix=0/0&district=8&feeder=16": 200, "/v1/picture?from=0101&to=0102": 200, "/v1/picture?prefix=0/0&feeder=x": 400,
+		"/v1/find?text=10.&limit=1": 200, "/v1/find?text=x&prefix=0/1": 200, "/v1/find": 400,
 		"/v1/picture/retire?prefix=0/0": 200, "/v1/picture/retire": 400, "/v1/parse?text=0101+0102": 200, "/v1/parse": 400,
 		"/v1/picture/unretire?prefix=0/0": 200, "/v1/picture/unretire": 400, "/v1/picture/retired?page=0": 200, "/v1/picture/retired?page=x": 400,
 		"/v1/revocations?page=0": 200, "/v1/revocations?page=x": 400, `/v1/revocations {"revocations":[{"number":"0000000000000001","version":1,"signature":"AA=="}]}`: 200,

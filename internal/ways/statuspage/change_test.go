@@ -86,8 +86,10 @@ func TestThePageOutlivesAWithdrawnTokenAndNamesAnExpiredOne(t *testing.T) {
 	g.click("[data-change]")
 	g.admit(access.Caller{Name: "second", Role: access.Operate})
 	g.sees("", "health", "Locked")
+	g.await(`!document.getElementById("change").checkVisibility()`) // It would cover the form.
+	g.enter("#token", "second")
+	g.sees("", "change", g.dark)
 	g.click("#change-confirm")
-	g.enter("#change-token", "second")
 	g.sees("", "change-outcome", "Retired 1 gateway")
 	g.admit(access.Caller{Name: "second", Role: access.Operate, Expires: time.Now()})
 	g.sees("expired", "token-help", "has expired")

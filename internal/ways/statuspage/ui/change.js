@@ -9,6 +9,7 @@ const changes = {
     question: (whom) => `Retire ${whom}?`,
     effect: "Do this only for gateways that were removed on purpose. The whole fleet takes the change: they no longer count as dark in any control room, unless they run again. You can undo it.",
     counted: "retired",
+    outdated: "Since then some have run again, or had their retirement undone.",
     done: ({ made, named }) => `Retired ${count(made, "gateway")}${made < named ? ` of ${named}. The rest ran again, or were retired already` : ""}`,
     idle: "Nothing was retired: none of these gateways is dark now.",
   },
@@ -17,6 +18,7 @@ const changes = {
     question: (whom) => `Undo the retirement of ${whom}?`,
     effect: "The whole fleet takes the change: they count as dark again, with the dates that they had.",
     counted: "unretired",
+    outdated: "Since then some have been retired again.",
     done: ({ made }) => `Undid the retirement of ${count(made, "gateway")}`,
     idle: "Nothing was undone: no gateway there is retired now.",
   },
@@ -58,7 +60,7 @@ const mayStillHappen = "The gateway that serves this page has not answered. The 
 export function offerChange({ change, from, to, question, gateways }) {
   const named = JSON.parse(gateways);
   // made counts the changes so far, over all tries, and ranges are those that are left.
-  pending = { change, from, to, ranges: runsOf(named), named: named.length, made: 0 };
+  pending = { change, from, to, ranges: runsOf(named), ids: named.map(({ id }) => id), named: named.length, made: 0 };
   byId("change-gateways").replaceChildren(...named.map(({ id, name = "" }) => html("li", {}, html("span", { class: "mono" }, id), " ", apart(name))));
   byId("change-question").textContent = question;
   byId("change-effect").textContent = changes[change].effect;
@@ -101,8 +103,24 @@ async function followUp(change, problem, changed) {
   }
 }
 
+// keepTrue replaces the word that a change is made, once it no longer stands.
+async function keepTrue(change) {
+  while (change === latest) {
+    await new Promise((resolve) => { setTimeout(resolve, checkMs); });
+    const asked = { from: change.from, to: change.to, page: 0 };
+    const { retired, next } = document.hidden ? {} : await get("v1/picture/retired", asked).catch(() => ({}));
+    if (!retired || next) continue;
+    const stillRetired = retired.filter(({ gateway }) => change.ids.includes(gateway.id)).length;
+    const standing = change.change === "retire" ? stillRetired : change.named - stillRetired;
+    if (standing >= change.asked.made) continue;
+    tell(change, `Retired now: ${stillRetired} of ${count(change.named, "gateway")}`, changes[change.change].outdated);
+  }
+}
+
 // A token that was given for a change is kept for changes, since it may read less than the tab does.
 const tokenKey = "fernmoor-change-token";
+
+export const hasChangeToken = () => sessionStorage.getItem(tokenKey) !== null;
 
 function keepToken(token) {
   sessionStorage.setItem(tokenKey, token);
@@ -158,6 +176,7 @@ export function watchChanges(changed) {
     else if (asked.made && problem) tell(sent, `Only ${count(asked.made, "gateway")} of ${asked.named} ${changes[asked.change].counted}`, problem);
     else if (done && asked.doubt) tell(sent, done, asked.doubt);
     else if (done || asked !== pending) tell(sent, done ?? problem);
+    if (done && !asked.doubt) keepTrue(sent);
     if (asked !== pending) return;
     if (problem) byId("change-problem").textContent = problem;
     else dismiss();

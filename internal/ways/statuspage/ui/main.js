@@ -1,6 +1,7 @@
 // Polls the agent's status while the page is in view, and asks for a token when one is needed.
 
 import { Contact, get, hasToken, justWoke, noteTick, setToken, Unauthorized } from "./api.js";
+import { hasChangeToken } from "./change.js";
 import { byId, notice, redrawIfChanged, showTitle } from "./dom.js";
 import { showHealth, showStatus } from "./health.js";
 import { search, tickSearch, watchSearch } from "./search.js";
@@ -53,6 +54,7 @@ function tick() {
   noteTick();
   if ((!locked || tokenUntried) && !document.hidden && !polling && performance.now() - polledAt >= pollMs) poll();
   if (locked) return;
+  byId("sign-out").hidden = !hasToken() && !hasChangeToken();
   const silent = !document.hidden && contact.lost;
   if (silent && justWoke()) {
     showHealth("warn", "Checking");
@@ -97,7 +99,7 @@ function askForToken(why) {
   showTitle({ summary: "" });
   byId("token-help").textContent = hasToken()
     ? why || "That token was refused."
-    : "This gateway needs its API token. The browser keeps it until you close this tab.";
+    : "This gateway needs its API token. The browser keeps it until you sign out or close this tab.";
   byId("content").hidden = true;
   byId("sign-in").hidden = false;
   byId("token").focus();
@@ -115,6 +117,11 @@ function tryToken(token) {
 byId("token-form").addEventListener("submit", (event) => {
   event.preventDefault();
   tryToken(byId("token").value.trim());
+});
+// The names that a token has let the tab learn go with it.
+byId("sign-out").addEventListener("click", () => {
+  sessionStorage.clear();
+  location.reload();
 });
 addEventListener("tokenaccepted", ({ detail }) => {
   spareToken = detail;

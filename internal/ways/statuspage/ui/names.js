@@ -41,8 +41,8 @@ export function rememberFeeders(feeders, layout) {
   }
 }
 
-// mayBeName leaves out what the page's own links hold: a whole id, or the whole fleet.
-export const mayBeName = (text) => !/[0-9a-f]{16}|(^| )0\/0$/i.test(text);
+// mayBeName leaves out a whole id, however its digits are grouped, and the whole fleet.
+export const mayBeName = (text) => !/(?:[0-9a-f][:_-]?){16}|(^| )0\/0$/i.test(text);
 
 // knowOnly replaces what has been drawn with the whole fleet's feeders.
 export function knowOnly(feeders, layout) {

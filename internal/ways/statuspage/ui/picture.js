@@ -25,14 +25,14 @@ const pictureLink = (id, bits, layout, attributes, ...children) =>
   queryLink(`watch ${masked(id, bits)}/${bits}`, { layout, ...attributes }, ...children);
 
 // trail names the range, and links to what holds it. Those links pass on no guess, since a wider picture guesses better.
-function trail({ from, to }, layout) {
+function trail({ from, to }, layout, name) {
   const within = (bits) => masked(from, bits) === masked(to, bits);
   const steps = [[0, "Whole fleet"], [layout.district, `District ${districtName(from, layout)}`], [layout.feeder, `Feeder ${feederName(from, layout)}`]]
     .filter(([bits]) => within(bits));
   const size = BigInt(`0x${to}`) - BigInt(`0x${from}`) + BigInt(1);
   const here = size === BigInt(1) << BigInt(64 - steps[steps.length - 1][0]) ? steps.pop()[1] : `${from} to ${to}`;
   return html("nav", { class: "trail", "aria-label": "Range" },
-    ...steps.filter(([bits]) => bits >= widestBits()).flatMap(([bits, name]) => [queryLink(bits ? `watch ${masked(from, bits)}/${bits}` : "watch 0/0", {}, name), " › "]), html("strong", {}, here));
+    ...steps.filter(([bits]) => bits >= widestBits()).flatMap(([bits, name]) => [queryLink(bits ? `watch ${masked(from, bits)}/${bits}` : "watch 0/0", {}, name), " › "]), html("strong", {}, here, ...name ? [" ", apart(name)] : []));
 }
 
 // standing returns a word and a sentence on what time the picture has seen. To a line crew "live" means energized, so that word is never shown.
@@ -124,6 +124,7 @@ function namedCell(feeder, layout, sure) {
   const label = labelOf(feeder, layout);
   return pictureLink(feeder.id, layout.feeder, layout, { class: `cell ${toneOf(feeder, sure)}`, title: label, "aria-label": label },
     html("span", { class: "mono" }, feederDigits(feeder.id, layout) || districtName(feeder.id, layout)),
+    ...feeder.name ? [html("span", { class: "name" }, apart(feeder.name))] : [],
     html("small", {}, feeder.dark ? `${feeder.dark}/${sizeOf(feeder)}` : feeder.suspect ? `${feeder.suspect}?` : "·"));
 }
 
@@ -132,7 +133,8 @@ function district(feeders, layout, sure, named) {
   const link = (attributes, ...children) => pictureLink(feeders[0].id, layout.district, layout, attributes, ...children);
   const title = link({ class: "district-name" }, `District ${districtName(feeders[0].id, layout)}`, html("span", { class: counts.dark ? "some" : "" }, ` ${darkOf(counts)}`));
   // Dots are too small for a finger, so all of them lead to the district.
-  const map = named ? html("div", { class: "cells" }, ...feeders.map((feeder) => namedCell(feeder, layout, sure)))
+  const cells = feeders.some(({ name }) => name) ? "cells with-names" : "cells";
+  const map = named ? html("div", { class: cells }, ...feeders.map((feeder) => namedCell(feeder, layout, sure)))
     : link({ class: "dots", tabindex: "-1", "aria-hidden": "true" },
       ...feeders.map((feeder) => html("i", { class: toneOf(feeder, sure), title: labelOf(feeder, layout) })));
   return html("div", { class: "district" }, html("h3", {}, title), map);
@@ -217,6 +219,6 @@ export function pictureView(follower, range, expanded) {
     ...gatewayLists(follower, oneFeeder),
     ...retirements(follower, range, oneFeeder),
   ];
-  return [trail(range, picture.layout), headline(follower, feeders), html("div", {}, ...caveats(follower), ...advice(picture, "watch ")),
+  return [trail(range, picture.layout, oneFeeder && feeders[0].name), headline(follower, feeders), html("div", {}, ...caveats(follower), ...advice(picture, "watch ")),
     html("div", { class: "columns" }, html("div", { class: "lists" }, ...lists), ...oneFeeder || !feeders.length ? [] : [districts(feeders, follower)])];
 }

@@ -6,6 +6,7 @@ import { offerChange, watchChanges } from "./change.js";
 import { byId, html, notice, queryLink, redrawIfChanged, showTitle } from "./dom.js";
 import { Follower } from "./follow.js";
 import { linkTo, readLink } from "./link.js";
+import { matchesView } from "./matches.js";
 import { knowOnly, mayBeName, readName, rememberFeeders, shownPlaces } from "./names.js";
 import { pictureView, titleOf } from "./picture.js";
 import { keepPlaces, returnTo } from "./place.js";
@@ -98,7 +99,8 @@ const isFollowed = ({ follower }) => Boolean(follower?.live && follower.gateways
 function isDue(s) {
   // A list of several pages would cost the fleet too much.
   if (document.hidden || s.pages > 1 || s.verb === "watch" && s.follower) return false;
-  if (s.nameMayCome && ageOf(s.askedAt) > refreshMs) return true;
+  const mayChange = s.nameMayCome || s.matches?.gateways.length;
+  if (mayChange && ageOf(s.askedAt) > refreshMs) return true;
   if (s.answer?.status === "error") return false;
   if (agentSilent && s.answer) return false;
   if (isFollowed(s)) return Boolean(s.question.id) && (s.version !== s.follower.version || !isSettled(s)) && ageOf(s.askedAt) > retryMs;
@@ -213,6 +215,14 @@ async function askRange(s) {
   return answer ?? get("v1/gateways", rangeOf(s.question));
 }
 
+// findMatches searches names, tags and addresses for a text that names no feeder, and may be no id.
+async function findMatches(s, answer) {
+  const unreadable = answer?.status === "error" && mayBeName(s.query) && !s.question;
+  if (!answer || !(s.unknownName || unreadable)) return undefined;
+  const matches = await ask(s, "v1/find", { text: s.verb === "watch" ? s.text : s.query });
+  return matches?.gateways && matches;
+}
+
 async function refresh(s) {
   s.asking = true;
   const version = s.follower?.version;
@@ -224,8 +234,9 @@ async function refresh(s) {
     await s.follower.tick(); // The answer alone would look green with gateways known to be dark.
   }
   const recalled = answer?.gateways && !s.follower?.gateways ? await recall([...answer.silent ?? [], ...vanished({ answer, seen: s.seen })]) : undefined;
-  if (answer && s.pages === 1) {
-    Object.assign(s, { answer, recalled, version, answers: s.answers + 1, answeredAt: Date.now(), followedAt: undefined });
+  const matches = await findMatches(s, answer);
+  if (answer && s.pages === 1 && !(s.failure && s.matches)) {
+    Object.assign(s, { answer, matches, recalled, version, answers: s.answers + 1, answeredAt: Date.now(), followedAt: undefined });
     for (const gateway of answer.gateways ?? []) s.seen.set(gateway.id, gateway);
   }
   Object.assign(s, { asking: false, early: undefined, askedAt: Date.now() });
@@ -264,21 +275,29 @@ function vanished({ answer, seen }) {
   return [...seen.values()].filter(({ id }) => !listed.has(id) && (answer.next === null || id < answer.next));
 }
 
+// resultView puts what a text matches before what it means as an id, if it means any.
 function resultView(s) {
-  const { verb, question, answer, follower } = s;
+  const { verb, question, answer, follower, matches } = s;
   if (verb === "watch" && follower) return pictureView(follower, question.range, s.expanded);
+  if (!matches?.gateways.length) return answerView(s);
+  const isID = answer.status === "found" || answer.gateways?.length || follower?.inState("dark", "retired").length;
+  return [...matchesView(matches), ...isID ? [html("h3", {}, "Read as an id or a range"), ...answerView(s)] : []];
+}
+
+function answerView(s) {
+  const { verb, question, answer, follower, matches } = s;
   if (s.early) return rangeView(s.early);
   if (!answer) return s.query && !s.failure ? [html("p", { class: "muted" }, "Asking…")] : [];
   if (answer.places) return namesView(answer);
-  if (s.unknownName && answer.status === "error") return unreadableView(s.text, answer);
+  if (s.unknownName && answer.status === "error") return unreadableView(s.text, answer, matches);
   if (verb === "status") return conditionView(answer);
   if (verb === "retired" && question) return retiredView(answer);
   const [dark] = follower?.inState("dark", "retired") ?? [];
-  if (s.unknownName && answer.status === "not_found" && !dark) return absentNameView(s.text, answer);
+  if (s.unknownName && answer.status === "not_found" && !dark) return absentNameView(s.text, answer, matches);
   if (!question || question.id) return lookupView(answer, dark, verb ? `${verb} ` : "");
   // Once the picture is lost, its last list stays, grayed, until there is a newer answer.
   const list = s.followedAt ? followedView(follower, answer) : rangeView(answer, vanished(s), follower?.gateways ?? s.recalled);
-  return s.unknownName && !answer.gateways?.length ? [unknownName(s.text), html("h3", {}, "Read as two ids"), ...list] : list;
+  return s.unknownName && !answer.gateways?.length ? [unknownName(s.text, matches), html("h3", {}, "Read as two ids"), ...list] : list;
 }
 
 // isOvertaken says that the picture has changed since a lookup's answer, and no longer bears it out.
@@ -289,11 +308,12 @@ function isOvertaken({ question, answer, follower, version }) {
 }
 
 function drawAge(s) {
-  const dated = s.verb !== "watch" && s.answer !== undefined && s.answer.status !== "error";
+  const matched = Boolean(s.matches?.gateways.length);
+  const dated = matched || (s.verb !== "watch" && s.answer !== undefined && s.answer.status !== "error");
   const overtaken = isOvertaken(s) || hasOldMark(s);
-  const age = ageOf(overtaken ? s.answeredAt : s.followedAt ?? s.answeredAt);
-  const live = isFollowed(s) && !s.failure && !overtaken;
-  byId("result").classList.toggle("stale", dated && !live && (agentSilent || Boolean(s.followedAt) || age > staleMs));
+  const age = ageOf(overtaken || matched ? s.answeredAt : s.followedAt ?? s.answeredAt);
+  const live = isFollowed(s) && !s.failure && !overtaken && !matched;
+  byId("result").classList.toggle("stale", dated && !live && (agentSilent || (Boolean(s.followedAt) && !matched) || age > staleMs));
   redrawIfChanged(byId("result-age"), !dated ? "" : live ? "This updates by itself."
     : `As of ${age < 120000 ? `${Math.floor(age / 1000)} s` : `${Math.floor(age / 60000)} min`} ago.${s.pages > 1 ? " Press Find to ask again." : ""}`,
   (text) => [text]);

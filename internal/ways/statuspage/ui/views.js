@@ -1,6 +1,6 @@
 // Turns the API's answers into elements. Only an answer that leaves nothing to worry about is green.
 
-import { widest } from "./api.js";
+import { widest, widestBits } from "./api.js";
 import { retireButton, undoButton } from "./change.js";
 import { clock, dateOf } from "./dates.js";
 import { apart, count, html, idLink, notice, queryLink, table, terms } from "./dom.js";
@@ -182,12 +182,20 @@ export function halvesView(id = "", verb = "") {
     ? advice({ hint: `This was read as one id, ${groups.join("")}.`, suggestion: ends.join(" ") }, verb) : [];
 }
 
-export const unknownName = (text) =>
-  notice("warn", `No feeder called ${text} is known here`, "A feeder is found by its digits, or by its name once the outage picture has shown it.");
+// searchLimits says what a search by name has left out.
+export const searchLimits = ({ reason, never_seen: neverSeen } = {}) => [
+  widestBits() && `Your token is only for ${widest()}, so nothing beyond that is searched.`,
+  reason && `The search is not complete: ${reason}.`,
+  neverSeen && `The names of ${count(neverSeen, "dark gateway")} are not known here.`,
+].filter(Boolean);
 
-export const unreadableView = (text, { reason }) => [unknownName(text), lookInPicture(),
+export const unknownName = (text, matches) => notice("warn", `No feeder called ${text} is known here`,
+  matches?.complete ? "Nor has any gateway that in its name, tags or address."
+    : "A feeder is found by its digits, or by its name once the outage picture has shown it.", ...searchLimits(matches));
+
+export const unreadableView = (text, { reason }, matches) => [unknownName(text, matches), lookInPicture(),
   html("p", { class: "muted" }, `Nor is it an id or a range: ${reason}.`)];
 
 // absentNameView is for a text such as F13, which is a short id too. The lack of that id says nothing of the feeder.
-export const absentNameView = (text, answer) => [unknownName(text),
+export const absentNameView = (text, answer, matches) => [unknownName(text, matches),
   html("p", { class: "muted" }, "Nor is a gateway with that id reachable from here."), ...remarks(answer), lookInPicture()];
