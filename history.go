@@ -118,6 +118,7 @@ func storedEvent(e *store.Event) StoredEvent {
 		event.Ranges = spansOf(e.IDs)
 	} else {
 		event.Gateway = memberOf(watch.Event{Gateway: e.Gateway(), Run: e.Run, Profile: alike.Of(e.Profile)})
+		event.Outage = e.Outage.Of(e.IDs.From)
 	}
 	return event
 }

@@ -38,6 +38,7 @@ func pageOfDeaths(deaths iter.Seq[ledger.Death], limit int, now time.Time) (page
 			Gateway: memberOf(d.Event), Reason: d.Reason, Date: d.Date, First: d.First,
 			Seconds: max(0, int(now.Sub(cmp.Or(d.Time, now)).Seconds())), Checked: d.Checked,
 			RetiredAt: d.RetiredAt, UnretiredAt: d.UnretiredAt, OrderUnknown: d.Unordered,
+			Outage: d.Outage.Of(d.Event.Gateway.ID),
 		})
 	}
 	return page, nil

@@ -65,7 +65,7 @@ func (g *goodbyes) missed(dark directory.Dark) bool {
 func downOf(dark directory.Dark, synced directory.Event) directory.Event {
 	return directory.Event{
 		Kind: directory.EventDown, Gateway: dark.Gateway, Reason: dark.Reason, Time: dark.Time, After: dark.After,
-		Partitioned: synced.Partitioned, Steady: synced.Steady,
+		Outage: dark.Outage, Partitioned: synced.Partitioned, Steady: synced.Steady,
 	}
 }
 

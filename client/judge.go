@@ -110,7 +110,11 @@ func (r *roll) tellAlive(m *member, event *directory.Event) {
 	}
 	if m.told = event; was == nil || was.Kind != event.Kind || was.Gateway.Peer != event.Gateway.Peer ||
 		was.Gateway.Boot != event.Gateway.Boot || !slices.Equal(was.Conflict, event.Conflict) {
-		r.tell(*event)
+		// An agent's own outage may be one that the caller was spared, or one that it was told of under another id.
+		news := *event
+		news.Outage = r.outages[event.Gateway.ID]
+		delete(r.outages, event.Gateway.ID)
+		r.tell(news)
 	}
 }
 
@@ -135,9 +139,26 @@ func (r *roll) tellDown(m *member, event directory.Event) {
 	if m.saidGoodbye() {
 		event.Reason, event.Time, event.After = m.goodbye.Reason, m.goodbye.Time, m.goodbye.After
 	}
+	event.Outage = cmp.Or(event.Outage, m.outage())
+	if event.Outage != "" {
+		r.outages[m.told.Gateway.ID] = event.Outage
+	}
 	event.Kind, event.Gateway, m.told, m.goodbye = directory.EventDown, m.told.Gateway, nil, nil
 	delete(r.doubts, event.Gateway.ID)
 	r.tell(event)
+}
+
+// outage returns the id that some agent has for the gateway's outage, if any has.
+func (m *member) outage() string {
+	for _, w := range m.words {
+		if w.Event != nil && w.Kind == directory.EventDown && w.Outage != "" {
+			return w.Outage
+		}
+	}
+	if m.saidGoodbye() {
+		return m.goodbye.Outage
+	}
+	return ""
 }
 
 // saidGoodbye is for the run that the caller knows, or one that surely came after it. A goodbye tells nothing of any other.

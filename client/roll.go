@@ -34,6 +34,8 @@ type roll struct {
 	views    []view
 	members  map[directory.ID]*member
 	doubts   map[directory.ID]*doubt
+	// outages has the id that the caller was given for each gateway that it has as down.
+	outages map[directory.ID]string
 	// disputedAt is when an agent last missed a gateway for which another vouched.
 	disputedAt time.Time
 	// checkedFrom is when the latest batch of lookups began.
@@ -122,7 +124,7 @@ func (d *doubt) overdue() bool { return !d.twins && time.Since(d.since) > doubtL
 func newRoll(agents []*agent, ranges []directory.Range, patience time.Duration, excused func(int, bool) bool) *roll {
 	return &roll{
 		agents: agents, ranges: ranges, excused: excused, patience: patience, views: make([]view, len(agents)), steady: time.Now(),
-		members: map[directory.ID]*member{}, doubts: map[directory.ID]*doubt{},
+		members: map[directory.ID]*member{}, doubts: map[directory.ID]*doubt{}, outages: map[directory.ID]string{},
 	}
 }
 

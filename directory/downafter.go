@@ -81,6 +81,7 @@ func (h *holder) take(event Event, now time.Time) Event {
 	switch held := h.held.find(event.Gateway.ID); event.Kind {
 	case EventUp:
 		if held != nil {
+			event.Outage = ""
 			h.drop(held)
 		}
 	case EventSuspect:
@@ -94,7 +95,7 @@ func (h *holder) take(event Event, now time.Time) Event {
 		if held == nil || !held.down {
 			h.hold(event, now)
 		}
-		event.Kind = EventSuspect
+		event.Kind, event.Outage = EventSuspect, ""
 		if held != nil {
 			// A stream that says nothing for long is taken to have hung.
 			event = Event{Kind: EventHeartbeat, Time: event.Time, Steady: event.Steady}

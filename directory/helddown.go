@@ -17,7 +17,7 @@ type heldDown struct {
 	// down is false for a mere suspect.
 	down, partitioned   bool
 	time, steady, after time.Time
-	reason              string
+	reason, outage      string
 	// lists is a downLists in JSON.
 	lists string
 }
@@ -29,7 +29,7 @@ type downLists struct {
 
 func packDown(e Event) heldDown {
 	lists, _ := json.Marshal(downLists{e.Gateway.Profile, e.Conflict}) // It always encodes.
-	return heldDown{e.Gateway.Peer, e.Gateway.Boot, true, e.Partitioned, e.Time, e.Steady, e.After, e.Reason, string(lists)}
+	return heldDown{e.Gateway.Peer, e.Gateway.Boot, true, e.Partitioned, e.Time, e.Steady, e.After, e.Reason, e.Outage, string(lists)}
 }
 
 func (h *heldDown) event() Event {
@@ -38,7 +38,7 @@ func (h *heldDown) event() Event {
 	return Event{
 		Kind: EventDown, Time: h.time, Steady: h.steady, After: h.after,
 		Gateway: Member{Record: Record{h.gateway, lists.Profile}, Boot: h.boot},
-		Reason:  h.reason, Conflict: lists.Conflict, Partitioned: h.partitioned,
+		Reason:  h.reason, Outage: h.outage, Conflict: lists.Conflict, Partitioned: h.partitioned,
 	}
 }
 

@@ -41,6 +41,8 @@ type StoredEvent struct {
 	Noted time.Time `json:"noted"`
 	// Gateway has what was last known of it.
 	Gateway Member `json:"gateway,omitzero"`
+	// Outage is the id of the outage that the event begins, ends or restates, as in [Event]. Release 0.6.1 stored none.
+	Outage string `json:"outage,omitempty"`
 	// Ranges are those of a gap. With synced, they are all that the history records.
 	Ranges []Span `json:"ranges,omitempty"`
 	// Reason is why the gateway went dark, or why there is a gap.

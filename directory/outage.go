@@ -41,7 +41,9 @@ type Span struct {
 // After a gap in the watching, it may have returned and gone again unseen. Its date then spans the gap, its reason is "silent", and First has what was seen.
 type Dark struct {
 	Gateway Member `json:"gateway"`
-	Reason  string `json:"reason"`
+	// Outage is the id that its events have.
+	Outage string `json:"outage,omitempty"`
+	Reason string `json:"reason"`
 	Date
 	// First is when it was first seen dark, if it has not been watched ever since. That may be an earlier outage.
 	First *Sighting `json:"first,omitempty"`

@@ -186,6 +186,7 @@ func (r *quietRead) sift(event StoredEvent) (_ StoredEvent, passes bool, err err
 		// After any other down, the reader may have the gateway as dark from an earlier one.
 		if i == 0 && down.Kind == EventDown && down.Witnessed && event.Kind == EventUp {
 			passes = event.Gateway.Boot != down.Gateway.Boot || event.Gateway.Address != down.Gateway.Address
+			event.Outage = ""
 		}
 	}
 	delete(r.byID, id)

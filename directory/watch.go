@@ -63,6 +63,9 @@ type Event struct {
 	After time.Time `json:"after,omitzero"`
 	// Gateway comes with up, suspect and down.
 	Gateway Member `json:"gateway,omitzero"`
+	// Outage is the id of the outage that a down begins, or an up ends. It is the same at every gateway that saw it.
+	// A client's down has none if no agent has told of it, as when it came while the stream was broken.
+	Outage string `json:"outage,omitempty"`
 	// Reason comes with down, and in plain words with stale.
 	Reason string `json:"reason,omitempty"`
 	// Conflict, with a gateway, is as in [Caveats].

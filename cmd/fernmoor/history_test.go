@@ -51,7 +51,7 @@ func TestAnOutageThatNoClientSawCanBeReplayed(t *testing.T) {
 		t.Errorf("another agent's cursor: %v", err)
 	}
 	s.outageSays(t, "--history", 0, `START.*\n.* \d+s  left +0+40 .*\n.*still dark +~\d+s  left +0+50 .*\nOutages: 2. Still dark: 1`)
-	s.outageSays(t, "--history --csv 40", 0, `kept_running\n0x0+40,,127[^,]*,left,20[^,]*Z,20[^,]*Z,[\d.]+,up,true,,false,false\n$`)
+	s.outageSays(t, "--history --csv 40", 0, `kept_running,outage\n0x0+40,,127[^,]*,left,20[^,]*Z,20[^,]*Z,[\d.]+,up,true,,false,false,0+40-\w{8}-0\n$`)
 	s.outageSays(t, "--history --json --since 0s", 0, `^\{"outages":\[\{"gateway":\{"id":"0+50"[^\]]*\],"gaps":\[\],"complete":true\}`)
 	s.outageSays(t, "--history 0/0", 3, `Outages: 2`)
 	s.outageSays(t, "--history ff00000000000000/8", 2, `^$`)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
@@ -13,6 +14,12 @@ func (g *Gateway) Watch(now base.Time, request watch.Request) error {
 		g.watches.Close(request.Tag)
 	}
 	return err
+}
+
+// CountReturns tells a watched gateway how often it has come back from an outage in a run.
+func (g *Gateway) CountReturns(now base.Time, id skipplus.ID, run, returns uint32) {
+	g.setClock(now)
+	g.watcher.CountReturns(id, run, returns)
 }
 
 // Unwatch closes the watch with this tag.

@@ -15,9 +15,10 @@ const overdueAfter = 10 * time.Second
 
 // client is one open watch, and what it has been told.
 type client struct {
-	tag    uint64
-	ranges idSet
-	emit   func(Event)
+	tag     uint64
+	ranges  idSet
+	emit    func(Event)
+	recount func(id skipplus.ID, run, returns uint32)
 	// since is when it was opened. It hears of a member once that has answered a later question.
 	since base.Time
 	// doubtedAt is when its list came into doubt, or never.
@@ -31,7 +32,8 @@ type client struct {
 // Open starts a watch. Members that other watches know of are asked again, since they may have just died.
 func (w *Watcher) Open(request Request) error {
 	now := w.Self.Now
-	c, covered := &client{tag: request.Tag, emit: request.Emit, since: now, doubtedAt: now}, slices.Clone(w.covered)
+	c := &client{tag: request.Tag, emit: request.Emit, recount: request.Recount, since: now, doubtedAt: now}
+	covered := slices.Clone(w.covered)
 	for _, r := range request.Ranges {
 		c.ranges.add(r)
 		covered.add(r)

@@ -35,6 +35,8 @@ type listing struct {
 	profile alike.Text
 	rival   *rival
 	run     uint32
+	// returns is its count of them in that run.
+	returns uint32
 	suspect bool
 	// narrow and capacity are its word on its link, and on calling others. They fill a gap here.
 	narrow   bool
@@ -46,7 +48,7 @@ type listing struct {
 }
 
 func (l *listing) event(kind Kind) Event {
-	return Event{Kind: kind, Gateway: l.Pointer, Run: l.run, Profile: l.profile, Twin: l.twin()}
+	return Event{Kind: kind, Gateway: l.Pointer, Run: l.run, Returns: l.returns, Profile: l.profile, Twin: l.twin()}
 }
 
 // member is a gateway in a watched range, or a flank: the nearest one outside.

@@ -30,6 +30,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 	case len(w.members) >= pageSize && w.Pacer.Flooded():
 		w.listLater(skipplus.WholeLine, ReasonBehind) // other news is being lost
 	}
+	w.askIfBehind(m, update.Returns)
 	for _, side := range base.BothSides {
 		next, before := &update.Sides[side], m.sides[side]
 		if gone := next.Departed; gone.Boot != 0 {

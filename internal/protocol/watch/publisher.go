@@ -36,8 +36,9 @@ const lateRounds, lateGap = 5, 8 * time.Second
 // Publisher serves the gateways that watch this one.
 type Publisher struct {
 	*Parts
-	run     uint32
-	profile []byte
+	// returns counts the outages that this run has come back from.
+	run, returns uint32
+	profile      []byte
 	// joinedAt is the last turn at which this gateway was not acknowledged. Its place is no measure of that, since a heal has it found anew.
 	joinedAt base.Time
 	// subscribers is sorted by address. pending: some may be due an update.
@@ -89,6 +90,7 @@ func (p *Publisher) OnSubscribe(from netip.AddrPort, m *wire.Subscribe) {
 	if len(p.subscribers) == 0 {
 		p.told, p.repeatAt = p.look(), base.Never
 	}
+	p.countReturns(m.Run, m.Returns)
 	s := subscriber{to: from, until: p.Self.Now + base.Time(m.Seconds)*time.Second, question: *m, due: true}
 	switch i, found := slices.BinarySearchFunc(p.subscribers, s, compareSubscribers); {
 	case found:
@@ -228,6 +230,7 @@ func (p *Publisher) spread() wire.Span {
 
 func (p *Publisher) update(question *wire.Subscribe) wire.Update {
 	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: p.spread(), Narrow: narrowLink(p.Pacer), Capacity: capacity(p.Pacer), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
+	m.Returns = p.returns
 	m.Senior = p.Self.Joined && p.joinedAt < p.Self.Now-seniorAfter
 	if question.Run != p.run {
 		m.Profile = p.profile

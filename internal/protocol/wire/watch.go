@@ -15,6 +15,8 @@ type Subscribe struct {
 	Seconds uint16
 	// Run is that of the last answer. While it lasts, the profile is left out.
 	Run uint32
+	// Returns is how often that run has returned from an outage, as far as the asker knows.
+	Returns uint32
 }
 
 func (m *Subscribe) fields(c *codec) {
@@ -22,6 +24,7 @@ func (m *Subscribe) fields(c *codec) {
 	c.address(&m.At)
 	integer(c, &m.Seconds, 2)
 	integer(c, &m.Run, 4)
+	integer(c, &m.Returns, 4)
 }
 
 // Update says what a gateway sees beside it. With a nonce it answers a Subscribe, and proves that the gateway runs.
@@ -37,6 +40,8 @@ type Update struct {
 	Senior bool
 	// Capacity is the power of two that gives how many it can call for a RollCall in 3 s. It is zero if it takes none.
 	Capacity uint8
+	// Returns is the latest that a Subscribe has had for this run.
+	Returns uint32
 	// Others are more subscribers, to whom the receiver is to pass it on.
 	Others []Recipient
 
@@ -71,14 +76,15 @@ func (m *Update) fields(c *codec) {
 		optional(c, answers, &m.Others[i].Nonce, 4, 0)
 	}
 	optional(c, answers, &m.Nonce, 4, 0)
-	if !answers {
+	if answers {
+		c.address(&m.At)
+		integer(c, &m.Run, 4)
+		integer(c, &m.Boot, BootBytes)
+		c.profile(&m.Profile)
+	} else {
 		m.At, m.Run, m.Boot, m.Profile = netip.AddrPort{}, 0, 0, nil
-		return
 	}
-	c.address(&m.At)
-	integer(c, &m.Run, 4)
-	integer(c, &m.Boot, BootBytes)
-	c.profile(&m.Profile)
+	integer(c, &m.Returns, 4)
 }
 
 // Surroundings are the gateways on the left and on the right of one.

@@ -62,6 +62,7 @@ func (l *Ledger) entryOf(kind Kind, m *member, now instant) Entry {
 	return Entry{
 		Kind: kind, Noted: l.clock.time(now), IDs: skipplus.Only(m.ID), Address: m.Address, Run: m.run, Profile: m.profile.Bytes(),
 		Reason: h.Reason, Date: h.Date, RetiredAt: h.RetiredAt, Partitioned: l.marks(skipplus.Only(m.ID)),
+		Outage: m.outage(),
 	}
 }
 
@@ -81,7 +82,10 @@ type Told map[skipplus.ID]toldState
 type toldState struct {
 	run     uint32
 	retired bool
+	outage  OutageID
 }
+
+func (s toldState) is(run uint32, retired bool) bool { return s.run == run && s.retired == retired }
 
 // Add takes in the next entry.
 func (t Told) Add(e *Entry) {
@@ -89,7 +93,7 @@ func (t Told) Add(e *Entry) {
 	case KindUp, KindUnlisted:
 		delete(t, e.IDs.From)
 	case KindDown, KindRetired, KindUnretired:
-		t[e.IDs.From] = toldState{e.Run, e.Kind == KindRetired}
+		t[e.IDs.From] = toldState{e.Run, e.Kind == KindRetired, e.Outage}
 	case KindGap:
 	}
 }
@@ -134,6 +138,12 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 		}
 		e := l.entryOf(kind, m, now)
 		e.Restated = true
+		if kind == KindUp || kind == KindUnlisted {
+			e.Outage = told[m.ID].outage
+		}
+		if kind == KindUp {
+			l.endOutage(m, e.Outage)
+		}
 		told.Add(&e)
 		entries = append(entries, e)
 	}
@@ -178,7 +188,7 @@ func correction(m *member, told Told) (kind Kind, wrong bool) {
 	case m.living():
 		return KindUp, wasDark
 	case m.phase == retired:
-		return KindRetired, was != toldState{m.run, true}
+		return KindRetired, !was.is(m.run, true)
 	}
-	return KindDown, !wasDark || was != toldState{m.run, false}
+	return KindDown, !wasDark || !was.is(m.run, false)
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -59,17 +60,22 @@ type Entry struct {
 	Restated bool
 	// RetiredAt comes with KindRetired, if it is known. It is by the clock of the agent that was asked.
 	RetiredAt time.Time
+	// Outage is the one that it begins, ends or restates.
+	Outage OutageID
 }
 
 // Gateway returns the one that an entry is about, unless it is a gap.
 func (e *Entry) Gateway() wire.Pointer { return wire.Pointer{ID: e.IDs.From, Address: e.Address} }
 
-// EntryFields is how many fields [Entry.Append] adds.
+// EntryFields is how many fields [Entry.Append] adds, beside that of an outage.
 const EntryFields = 14
+
+// OutageMark begins that field. Release 0.6.1 wrote a key in hex there, and passes over one that it cannot find.
+const OutageMark = "o"
 
 // Append adds an entry as fields of a line, each after a space. Times are Unix milliseconds, or 0 if unknown.
 //
-//	KIND NOTED FROM TO ADDRESS RUN PROFILE_IN_HEX REASON_NUMBER TIME AFTER WITNESSED PARTITIONED RESTATED RETIRED_AT
+//	KIND NOTED FROM TO ADDRESS RUN PROFILE_IN_HEX REASON_NUMBER TIME AFTER WITNESSED PARTITIONED RESTATED RETIRED_AT [oOUTAGE]
 func (e *Entry) Append(text []byte) []byte {
 	w := encoder{text: text}
 	w.word(string(e.Kind))
@@ -86,6 +92,9 @@ func (e *Entry) Append(text []byte) []byte {
 		w.word(strconv.FormatBool(flag)[:1])
 	}
 	w.time(e.RetiredAt)
+	if e.Outage.Known {
+		w.word(OutageMark + strconv.FormatInt(e.Outage.number(), 10))
+	}
 	return w.text
 }
 
@@ -100,6 +109,10 @@ func ParseEntry(fields []string) (e Entry, sound bool) {
 	e.Witnessed, e.Partitioned, e.Restated = parsed(&d, strconv.ParseBool), parsed(&d, strconv.ParseBool), parsed(&d, strconv.ParseBool)
 	if len(d.fields) > 0 { // Release 0.6.0 wrote no more.
 		e.RetiredAt = d.time()
+	}
+	if len(d.fields) > 0 && strings.HasPrefix(d.fields[0], OutageMark) {
+		number, err := strconv.ParseInt(d.word()[len(OutageMark):], 10, 64)
+		e.Outage, d.bad = outageIDOf(number), d.bad || err != nil
 	}
 	if d.bad || kind < 0 || reason < 0 || reason >= int64(len(entryReasons)) {
 		return Entry{}, false

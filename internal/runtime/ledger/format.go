@@ -35,6 +35,7 @@ import (
 // register less one, which is even. For any other, RETIRED_AT is 0, or else minus a thousand times its version less two.
 // Release 0.5.0 calls those numbers ranks, and raises them with each decision. So a rollback loses none, either way.
 // What follows the counted records may be torn: it was never confirmed.
+// The bits of RUN above the low 32 count that run's returns.
 //
 // Version 1 has the same lines with no seals, and counts only the snapshot. So its readers lose no gateway of this one.
 const (
@@ -118,7 +119,7 @@ func (e *encoder) member(m *member) {
 	e.word(strconv.FormatBool(m.witnessed))
 	e.word(reasons[m.cause])
 	e.address(m.Address)
-	e.number(int64(m.run))
+	e.number(m.nextOutage().number())
 	e.bytes(m.profile.Bytes())
 	tag, retiredAt := e.network, instant(0)
 	switch {
@@ -204,7 +205,8 @@ func (d *decoder) member(last alike.Text) (m member) {
 	m.witnessed = parsed(d, strconv.ParseBool)
 	reason := slices.Index(reasons[:], d.word())
 	m.Address = d.address()
-	m.run = uint32(d.number())
+	next := outageIDOf(d.number())
+	m.run, m.returns = next.Run, next.Returns
 	m.profile = last.Like(parsed(d, hex.DecodeString))
 	m.phase, m.cause = phase(state), cause(reason)
 	d.bad = d.bad || state <= int(unknown) || reason < 0

@@ -154,8 +154,10 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	// The watch's copy of the profile replaces one from the file, so that memory holds it once.
 	m.listed, m.profile, m.sighted = max(m.listed, w.opened), event.Profile, true
 	if !changed {
+		l.recount(m, event.Returns)
 		return
 	}
+	m.countReturn(event)
 	// One that no watch has seen may have run all along too.
 	if m.cause == silent && (m.run == event.Run || m.run == 0) {
 		l.noteSurvivor(m, now)

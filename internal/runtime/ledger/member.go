@@ -55,10 +55,13 @@ type member struct {
 	// changed is the ledger's serial at its last change, and listed that at the opening of the newest watch to call it up.
 	changed, listed uint64
 	// due is the serial at its last change that the file must get.
-	due   uint64
-	run   uint32
-	phase phase
-	cause cause
+	due uint64
+	run uint32
+	// returns counts the outages that the run has come back from. ended is that which its last change has ended, if any.
+	returns uint32
+	ended   OutageID
+	phase   phase
+	cause   cause
 	// witnessed: a watch was vouching for it when it entered its state.
 	witnessed bool
 	// sighted: this process has seen it run.

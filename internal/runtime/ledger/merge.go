@@ -160,7 +160,7 @@ func sameOutage(own, other account) member {
 	}
 	m := *first.member
 	if m.run == 0 {
-		m.Pointer, m.run, m.profile = second.Pointer, second.run, second.profile
+		m.Pointer, m.run, m.returns, m.profile = second.Pointer, second.run, second.returns, second.profile
 	}
 	if second.living() {
 		return m

@@ -13,6 +13,7 @@ import (
 
 // Death is what is known of a gateway that is dark or retired.
 type Death struct {
+	Outage OutageID
 	// Event says who it is.
 	Event watch.Event
 	History
@@ -138,7 +139,7 @@ func (l *Ledger) Deaths(state State, start skipplus.ID, ranges []skipplus.Range)
 			event := watch.Event{Kind: watch.Down, Gateway: m.Pointer, Run: m.run, Profile: m.profile}
 			death := Death{
 				Event: event, History: l.clock.history(m), Checked: l.clock.time(max(m.darkBy(), l.watchedUntil(m.ID))),
-				UnretiredAt: l.unretiredAt(m), Unordered: l.unordered(m),
+				UnretiredAt: l.unretiredAt(m), Unordered: l.unordered(m), Outage: m.nextOutage(),
 			}
 			if !yield(death) {
 				return

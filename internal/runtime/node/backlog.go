@@ -40,7 +40,7 @@ func (n *news) event() watch.Event {
 type moment struct {
 	time     int64
 	queuedAt base.Time
-	// dating gives After, once the ledger has had the event.
+	// dating gives After and Outage, once the ledger has had the event.
 	dating *entry
 }
 
@@ -61,7 +61,7 @@ func (b *backlog) newsOf(event watch.Event) *news {
 }
 
 func sameEvent(a, b *watch.Event) bool {
-	return a.Kind == b.Kind && a.Gateway == b.Gateway && a.Run == b.Run && a.Twin == b.Twin &&
+	return a.Kind == b.Kind && a.Gateway == b.Gateway && a.Run == b.Run && a.Returns == b.Returns && a.Twin == b.Twin &&
 		a.Reason == b.Reason && a.Partitioned == b.Partitioned && a.Profile.Equal(b.Profile)
 }
 

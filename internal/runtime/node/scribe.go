@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
 // scribe does the ledger's work, in order, for those who hold the node's mutex. Clients can make that work long,
@@ -23,8 +24,9 @@ type entry struct {
 	feed  *Feed
 	event *watch.Event
 	at    time.Time
-	// after is what the ledger said to the event, once it has been entered.
-	after time.Time
+	// after and outage are what the ledger said to the event, once it has been entered.
+	after  time.Time
+	outage ledger.OutageID
 }
 
 // post has work done soon. It must not take the node's mutex.
@@ -84,7 +86,7 @@ func (s *scribe) flush() {
 		if e.work != nil {
 			e.work()
 		} else {
-			e.after = e.feed.notes.Note(*e.event, e.at)
+			e.after, e.outage = e.feed.notes.Note(*e.event, e.at), e.feed.node.outageOf(e.event)
 			e.event = nil // A down's entry waits with it for the reader.
 		}
 	}

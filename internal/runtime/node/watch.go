@@ -38,7 +38,9 @@ type Event struct {
 	watch.Event
 	// These are Unix milliseconds. After is set for a down that was not witnessed: the gateway still ran then.
 	Time, After int64
-	queuedAt    base.Time
+	// Outage is the one that a down begins, or an up ends.
+	Outage   ledger.OutageID
+	queuedAt base.Time
 }
 
 // Overdue reports whether the event has waited too long for its reader.
@@ -64,6 +66,8 @@ type Feed struct {
 	err     error
 	// searched: since it was last synced, its list has been compared with the roster.
 	synced, searched bool
+	// toldDown: an up may end an outage that it has told of. The ups of a first list need not wait for the ledger.
+	toldDown bool
 }
 
 // feeds are the open ones.
@@ -96,7 +100,7 @@ func (n *Node) openFeed(ranges []skipplus.Range, filled chan struct{}) *Feed {
 	n.feeds.open[f] = true
 	n.record(recorder.ListChanged{})
 	n.stir()
-	if err := n.core.Watch(n.now, watch.Request{Tag: f.tag, Ranges: ranges, Emit: f.add}); err != nil {
+	if err := n.core.Watch(n.now, watch.Request{Tag: f.tag, Ranges: ranges, Emit: f.add, Recount: n.recount}); err != nil {
 		f.end(err)
 	}
 	return f
@@ -110,7 +114,11 @@ func (f *Feed) add(event watch.Event) {
 	said, at := all.backlog.newsOf(event), moment{time: f.node.memory.ledger.TimeOfDay(now).UnixMilli(), queuedAt: f.node.now}
 	switch noted := f.node.memory.scribe.note(f, &event, now); event.Kind {
 	case watch.Down:
-		at.dating = noted
+		at.dating, f.toldDown = noted, true
+	case watch.Up:
+		if f.toldDown {
+			at.dating = noted
+		}
 	case watch.Stale, watch.Synced:
 		f.synced, f.searched = event.Kind == watch.Synced, false
 	default:
@@ -187,7 +195,11 @@ func (f *Feed) Take() (events []Event, err error) {
 	events = make([]Event, len(taken))
 	for i, e := range taken {
 		events[i] = Event{Event: e.event(), Time: e.time, queuedAt: e.queuedAt}
-		if e.dating != nil && !e.dating.after.IsZero() {
+		if e.dating == nil {
+			continue
+		}
+		events[i].Outage = e.dating.outage
+		if !e.dating.after.IsZero() {
 			events[i].After = e.dating.after.UnixMilli()
 		}
 	}

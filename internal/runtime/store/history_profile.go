@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"strconv"
+	"strings"
 
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
@@ -35,7 +36,9 @@ func (p profiles) note(profile []byte, start int64) {
 	}
 }
 
-func hasKey(fields []string) bool { return len(fields) > keyField }
+func hasKey(fields []string) bool {
+	return len(fields) > keyField && !strings.HasPrefix(fields[keyField], ledger.OutageMark)
+}
 
 // wholeEvent is parseEvent with the profile that a key stands for. If damage has taken that, the ledger mostly has it too.
 func (h *History) wholeEvent(file io.ReaderAt, fields []string) (Event, bool) {

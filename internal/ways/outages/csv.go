@@ -10,7 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/audit"
 )
 
-var columns = []string{"id", "name", "address", "reason", "start", "end", "seconds", "ended_by", "exact", "start_after", "partitioned", "kept_running"}
+var columns = []string{"id", "name", "address", "reason", "start", "end", "seconds", "ended_by", "exact", "start_after", "partitioned", "kept_running", "outage"}
 
 // WriteCSV writes a line for each outage, in a form that survives a spreadsheet as [audit.Inventory.WriteCSV]'s does.
 func (r *Report) WriteCSV(w io.Writer) error {
@@ -24,7 +24,7 @@ func (r *Report) WriteCSV(w io.Writer) error {
 		_ = out.Write([]string{
 			audit.HexCell(o.Gateway.ID), nameCell(o.Gateway.Name), string(address), o.Reason, timeCell(o.Start.Time), timeCell(o.End.Time),
 			strconv.FormatFloat(o.Seconds, 'f', -1, 64), string(o.EndedBy), strconv.FormatBool(o.Exact), timeCell(o.Start.After),
-			strconv.FormatBool(o.Partitioned), strconv.FormatBool(o.KeptRunning),
+			strconv.FormatBool(o.Partitioned), strconv.FormatBool(o.KeptRunning), audit.AsText(o.ID),
 		})
 	}
 	out.Flush()

@@ -20,6 +20,8 @@ type Outage struct {
 	Gateway fernmoor.Member `json:"gateway"`
 	Reason  string          `json:"reason"`
 	Start   fernmoor.Date   `json:"start"`
+	// ID is that of its events, if they have one.
+	ID string `json:"outage,omitempty"`
 	// End and EndedBy are zero while it lasts. EndedBy is up, retired, unlisted or unseen.
 	End     fernmoor.Date      `json:"end,omitzero"`
 	EndedBy fernmoor.EventKind `json:"ended_by,omitempty"`
@@ -118,7 +120,7 @@ func (r *Report) darken(latest *Outage, e fernmoor.StoredEvent) *Outage {
 		r.end(latest, Unseen, fernmoor.Date{Time: e.Time})
 	}
 	e.Gateway.Ports = nil // They would take more memory than all the rest.
-	o := &Outage{Gateway: e.Gateway, Reason: e.Reason, Start: e.Date, Partitioned: e.Partitioned, firstGap: len(r.Gaps)}
+	o := &Outage{ID: e.Outage, Gateway: e.Gateway, Reason: e.Reason, Start: e.Date, Partitioned: e.Partitioned, firstGap: len(r.Gaps)}
 	if latest != nil && e.Kind == fernmoor.EventUnretired {
 		o.ranAt = e.Noted
 	}

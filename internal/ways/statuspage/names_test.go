@@ -57,6 +57,13 @@ func (d partlyWatching) OutagePage(fernmoor.ID, int, ...fernmoor.Range) fernmoor
 	return fernmoor.Outage{Watched: *d.watched.Load()}
 }
 
+func (d partlyWatching) Find(request fernmoor.FindRequest) (fernmoor.Matches, error) {
+	if len(*d.watched.Load()) == 0 {
+		return unwatching{}.Find(request)
+	}
+	return d.scripted.Find(request)
+}
+
 func (a *agent) watchPartly(names ...string) (keep func(...fernmoor.Range)) {
 	d := partlyWatching{a.script(namedFleet(names...)), new(atomic.Pointer[[]fernmoor.Span])}
 	keep = func(ranges ...fernmoor.Range) {

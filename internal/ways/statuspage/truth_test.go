@@ -99,6 +99,10 @@ func (unwatching) OutagePage(fernmoor.ID, int, ...fernmoor.Range) fernmoor.Outag
 	return fernmoor.Outage{Watched: []fernmoor.Span{}}
 }
 
+func (unwatching) Find(request fernmoor.FindRequest) (fernmoor.Matches, error) {
+	return (&directorytest.Fake{Full: true}).Find(request)
+}
+
 func TestANameOpensNothingByItselfWherePartOfTheFleetIsKnown(t *testing.T) {
 	p, a := openPage(t)
 	a.handler.Store(new(api.Handler(api.Config{Directory: unwatching{a.script(namedFleet("Feeder 03", "F13"))}})))

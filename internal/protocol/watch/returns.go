@@ -1,0 +1,75 @@
+package watch
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// A gateway may go dark many times in one run, and each watcher sees only some of those. So the gateway keeps a count
+// of its returns, which names its next outage to all of them. A watcher that has had it down tells it the next count.
+// Two that saw the same outage tell it the same, and one that saw none hears of it.
+
+// LaterCount returns the later of two counts of returns. They wrap around, so junk leaves room to count on. Zero is none.
+func LaterCount(a, b uint32) uint32 {
+	if b == 0 {
+		return a
+	}
+	if a == 0 || int32(b-a) > 0 {
+		return b
+	}
+	return a
+}
+
+// NextCount returns the count after one more return.
+func NextCount(returns uint32) uint32 { return max(returns+1, 1) }
+
+// CountReturns tells a member how often it has returned in a run, unless it has counted further.
+func (w *Watcher) CountReturns(id skipplus.ID, run, returns uint32) {
+	m := w.members.find(id)
+	if m != nil && m.run == run && w.askIfBehind(m, returns) {
+		m.returns = returns
+	}
+}
+
+// askIfBehind has a member asked if a count is later than its own. That may be of an earlier run, so only an answer is believed.
+func (w *Watcher) askIfBehind(m *member, returns uint32) (behind bool) {
+	behind = LaterCount(m.returns, returns) != m.returns
+	if behind {
+		w.scheduleAll(memberList{m})
+	}
+	return behind
+}
+
+// takeReturns takes the count in an answer, before the rest. One that release 0.6.1 has passed on has none.
+func (w *Watcher) takeReturns(m *member, run, returns uint32) {
+	if run != m.run {
+		m.returns = returns
+		return
+	}
+	later := LaterCount(m.returns, returns)
+	if later == m.returns {
+		return
+	}
+	m.returns = later
+	for _, c := range w.clients {
+		if c.recount != nil && c.ranges.contains(m.ID) {
+			c.recount(m.ID, run, later)
+			return
+		}
+	}
+}
+
+// countReturns takes a watcher's count. The others are told in the late rounds, until they ask.
+func (p *Publisher) countReturns(run, returns uint32) {
+	if run != p.run || LaterCount(p.returns, returns) == p.returns {
+		return
+	}
+	p.returns = returns
+	for i := range p.subscribers {
+		p.subscribers[i].behind, p.subscribers[i].due = true, true
+	}
+	if int(p.repeats) >= len(repeatGaps) || p.repeatAt == base.Never {
+		p.repeats = uint8(len(repeatGaps))
+		p.repeatAt = p.Self.Now + p.Self.Jitter(p.repeatGap())
+	}
+}
