@@ -45,6 +45,8 @@ type call struct {
 	body         []byte
 	// timed has the agent told how much time is left, once there is a connection.
 	timed bool
+	// lasting is for a stream that is asked for again until it opens. Each try looks the name up anew, as it may have moved from a server that refuses.
+	lasting bool
 }
 
 // verdict is what every answer but a status begins with.
@@ -85,6 +87,7 @@ func (a *agent) sendWith(ctx context.Context, c call, token string) (*http.Respo
 	if err != nil {
 		return nil, err
 	}
+	request.Close = c.lasting
 	if c.timed {
 		request = a.timed(request, c.query)
 	}

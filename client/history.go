@@ -27,7 +27,7 @@ func (c *Client) History(ctx context.Context, request directory.HistoryRequest) 
 	query.Set("heartbeats", "true")
 	return func(yield func(directory.StoredEvent, error) bool) {
 		patience := c.patience() + directory.HeartbeatEvery
-		err := c.agents[0].follow(ctx, stream{call{method: http.MethodGet, path: "v1/events", query: query}, patience, patience, func(line []byte) error {
+		err := c.agents[0].follow(ctx, stream{call{method: http.MethodGet, path: "v1/events", query: query, lasting: true}, patience, patience, func(line []byte) error {
 			var event directory.StoredEvent
 			switch {
 			case json.Unmarshal(line, &event) != nil || event.Kind == "":

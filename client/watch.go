@@ -138,7 +138,7 @@ func (r *watchRun) try(ctx context.Context, a *agent, missed *goodbyes, tell fun
 	from := &source{hangUp: hangUp}
 	missed.beginStream()
 	err := a.follow(ctx, stream{
-		call:    call{method: http.MethodGet, path: "v1/watch", query: r.query},
+		call:    call{method: http.MethodGet, path: "v1/watch", query: r.query, lasting: true},
 		opening: r.client.patience(), pause: missedHeartbeats * directory.HeartbeatEvery,
 		take: func(line []byte) error {
 			event := &arrival{at: time.Now(), stream: from}

@@ -120,6 +120,8 @@ All of these stand, though a batch no longer uses ranges.
 | [upgrade-cuts](upgrade-cuts.md) | Steps that check the whole fleet, and can be cut anywhere |
 | [one-release-back](one-release-back.md) | Speaking only to the last release, which ended the two above |
 | [twins](twins.md) | An id that two gateways use is a retry |
+| [quiet-feed](quiet-feed.md) | Short outages left out of a feed, and an id for each outage |
+| [find](find.md) | Finding a gateway by a text |
 
 ## Testing
 

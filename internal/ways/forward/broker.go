@@ -70,6 +70,12 @@ func (b *broker) deliver(ctx context.Context, p parcel) error {
 		b.safe = p.after
 		b.keep(b.safe)
 	}
+	// A new connection has messages sent again, so one that is still right stays.
+	if b.link != nil && b.outdated() {
+		if b.reread() || b.hasLeft(ctx, b.link.connection) {
+			b.hangUp()
+		}
+	}
 	for began := time.Now(); ctx.Err() == nil; {
 		err := b.catchUp(ctx)
 		if err == nil {

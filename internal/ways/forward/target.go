@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,7 +23,13 @@ import (
 // answerWithin is how long a target may take for one message.
 const answerWithin = 30 * time.Second
 
-// Target is where messages go. Its files are read at the start, and again after each failure.
+// renewEvery is how long a target's address and files are relied on. A server that it has moved from may go on taking messages.
+const renewEvery = time.Minute
+
+// systemBundles are where Linux systems keep the certificates that they trust.
+var systemBundles = []string{"/etc/ssl/certs/ca-certificates.crt", "/etc/pki/tls/certs/ca-bundle.crt", "/etc/ssl/cert.pem"}
+
+// Target is where messages go. Its name and files are read at the start, again after each failure, and each minute.
 type Target struct {
 	// URL is a webhook's, or mqtt://[USER@]HOST[:PORT]/TOPIC. With TLS that is mqtts.
 	URL string
@@ -31,8 +40,9 @@ type Target struct {
 	// CAFile holds the certificates to trust, in place of the system's.
 	CAFile string
 
-	// keepsAfter stands in for brokerKeepsAfter in tests.
-	keepsAfter time.Duration
+	// In tests, these stand in for brokerKeepsAfter, renewEvery and the system's resolver.
+	keepsAfter, renewEvery time.Duration
+	resolve                func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
 // sink is a target in use.
@@ -63,17 +73,68 @@ type endpoint struct {
 	password string
 	tls      *tls.Config
 	files    Target
+	readAt   time.Time
 }
 
-// reread keeps what it had of a file that is bad just now.
-func (e *endpoint) reread() {
-	e.password = cmp.Or(rereadSecret(e.files.PasswordFile), e.password)
-	if !canReread(e.files.CAFile) {
-		return
+func (e *endpoint) outdated() bool {
+	return time.Since(e.readAt) > cmp.Or(e.files.renewEvery, renewEvery)
+}
+
+// reread keeps what it had of a file that is bad just now. It reports whether a connection would now be made otherwise.
+func (e *endpoint) reread() (changed bool) {
+	password := cmp.Or(rereadSecret(e.files.PasswordFile), e.password)
+	changed, e.password, e.readAt = password != e.password, password, time.Now()
+	if e.tls == nil {
+		return changed
 	}
-	if roots, err := textfile.ReadCertificates(e.files.CAFile); err == nil {
-		e.tls = &tls.Config{RootCAs: roots}
+	roots := rereadRoots(e.files.CAFile)
+	if roots == nil || roots.Equal(e.tls.RootCAs) {
+		return changed
 	}
+	e.tls = &tls.Config{RootCAs: roots}
+	return true
+}
+
+// rereadRoots returns nil if they cannot be read.
+func rereadRoots(path string) *x509.CertPool {
+	if path == "" {
+		return rereadSystemRoots()
+	}
+	if !canReread(path) {
+		return nil
+	}
+	roots, _ := textfile.ReadCertificates(path) // They are then nil.
+	return roots
+}
+
+// rereadSystemRoots adds those that the system has got since the start. Go reads them only once.
+func rereadSystemRoots() *x509.CertPool {
+	bundles := systemBundles
+	if named := os.Getenv("SSL_CERT_FILE"); named != "" {
+		bundles = []string{named}
+	}
+	roots, err := x509.SystemCertPool()
+	i := slices.IndexFunc(bundles, canReread)
+	if err != nil || i < 0 {
+		return nil
+	}
+	text, _ := os.ReadFile(bundles[i]) // None are then added.
+	roots.AppendCertsFromPEM(text)
+	return roots
+}
+
+// hasLeft reports whether the target's name no longer stands for the far end of a connection.
+func (e *endpoint) hasLeft(ctx context.Context, connection net.Conn) bool {
+	ctx, cancel := context.WithTimeout(ctx, pongWithin)
+	defer cancel()
+	resolve := e.files.resolve
+	if resolve == nil {
+		resolve = net.DefaultResolver.LookupNetIP
+	}
+	addresses, err := resolve(ctx, "ip", e.Hostname())
+	far, _ := netip.ParseAddrPort(connection.RemoteAddr().String()) // TCP has no other form.
+	isFar := func(address netip.Addr) bool { return address.Unmap().WithZone("") == far.Addr().Unmap().WithZone("") }
+	return err == nil && !slices.ContainsFunc(addresses, isFar)
 }
 
 // canReread is false for a pipe, which could make its reader wait for ever.
@@ -108,7 +169,7 @@ func (t Target) open(log *slog.Logger) (s sink, err error) {
 
 // endpoint never quotes the URL, which may hold a secret.
 func (t Target) endpoint() (e endpoint, err error) {
-	e.files = t
+	e.files, e.readAt = t, time.Now()
 	if e.URL, err = url.Parse(t.URL); err != nil {
 		e.URL = new(url.URL)
 	}
@@ -124,7 +185,7 @@ func (t Target) endpoint() (e endpoint, err error) {
 	case !sealed && t.PasswordFile != "" && !loopback.IsHost(e.Hostname()):
 		return e, invalid.Errorf("the password would travel in the clear: use %ss", e.Scheme)
 	case sealed:
-		e.tls = &tls.Config{}
+		e.tls = &tls.Config{RootCAs: rereadSystemRoots()}
 	}
 	var passwordErr error
 	if e.password, passwordErr = readSecret("password", t.PasswordFile); t.CAFile != "" {

@@ -48,10 +48,10 @@ func (e *endpoint) transport() *http.Transport {
 	return &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: e.tls, IdleConnTimeout: answerWithin}
 }
 
-func (w *webhook) reread() {
-	trusted := w.tls
-	if w.endpoint.reread(); trusted != nil && !trusted.RootCAs.Equal(w.tls.RootCAs) {
-		w.hangUp()
+// renew hangs up, since only a new connection looks the name up again. The old one may lead to a standby for good.
+func (w *webhook) renew() {
+	w.hangUp()
+	if w.reread() {
 		w.http.Transport = w.transport()
 	}
 	if secret := rereadSecret(w.files.SecretFile); secret != "" {
@@ -64,6 +64,9 @@ func (w *webhook) reread() {
 func (w *webhook) resume(_ place, keep func(place)) { w.keep = keep }
 
 func (w *webhook) deliver(ctx context.Context, p parcel) error {
+	if p.body != nil && w.outdated() {
+		w.renew()
+	}
 	for p.body != nil {
 		err := w.post(ctx, p.id(), p.body)
 		if err == nil {
@@ -72,9 +75,7 @@ func (w *webhook) deliver(ctx context.Context, p parcel) error {
 			return err
 		}
 		w.pause.wait(ctx, err)
-		// Only a new connection looks the name up again. The old one may lead to a standby for good.
-		w.hangUp()
-		w.reread()
+		w.renew()
 	}
 	w.pause.succeeded()
 	w.keep(p.after)
