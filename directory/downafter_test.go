@@ -121,7 +121,7 @@ func TestAHeldDownComesOutWholeAmongManyThatAreVoid(t *testing.T) {
 	down := directory.Event{
 		Kind: directory.EventDown, Time: time.Unix(3, 0), Steady: time.Unix(2, 0), After: time.Unix(1, 0), Reason: "power", Partitioned: true,
 		Gateway: directory.Member{Record: directory.Record{Peer: peer, Profile: profile}, Boot: 7}, Conflict: []directory.Peer{peer, {ID: 1}},
-		Outage:  "0000000000000001-00000007-0",
+		Outage: "0000000000000001-00000007-0",
 	}
 	for fields, i := reflect.ValueOf(down), 0; i < fields.NumField(); i++ {
 		if fields.Type().Field(i).IsExported() && fields.Field(i).IsZero() {

@@ -132,7 +132,10 @@ func watchOutages(t *testing.T, center *process) *outageSystem {
 	once := sync.OnceFunc(func() { close(listed) })
 	go func() {
 		defer once()
-		for event := range agent.Watch(t.Context(), fernmoor.Prefix(0, 0)) {
+		for event, err := range agent.Watch(t.Context(), fernmoor.Prefix(0, 0)) {
+			if err != nil {
+				return // The test then lacks its events, unless it is over.
+			}
 			seen.note(event.Kind, event.Outage, "")
 			if event.Kind == fernmoor.EventSynced {
 				once()

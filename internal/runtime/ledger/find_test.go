@@ -31,7 +31,9 @@ func namedLedger(ids skipplus.Range, count int, nameOf func(int) string) (*Ledge
 		w.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: skipplus.ID(i), Address: at}, Run: 1, Profile: alike.Of(encoded)}, searchedAt)
 	}
 	w.Note(watch.Event{Kind: watch.Synced}, searchedAt)
-	w.Search(func(skipplus.Range) iter.Seq[skipplus.ID] { return slices.Values([]skipplus.ID{skipplus.ID(count + 1)}) }, searchedAt)
+	w.Search(func(skipplus.Range) iter.Seq[skipplus.ID] {
+		return slices.Values([]skipplus.ID{skipplus.ID(count + 1)})
+	}, searchedAt)
 	return l, w
 }
 
