@@ -90,6 +90,8 @@ type PictureMember struct {
 	State MemberState    `json:"state"`
 	// NeverSeen is as in [Member].
 	NeverSeen bool `json:"never_seen,omitempty"`
+	// OrderUnknown is as in [Dark].
+	OrderUnknown bool `json:"order_unknown,omitempty"`
 	History
 }
 

@@ -21,6 +21,7 @@ func (w *Watcher) Audit() {
 	slices.SortStableFunc(w.members, func(a, b *member) int { return cmp.Compare(a.ID, b.ID) })
 	w.members = slices.CompactFunc(w.members, func(a, b *member) bool { return a.ID == b.ID })
 	w.cover()
+	w.auditReturns()
 	rollCall{w}.plan()
 	w.delegations.audit(now)
 	// Junk may have hidden a change, so any sign of it has everything looked at again.

@@ -35,8 +35,6 @@ type listing struct {
 	profile alike.Text
 	rival   *rival
 	run     uint32
-	// returns is its count of them in that run.
-	returns uint32
 	suspect bool
 	// narrow and capacity are its word on its link, and on calling others. They fill a gap here.
 	narrow   bool
@@ -48,7 +46,7 @@ type listing struct {
 }
 
 func (l *listing) event(kind Kind) Event {
-	return Event{Kind: kind, Gateway: l.Pointer, Run: l.run, Returns: l.returns, Profile: l.profile, Twin: l.twin()}
+	return Event{Kind: kind, Gateway: l.Pointer, Run: l.run, Profile: l.profile, Twin: l.twin()}
 }
 
 // member is a gateway in a watched range, or a flank: the nearest one outside.
@@ -205,7 +203,7 @@ func (w *Watcher) add(gateway wire.Pointer, spread base.Time) {
 // remove tells the clients that a member is down, and forgets it.
 func (w *Watcher) remove(m *member, reason string, partitioned bool) {
 	event := m.event(Down)
-	event.Partitioned, event.Reason = partitioned, reason
+	event.Partitioned, event.Reason, event.Returns = partitioned, reason, w.returnsOf(m)
 	w.tell(m, event)
 	from, to := w.members.bounds(skipplus.Only(m.ID))
 	w.members = slices.Delete(w.members, from, to)

@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"maps"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -8,6 +10,33 @@ import (
 // A gateway may go dark many times in one run, and each watcher sees only some of those. So the gateway keeps a count
 // of its returns, which names its next outage to all of them. A watcher that has had it down tells it the next count.
 // Two that saw the same outage tell it the same, and one that saw none hears of it.
+
+// counted is a member's count of returns in one run. Most have none, so it takes no room in a member.
+type counted struct{ run, returns uint32 }
+
+func (w *Watcher) returnsOf(m *member) uint32 {
+	known := w.returns[m.ID]
+	if known.run != m.run {
+		return 0
+	}
+	return known.returns
+}
+
+func (w *Watcher) setReturns(id skipplus.ID, run, returns uint32) {
+	if returns == 0 {
+		delete(w.returns, id)
+		return
+	}
+	if w.returns == nil {
+		w.returns = map[skipplus.ID]counted{}
+	}
+	w.returns[id] = counted{run, returns}
+}
+
+// auditReturns drops the counts of those that are no longer members.
+func (w *Watcher) auditReturns() {
+	maps.DeleteFunc(w.returns, func(id skipplus.ID, _ counted) bool { return w.members.find(id) == nil })
+}
 
 // LaterCount returns the later of two counts of returns. They wrap around, so junk leaves room to count on. Zero is none.
 func LaterCount(a, b uint32) uint32 {
@@ -27,13 +56,14 @@ func NextCount(returns uint32) uint32 { return max(returns+1, 1) }
 func (w *Watcher) CountReturns(id skipplus.ID, run, returns uint32) {
 	m := w.members.find(id)
 	if m != nil && m.run == run && w.askIfBehind(m, returns) {
-		m.returns = returns
+		w.setReturns(id, run, returns)
 	}
 }
 
 // askIfBehind has a member asked if a count is later than its own. That may be of an earlier run, so only an answer is believed.
 func (w *Watcher) askIfBehind(m *member, returns uint32) (behind bool) {
-	behind = LaterCount(m.returns, returns) != m.returns
+	known := w.returnsOf(m)
+	behind = LaterCount(known, returns) != known
 	if behind {
 		w.scheduleAll(memberList{m})
 	}
@@ -43,17 +73,17 @@ func (w *Watcher) askIfBehind(m *member, returns uint32) (behind bool) {
 // takeReturns takes the count in an answer, before the rest. One that release 0.6.1 has passed on has none.
 func (w *Watcher) takeReturns(m *member, run, returns uint32) {
 	if run != m.run {
-		m.returns = returns
+		w.setReturns(m.ID, run, returns)
 		return
 	}
-	later := LaterCount(m.returns, returns)
-	if later == m.returns {
+	known := w.returnsOf(m)
+	if LaterCount(known, returns) == known {
 		return
 	}
-	m.returns = later
+	w.setReturns(m.ID, run, returns)
 	for _, c := range w.clients {
 		if c.recount != nil && c.ranges.contains(m.ID) {
-			c.recount(m.ID, run, later)
+			c.recount(m.ID, run, returns)
 			return
 		}
 	}

@@ -23,9 +23,11 @@ type Watcher struct {
 	*Parts
 	clients []*client
 	// covered is the union of their ranges, and pieces the same in the order of their roll calls.
-	covered     idSet
-	pieces      []piece
-	members     memberList
+	covered idSet
+	pieces  []piece
+	members memberList
+	// returns has those members that have come back from an outage in their run.
+	returns     map[skipplus.ID]counted
 	searches    searches
 	delegations delegations
 	// turn is where the pages that have no caller are next called from.

@@ -54,7 +54,9 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 			p.Retired++
 		}
 		if p.Gateways != nil && changed(m) {
-			p.Gateways = append(p.Gateways, l.clock.pictureMember(m))
+			row := l.clock.pictureMember(m)
+			row.OrderUnknown = l.unordered(m)
+			p.Gateways = append(p.Gateways, row)
 		}
 	}
 	for id, feeder := range byPrefix(members, p.Layout.Feeder) {

@@ -128,6 +128,7 @@ func TestEachEventIsStoredInOrderAndNeverChanges(t *testing.T) {
 	if want := (ledger.Entry{
 		Kind: ledger.KindDown, Noted: died, IDs: skipplus.Only(1), Address: netip.MustParseAddrPort("10.0.0.1:7470"), Run: 7,
 		Profile: []byte("a \n name"), Reason: watch.ReasonPower, Date: ledger.Date{Time: died, Witnessed: true},
+		Outage: ledger.OutageID{Run: 7, Known: true},
 	}); !reflect.DeepEqual(before[4].Entry, want) {
 		t.Errorf("got %+v", before[4])
 	}

@@ -25,11 +25,14 @@ function darkWords({ first, never_seen: neverSeen, ...death }) {
   return `${deathWords(first)}. It may have run unseen since then, and gone dark as late as ${clock(death.time)}.`;
 }
 
+const unorderedWords = "It was retired, but no clock shows that this came last. Retire it again if it is gone for good.";
+
 const retiredWords = ({ retired_at: at }) => (at ? `Retired at ${clock(at)}` : "Retired");
 
 export function stateWords(gateway) {
   if (gateway.state === "up") return gateway.twin ? twinWords : gateway.address;
   if (gateway.state === "suspect") return `Stopped answering ${dateOf(gateway)}`;
+  if (gateway.order_unknown) return `${darkWords(gateway).replace(/\.$/, "")}. ${unorderedWords}`;
   return gateway.state === "retired" ? `${retiredWords(gateway)}. ${darkWords(gateway)}` : darkWords(gateway);
 }
 
