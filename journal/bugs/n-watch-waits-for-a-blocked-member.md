@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** Every second relayed try goes through a member beside it, which is its neighbor.
 
+**Later.** The test failed on 4 or 5 of 60 shifted seeds. The count of turns was off by one, so the second, third and fourth relayed tries all went through a random neighbor, and one lost datagram cost over 10 s. With strict turns it fails on 1 of 120.
+
 **Cost.** Half as many tries go through the watcher's own neighbors.
 
 **Test.** `TestAMemberThatOnlyOneNeighborReachesIsSoonListed`.
