@@ -64,6 +64,8 @@ type response struct {
 	retryAfter time.Duration
 	// prefix is that of the token, if it has one.
 	prefix string
+	// date is its Date header.
+	date string
 }
 
 // replaces reports whether the token's file has another by now than one that was used.
@@ -167,6 +169,7 @@ func (a *agent) read(ctx context.Context, reply *http.Response, body any) (respo
 		return response{}, a.failure(ctx, "reading from", err)
 	}
 	r := response{code: reply.StatusCode, retryAfter: parseRetryAfter(reply.Header.Get("Retry-After")), prefix: reply.Header.Get(permit.PrefixHeader)}
+	r.date = reply.Header.Get("Date")
 	switch {
 	case json.Unmarshal(text, &r.verdict) == nil && json.Unmarshal(text, body) == nil:
 		return r, nil

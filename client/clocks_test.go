@@ -1,14 +1,11 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 )
 
 // One side retired the gateway ten minutes ago. The other saw it die a minute ago, but its clock is an hour behind.
@@ -29,11 +26,9 @@ func TestAWrongClockHidesNoOutageFromAMergedList(t *testing.T) {
 			"/v1/watch/outage":    fmt.Sprintf(`{"since":%q,"partitioned":true,"dark":[]}`, ago(time.Hour)),
 			"/v1/picture/retired": fmt.Sprintf(`{"retired":[{"gateway":{"id":"2"},"retired_at":%q}]}`, ago(10*time.Minute)),
 		})
-		var shown error
 		outage, _ := clientOf(t, slow, retirer).Outage(t.Context())
-		if outage.Complete && len(outage.Dark) == 0 {
-			shown = errors.New("a complete list omits it")
+		if len(outage.Dark) != 1 {
+			t.Errorf("got %+v", outage)
 		}
-		knownbug.Always(t, "n-merged-list-goes-by-wall-clocks", shown)
 	})
 }

@@ -47,6 +47,7 @@ type record struct {
 	agent *agent
 	// cutBy is a time by which it was cut off, if it is.
 	cutBy time.Time
+	skew  skew
 }
 
 // rank is highest for one that is of the present and of most of the fleet.
@@ -76,8 +77,8 @@ func (c *Client) outage(ctx context.Context, ranges []directory.Range, toRetire 
 	best, err := ask(ctx, c, question[record]{
 		thorough: true, long: true,
 		try: func(ctx context.Context, a *agent) reply[record] {
-			outage, err := a.outage(ctx, ranges)
-			return ownReply(record{Outage: outage, agent: a}, err, outage.Complete)
+			r, err := a.outage(ctx, ranges)
+			return ownReply(r, err, r.Complete)
 		},
 		merge: func(replies []reply[record]) record {
 			for _, r := range replies {
@@ -187,6 +188,8 @@ func unretired(ctx context.Context, dark []directory.Dark, records []record, cut
 		if err != nil {
 			return dark, false
 		}
+		// A clock that is ahead makes a retirement seem later than a run that another agent has seen.
+		lead := r.skew.leadOver(records)
 		dark = slices.DeleteFunc(dark, func(d directory.Dark) bool {
 			at, found := search(d.Gateway.ID, retired, idOfDark)
 			if !found {
@@ -196,7 +199,7 @@ func unretired(ctx context.Context, dark []directory.Dark, records []record, cut
 			if cutOff && !retiredAt.After(r.cutBy) {
 				return false
 			}
-			return !lastInService(d, records).After(retiredAt)
+			return !lastInService(d, records).Add(lead).After(retiredAt)
 		})
 	}
 	return dark, true
@@ -332,16 +335,18 @@ func (c *Client) disputed(ctx context.Context, dark []directory.Dark, records []
 
 func idOfDark(d directory.Dark) directory.ID { return d.Gateway.ID }
 
-func (a *agent) outage(ctx context.Context, ranges []directory.Range) (directory.Outage, error) {
+func (a *agent) outage(ctx context.Context, ranges []directory.Range) (record, error) {
 	query, dark, complete, filling := rangesQuery(ranges...), []directory.Dark{}, true, false
 	for next := directory.ID(0); ; {
 		var page directory.Outage
 		query.Set("page", next.String())
-		err := a.getOwn(ctx, "v1/watch/outage", query, &page, func() bool { return page.Dark != nil && (page.Next == nil || *page.Next > next) })
+		given := func() bool { return page.Dark != nil && (page.Next == nil || *page.Next > next) }
+		askedAt := time.Now()
+		response, err := a.fetchOwn(ctx, "v1/watch/outage", query, &page, given)
 		dark, complete, filling = append(dark, page.Dark...), complete && page.Complete, filling || page.Filling
 		if err != nil || page.Next == nil {
 			page.Dark, page.Complete, page.Filling = dark, complete, filling
-			return page, err
+			return record{Outage: page, agent: a, skew: skewOf(response.date, askedAt)}, err
 		}
 		next = *page.Next
 	}
@@ -349,11 +354,16 @@ func (a *agent) outage(ctx context.Context, ranges []directory.Range) (directory
 
 // getOwn asks for what an agent knows by itself. Given tells the answer from another server's.
 func (a *agent) getOwn(ctx context.Context, path string, query url.Values, body any, given func() bool) error {
+	_, err := a.fetchOwn(ctx, path, query, body, given)
+	return err
+}
+
+func (a *agent) fetchOwn(ctx context.Context, path string, query url.Values, body any, given func() bool) (response, error) {
 	response, err := a.fetch(ctx, call{method: http.MethodGet, path: path, query: query}, body)
 	if err == nil && (response.code != http.StatusOK || !given()) {
 		err = a.refusal(response)
 	}
-	return err
+	return response, err
 }
 
 func rangesQuery(ranges ...directory.Range) url.Values {

@@ -42,5 +42,5 @@ Twenty real agents, two of them centers, each with a forwarder at `--down-after 
 ## What is left
 
 - A center that was not watching while the count rose, and then finds the gateway dark, gives the older id. Nobody can ask a dark gateway.
-- A gateway of 0.6.1 keeps no count, so each center goes by its own.
+- A leaf, or a gateway of 0.6.1, keeps no count, so each center goes by its own.
 - A Go client's own `down`, for a gateway that went while its stream was broken, has no id unless that said goodbye.

@@ -497,7 +497,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway that stopped cleanly twice while a stream was broken was called silent](n-second-goodbye-passes-for-silence.md) | fixed |
 | [A feeder's picture had a gap in which the whole fleet was watched](n-narrow-watch-feigns-a-gap.md) | fixed |
 | [A list that was merged from three sides omitted a dark gateway](n-three-sides-omit-the-unretired.md) | fixed |
-| [A wrong clock hides a dark gateway from a merged list](n-merged-list-goes-by-wall-clocks.md) | open |
+| [A wrong clock hides a dark gateway from a merged list](n-merged-list-goes-by-wall-clocks.md) | fixed |
 | [The page's "More" replaced a long list of the retired](n-more-replaces-the-retired.md) | fixed |
 | [If nearly all behind a cut restarted, their outages were exact, and as long as the cut](n-nearly-all-restart-behind-a-cut.md) | fixed |
 | [A gateway that restarted just after its retirement was dark for a moment](n-restart-just-after-a-retirement.md) | fixed |

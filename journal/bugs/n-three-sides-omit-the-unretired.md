@@ -15,7 +15,7 @@ The client kept one agent's account of the gateway whole, and held only that aga
 A retirement takes a gateway out of a merged list only if it is later than every account's last sign of life, and every account's undoing. The merged entry has the latest `unretired_at`.
 
 ## Cost
-None. It [still goes by the agents' clocks](n-merged-list-goes-by-wall-clocks.md).
+None. It [still went by the agents' clocks](n-merged-list-goes-by-wall-clocks.md).
 
 ## Tried in vain
 Nothing.

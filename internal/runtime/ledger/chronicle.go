@@ -120,6 +120,7 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 	check = check || c.astray || c.droppedAt != 0
 	if check {
 		l.recall(told, now)
+		l.recallReturns(told)
 		l.enterPassedOver(now)
 	}
 	if entries = c.unsaved; c.droppedAt != 0 {

@@ -61,6 +61,16 @@ func (l *Ledger) endOutage(m *member, ended OutageID) {
 	}
 }
 
+// recallReturns takes the counts that only the history has kept, as after release 0.6.1 has written the outage file.
+func (l *Ledger) recallReturns(told Told) {
+	for id, state := range told {
+		i, found := l.search(id)
+		if found && l.members[i].run == state.outage.Run {
+			l.recount(l.members[i], state.outage.Returns)
+		}
+	}
+}
+
 // Recount takes a gateway's word on how often it has returned in a run.
 func (l *Ledger) Recount(id skipplus.ID, run, returns uint32) {
 	l.mu.Lock()

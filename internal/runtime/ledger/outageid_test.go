@@ -53,6 +53,12 @@ func TestEachOutageHasItsOwnIDOnItsDownAndItsUp(t *testing.T) {
 	expect(true, "up9-3")
 	tell(watch.Down, 9, 3)
 	expect(false, "down9-4")
+
+	// Release 0.6.1 drops the count from the outage file, but not from the history.
+	l.members[0].returns = 0
+	expect(true, "")
+	tell(watch.Up, 9, 4)
+	expect(false, "up9-4")
 }
 
 func TestTheOutageFileKeepsTheCountOfReturns(t *testing.T) {
