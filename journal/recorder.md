@@ -33,7 +33,7 @@ Its model keeps only whether the last thing to happen to a gateway retired it. A
 | Another disk must confirm | 20 |
 | A retirement says that only an inventory named its id | 6 |
 
-It excuses two cases, by the true state of the run, and logs them: a gateway that is listed with `order_unknown` after a center lost power in a cut, and a run behind a cut that [the limits](../docs/limits.md#a-retired-gateway-that-ran-behind-a-partition) or r001 cover.
+It excuses two cases, by the true state of the run, and logs them: a gateway that is listed with `order_unknown` after a center lost power in a cut, and a run behind a cut that [the limits](../docs/limits.md#a-retired-gateway-that-ran-behind-a-partition) cover.
 
 | It found | Cause |
 |---|---|

@@ -29,8 +29,8 @@ type Retirements struct {
 	timeline  timeline
 	disk      disk
 	unseen    Register
-	// outlived are the sightings that an earlier run has left as unended, until there are newer ones.
-	outlived []Sighting
+	// Each of outlived is kept until there is a newer sighting.
+	outlived []outlived
 	// compared: this copy has, in this run, had all that another had.
 	compared bool
 	// dateOffset is the Unix time in milliseconds at which this run's clock read zero, or zero if that is not known.
@@ -49,6 +49,8 @@ type Witnessed struct {
 	Sightings []Sighting
 	// Unended are those among them whose gateways still ran, as far as this one knew.
 	Unended []Sighting
+	// NextSave, unless zero, says that it was cut off, and was to save them again so much later.
+	NextSave time.Duration
 	// Timeline, unless zero, is the one that began at Began. Only a driver whose clock has run on since may give it to the next run, in that run's time.
 	Timeline uint32
 	Began    base.Time
@@ -89,7 +91,9 @@ func (r *Retirements) Recall(earlier Witnessed) {
 			s.check = s.hash()
 		}
 	}
-	r.outlived = append(r.outlived, earlier.Unended...)
+	for _, seen := range earlier.Unended {
+		r.outlived = append(r.outlived, outlived{seen, earlier.NextSave})
+	}
 	t := &r.timeline
 	switch {
 	case earlier.Timeline != 0 && earlier.Began <= r.Self.Now && (!t.exists() || t.name != earlier.Timeline && earlier.Began < t.began):
@@ -120,6 +124,9 @@ func (r *Retirements) Witnessed() (w Witnessed) {
 		if r.mayStillRun(s.Sighting) {
 			w.Unended = append(w.Unended, s.Sighting)
 		}
+	}
+	for _, o := range r.outlived {
+		w.NextSave = max(w.NextSave, min(o.nextSave, LongestSavePause))
 	}
 	if w.Past = r.timeline.soundPast(); r.timeline.exists() {
 		w.Timeline, w.Began = r.timeline.name, r.timeline.began
@@ -163,7 +170,7 @@ func (r *Retirements) WriteAged(entries ...wire.AgedEntry) {
 	})
 }
 
-// AgeAtBirth returns the age with which an entry starts, if its maker has had that gateway as dark for so long.
+// AgeAtBirth returns the age with which an entry starts, if its maker knows that gateway to have been dark for so long.
 //
 // No clock shows whether a run came just before a retirement or just after it. If the maker has not seen that run, the gateway is to be listed.
 // So a new retirement starts as old as the timeline's margin, but younger than the outage that it ends.
@@ -171,8 +178,8 @@ func AgeAtBirth(e Entry, darkFor time.Duration) uint64 {
 	if !IsRetired(e.Version) || Read(e).Form != Fresh {
 		return 0
 	}
-	// Whole seconds keep the entries of one request alike.
-	age := min(darkFor.Truncate(time.Second)-time.Second, timelineMargin)
+	// Half a second keeps it clear of the gateway's last words. Whole seconds keep the entries of one request alike.
+	age := min((darkFor - time.Second/2).Truncate(time.Second), timelineMargin)
 	return uint64(max(age, 0) / wire.AgeUnit)
 }
 

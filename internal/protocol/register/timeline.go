@@ -32,7 +32,12 @@ const (
 type Moment struct{ Timeline, Seconds uint32 }
 
 func (m Moment) surelyAfter(other Moment) bool {
-	return m.Timeline == other.Timeline && (time.Duration(m.Seconds)-time.Duration(other.Seconds))*time.Second > timelineMargin
+	return m.Timeline == other.Timeline && m.since(other) > timelineMargin
+}
+
+// since is for two of one timeline.
+func (m Moment) since(other Moment) time.Duration {
+	return (time.Duration(m.Seconds) - time.Duration(other.Seconds)) * time.Second
 }
 
 // origin says when a timeline began, by this run's clock.

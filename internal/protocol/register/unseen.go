@@ -3,6 +3,7 @@ package register
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -10,17 +11,23 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// A center that is cut off may retire a gateway which runs beyond the cut. If that then loses power together with its neighbors,
-// their disks say only that it still ran at their last save, which may be long before. No clock shows whether it ran past the retirement.
+// A center may retire a gateway which runs beyond a cut. If that then loses power together with its neighbors,
+// their disks say only that it still ran at their last save. Where no clock shows that it did not run past the retirement, they list it again.
 //
-// So such a center also says since when it has not seen the gateway, in a second register, which is empty in most fleets.
-// A neighbor whose last run ended with the gateway running later than that lists it again. Others, who saw it end, go by the order.
-// No disk has this register: the center writes it again while it is cut off.
+// On the small side they know of the cut, and save again and again. Only a retirement before the save that was next due is in doubt.
+// The large side cannot tell a cut from an outage. But then the center is cut off, and says since when it has not seen the gateway,
+// in a second register that is empty in most fleets. No disk has that: the center writes it again while it is cut off.
 
 const (
 	unseenTopic wire.Topic = 3
 	// A note has the retirement's moment, and the second of that timeline from which its maker has not seen the gateway.
 	unseenNote = 12
+	// SecondSaveWithin of a cut, its large side has saved its sightings a second time.
+	SecondSaveWithin = 40 * time.Second
+	// LongestSavePause is how long the small side waits between saves at most.
+	LongestSavePause = 15 * time.Minute
+	// cutShowsWithin is how soon a center knows that it is cut off.
+	cutShowsWithin = 30 * time.Second
 )
 
 func newUnseen(parts Parts) Register {
@@ -38,7 +45,8 @@ func noteOfUnseen(retired Moment, since uint32) wire.Note {
 func (r *Retirements) Unseen(id skipplus.ID, since base.Time) {
 	held, from := r.table.Get(id), r.timeline.momentOf(since)
 	made, known := momentOf(held)
-	if IsRetired(held.Version) && known && made.surelyAfter(from) && r.unseen.table.Get(id).Version < held.Version {
+	inCut := known && made.Timeline == from.Timeline && made.since(from) > -cutShowsWithin
+	if IsRetired(held.Version) && inCut && r.unseen.table.Get(id).Version < held.Version {
 		r.unseen.Write(Entry{Key: id, Version: held.Version, Note: noteOfUnseen(made, from.Seconds)})
 	}
 }
@@ -54,23 +62,42 @@ func (r *Retirements) unseenSince(retirement Entry) (since Moment, known bool) {
 	return since, note == noteOfUnseen(made, since.Seconds)
 }
 
+// outlived is a sighting that an earlier run has left as unended.
+type outlived struct {
+	Sighting
+	// nextSave is as in [Witnessed].
+	nextSave time.Duration
+}
+
 // mayStillRun reports whether this gateway has not seen the end of the run that a sighting is of.
 func (r *Retirements) mayStillRun(s Sighting) bool {
 	isNeighbor := slices.ContainsFunc(r.Overlay.Neighbors, func(n *overlay.Neighbor) bool { return n.ID == s.ID })
-	return isNeighbor || slices.Contains(r.outlived, s)
+	return isNeighbor || slices.ContainsFunc(r.outlived, func(o outlived) bool { return o.Sighting == s })
 }
 
-// listUnseen undoes each retirement whose maker has missed a run that outlived one of this gateway's. All who do so write the same entry.
+// listUnseen undoes each retirement that a run may have outlasted, which outlived one of this gateway's. All who do so write the same entry.
 func (r *Retirements) listUnseen() {
-	r.outlived = slices.DeleteFunc(r.outlived, func(seen Sighting) bool {
-		s := r.sightingOf(seen.ID)
-		return s == nil || s.Sighting != seen
+	r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool {
+		s := r.sightingOf(o.ID)
+		return s == nil || s.Sighting != o.Sighting
 	})
-	for _, seen := range r.outlived {
-		held := r.table.Get(seen.ID)
-		since, known := r.unseenSince(held)
-		if known && seen.surelyAfter(since) {
-			r.Register.Write(unordered(Entry{Key: seen.ID, Version: Reversed(held.Version), Note: held.Note}))
+	for _, o := range r.outlived {
+		held := r.table.Get(o.ID)
+		if r.mayHaveOutlasted(o, held) {
+			r.Register.Write(unordered(Entry{Key: o.ID, Version: Reversed(held.Version), Note: held.Note}))
 		}
 	}
+}
+
+func (r *Retirements) mayHaveOutlasted(o outlived, retirement Entry) bool {
+	made, placed := momentOf(retirement)
+	if !IsRetired(retirement.Version) || !placed || made.Timeline != o.Timeline {
+		return false
+	}
+	if o.nextSave > 0 && made.since(o.Moment) <= o.nextSave+timelineMargin {
+		return true
+	}
+	lost, known := r.unseenSince(retirement)
+	beforeSecondSave := o.since(lost) > -cutShowsWithin && made.since(lost) <= SecondSaveWithin
+	return known && (o.surelyAfter(lost) || beforeSecondSave)
 }

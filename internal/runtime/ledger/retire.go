@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -239,6 +240,9 @@ func (l *Ledger) Aged(entries []register.Entry, t time.Time) []wire.AgedEntry {
 		aged[i].Entry = e
 		for _, m := range l.within(skipplus.Only(e.Key)) {
 			since := max(m.darkBy(), thisBoot)
+			if m.witnessed && m.cause == silent && m.recheckedAt == 0 {
+				since = since.add(-safety.LongestFade) // No verdict comes of a shorter silence.
+			}
 			aged[i].Age = register.AgeAtBirth(e, instantOf(t).since(since))
 		}
 	}

@@ -3,10 +3,12 @@ package ledger
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 func TestAGatewayThatRanWhenItWasLastWatchedIsListedAsRetired(t *testing.T) {
@@ -103,6 +105,27 @@ func TestAnUndoingThatNoClockOrdersSaysSoUntilTheGatewayRunsAgain(t *testing.T) 
 	b.note(watch.Down, 1)
 	if dark := slices.Collect(b.Deaths(Dark, 0, nil)); len(dark) != 1 || dark[0].Unordered {
 		t.Errorf("after another run, got %+v", dark)
+	}
+}
+
+func TestANewRetirementIsAsOldAsTheSilenceThatItEnds(t *testing.T) {
+	for name, c := range map[string]struct {
+		reason  string
+		seconds int
+		want    time.Duration
+	}{
+		"just after a verdict": {watch.ReasonSilent, 0, time.Second},
+		"just after a goodbye": {watch.ReasonLeft, 0, 0},
+		"later":                {watch.ReasonLeft, 60, 5 * time.Second},
+	} {
+		b := newBench(t, 1)
+		b.run(60)
+		b.watch.Note(watch.Event{Kind: watch.Down, Gateway: wire.Pointer{ID: 1}, Reason: c.reason}, b.now)
+		b.run(c.seconds)
+		_, _ = b.Retire(all, b.now)
+		if aged := b.Aged(b.Decisions(), b.now); len(aged) != 1 || time.Duration(aged[0].Age)*wire.AgeUnit != c.want {
+			t.Errorf("%s: got %+v", name, aged)
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 const (
 	// They are saved firstSightingPause after a change, which lets a new neighbor be heard. While changes go on, the pause doubles, to spare the flash.
 	// A gateway has dozens of witnesses, so one of them still saves soon.
-	firstSightingPause, lastSightingPause = 3 * time.Second, 15 * time.Minute
+	firstSightingPause, lastSightingPause = 3 * time.Second, register.LongestSavePause
 	// Behind a cut it may have only a few. They save with no change, and the pause grows with the length of the cut, so that a day takes about 300 saves.
 	cutOffSightingPause, cutPerPause = 12 * time.Second, 40
 	// The large side of a cut cannot tell that from an outage. It saves again so long after it has lost a neighbor, which shows that the rest outlived that.
@@ -54,6 +54,8 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 	if s.wakeAt() > r.now {
 		return nil
 	}
+	// These come at most every 30 s, and others rely on them, so they wait for no rest.
+	promised := min(s.secondAt, s.thirdAt) <= r.now
 	if s.secondAt <= r.now {
 		s.secondAt = base.Never
 	}
@@ -61,20 +63,22 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 		s.thirdAt = base.Never
 	}
 	unfit := situation.Paused || situation.Loading || situation.Doubted != nil
-	if unfit || !s.maySave(r.now, core.CutOff()) {
+	due := !unfit && (promised || s.maySave(r.now, core.CutOff()))
+	if !due {
 		s.lookAt = r.now + firstSightingPause
 		return nil
 	}
 	s.lookAt = base.Never
+	witnessed := core.Witnessed()
 	neighbors, _ := core.TableSize()
 	if core.CutOff() && neighbors > 0 {
 		// The other side may retire a neighbor that runs, and all here may then lose power.
 		s.cutAt = cmp.Or(s.cutAt, r.now)
 		s.lookAt = r.now + min(max((r.now-s.cutAt)/cutPerPause, cutOffSightingPause), lastSightingPause)
+		witnessed.NextSave = max(witnessed.NextSave, s.lookAt-r.now)
 	} else {
 		s.cutAt = 0
 	}
-	witnessed := core.Witnessed()
 	if witnessed.Timeline == 0 {
 		return nil // No other run could use them.
 	}

@@ -21,7 +21,12 @@ const (
 	sightingFormat  = "%016x %08x %d\n"
 )
 
-var endOfUnended = register.Sighting{Moment: register.Moment{Seconds: math.MaxUint32}}
+// endOfUnended is on no timeline, and has the highest second less those until the next save.
+func endOfUnended(nextSave time.Duration) register.Sighting {
+	return register.Sighting{Moment: register.Moment{Seconds: math.MaxUint32 - uint32(nextSave/time.Second)}}
+}
+
+func isEndOfUnended(s register.Sighting) bool { return s.Timeline == 0 && s.Seconds > math.MaxInt32 }
 
 // MachineClock is a steady clock that outlasts the process.
 type MachineClock struct {
@@ -46,14 +51,15 @@ func (f *Folder) LoadSightings(clock MachineClock) (w register.Witnessed) {
 	if stored != string(formatSightings(w, MachineClock{Boot: boot})) {
 		return register.Witnessed{}
 	}
-	if end := slices.Index(w.Sightings, endOfUnended); end >= 0 {
+	if end := slices.IndexFunc(w.Sightings, isEndOfUnended); end >= 0 {
+		w.NextSave = time.Duration(math.MaxUint32-w.Sightings[end].Seconds) * time.Second
 		// Release 0.6.1 writes the file again with no repeats.
 		w.Unended, w.Sightings = w.Sightings[:end], w.Sightings[end+1:]
 		unrepeated := slices.DeleteFunc(slices.Clone(w.Unended), func(s register.Sighting) bool { return slices.Contains(w.Sightings, s) })
 		w.Sightings = append(unrepeated, w.Sightings...)
 	}
 	if boot == 0 || boot != clock.Boot {
-		return register.Witnessed{Sightings: w.Sightings, Unended: w.Unended, Past: f.loadPast(w.Timeline)}
+		return register.Witnessed{Sightings: w.Sightings, Unended: w.Unended, NextSave: w.NextSave, Past: f.loadPast(w.Timeline)}
 	}
 	w.Began, w.Past = w.Began-clock.Origin, f.loadPast(w.Timeline)
 	return w
@@ -68,7 +74,7 @@ func formatSightings(w register.Witnessed, clock MachineClock) []byte {
 	text := fmt.Appendf([]byte(sightingsHeader), timelineFormat, clock.Boot, w.Timeline, w.Began+clock.Origin)
 	lines := w.Sightings
 	if len(w.Unended) > 0 {
-		lines = slices.Concat(w.Unended, []register.Sighting{endOfUnended}, w.Sightings)
+		lines = slices.Concat(w.Unended, []register.Sighting{endOfUnended(w.NextSave)}, w.Sightings)
 	}
 	for _, s := range lines {
 		text = fmt.Appendf(text, sightingFormat, uint64(s.ID), s.Timeline, s.Seconds)

@@ -54,13 +54,13 @@ func TestUnendedSightingsOutlastAPowerCutAndARollback(t *testing.T) {
 	ended := register.Sighting{ID: 2, Moment: register.Moment{Timeline: 7, Seconds: 10}}
 	unended := register.Sighting{ID: 3, Moment: register.Moment{Timeline: 7, Seconds: 20}}
 	for name, saved := range map[string]register.Witnessed{
-		"this release":  {Timeline: 7, Sightings: []register.Sighting{ended, unended}, Unended: []register.Sighting{unended}},
-		"release 0.6.1": {Timeline: 7, Sightings: []register.Sighting{unended, endOfUnended, ended}},
+		"this release":  {Timeline: 7, Sightings: []register.Sighting{ended, unended}, Unended: []register.Sighting{unended}, NextSave: time.Minute},
+		"release 0.6.1": {Timeline: 7, Sightings: []register.Sighting{unended, endOfUnended(time.Minute), ended}},
 	} {
 		must(t, folder.SaveSightings(saved, MachineClock{Boot: 1}))
 		w := folder.LoadSightings(MachineClock{Boot: 2})
 		whole := len(w.Sightings) == 2 && slices.Contains(w.Sightings, ended) && slices.Contains(w.Sightings, unended)
-		if !whole || !slices.Equal(w.Unended, []register.Sighting{unended}) {
+		if !whole || w.NextSave != time.Minute || !slices.Equal(w.Unended, []register.Sighting{unended}) {
 			t.Errorf("after a save by %s it has %+v", name, w)
 		}
 	}

@@ -31,8 +31,6 @@ const (
 	fleetSize, steps = 12, 40
 	// apart is more than any margin within which two events have no order. settles is enough for a heal, and for a new disk's list.
 	apart, settles = 20 * time.Second, 2 * time.Minute
-	// secondSaveWithin of a cut, its large side has saved its sightings again.
-	secondSaveWithin = 40 * time.Second
 	// ghost is in the first center's inventory, and was never installed.
 	ghost skipplus.ID = 100
 )
@@ -64,11 +62,9 @@ type play struct {
 	// far is the side of the cut with the second center, and heal is nil unless there is one.
 	far  []*recorded.Agent
 	heal func()
-	// That began at cutAt. Since then centers have lost power so many times, perhaps with a whole side that had yet to make its second save.
-	cutAt         time.Duration
-	powerCuts     int
-	earlyBlackout bool
-	boots         map[*recorded.Agent]uint32
+	// Since that began, centers have lost power so many times.
+	powerCuts int
+	boots     map[*recorded.Agent]uint32
 	// lostDisk: one has been lost since all were last in step, so no other may be.
 	lostDisk bool
 	log      []string
@@ -232,7 +228,7 @@ func (p *play) cutOrHeal() {
 		p.heal()
 		p.heal = nil
 		for _, g := range p.targets {
-			erased := p.powerCuts >= 2 || p.earlyBlackout
+			erased := p.powerCuts >= 2
 			g.mayBeHidden = g.mayBeHidden || g.retiredInCut && erased && g.ranInCut
 			g.mayBeUnordered = g.mayBeUnordered || g.retiredInCut && p.powerCuts > 0
 			g.retiredInCut, g.ranInCut = false, false
@@ -245,7 +241,7 @@ func (p *play) cutOrHeal() {
 
 func (p *play) cutOff(count int) {
 	p.say("the last %d are cut off", count)
-	p.cutAt, p.powerCuts, p.earlyBlackout = p.Now(), 0, false
+	p.powerCuts = 0
 	p.far = p.Agents[fleetSize-count:]
 	p.heal = p.Partition(p.Nodes()[fleetSize-count:])
 }
@@ -261,7 +257,6 @@ func (p *play) restart(center *recorded.Agent) {
 // blackOut takes the power from a center's side of the cut, or from all. The targets among them stay off.
 func (p *play) blackOut(center *recorded.Agent) {
 	p.say("the side of %d loses power", center.Node.ID())
-	p.earlyBlackout = p.earlyBlackout || p.Now()-p.cutAt < secondSaveWithin
 	for _, a := range p.Agents {
 		if p.heal == nil || slices.Contains(p.far, a) == slices.Contains(p.far, center) {
 			a.PowerCut()

@@ -11,16 +11,23 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
-// story has a center cut off with its site, which retires a gateway of the large side. That side loses power, and all of it but the gateway returns.
+// story has a site cut off, and a center on one side that retires a gateway of the other. That side loses power, and all of it but the gateway returns.
 // Its times count from the start of the cut. Those that are zero never come.
-type story struct{ dies, stops, retired, restarts, blackout time.Duration }
+type story struct {
+	dies, stops, retired, restarts, blackout time.Duration
+	// inSite says that the gateway is on the small side. Destroyed says that its side returns with new disks.
+	inSite, destroyed bool
+}
 
-// play returns what the other center lists in the end.
+// play returns what the center lists in the end.
 func (s story) play(t *testing.T, seed uint64) (death ledger.Death, dark bool) {
 	const site = 3
 	p := newPlay(t, seed)
 	p.RunFor(10 * time.Minute) // until saves are rare
-	center, g := p.centers[1], p.targets[0]
+	center, g, side := p.centers[1], p.targets[0], p.Agents[:fleetSize-site]
+	if s.inSite {
+		center, g, side = p.centers[0], p.targets[2], p.Agents[fleetSize-site:]
+	}
 	p.cutOff(site)
 	for at := time.Second; at <= max(s.retired, s.blackout)+time.Minute; at += time.Second {
 		p.RunFor(time.Second)
@@ -36,8 +43,11 @@ func (s story) play(t *testing.T, seed uint64) (death ledger.Death, dark bool) {
 		case s.restarts + 2*time.Second:
 			p.start(center)
 		case s.blackout:
-			for _, a := range p.Agents[:fleetSize-site] {
+			for _, a := range side {
 				a.PowerCut()
+				if s.destroyed {
+					a.ReplaceDisk()
+				}
 			}
 		}
 	}
@@ -45,10 +55,10 @@ func (s story) play(t *testing.T, seed uint64) (death ledger.Death, dark bool) {
 		t.Fatal("it was never retired")
 	}
 	p.settle()
-	return p.has(p.centers[0], ledger.Dark, g.id)
+	return p.has(center, ledger.Dark, g.id)
 }
 
-func TestARetirementByACenterThatIsCutOffHidesNoRunThatEndsInABlackout(t *testing.T) {
+func TestARetirementBeyondACutHidesNoRunThatEndsInABlackout(t *testing.T) {
 	t.Parallel()
 	const second, minute = time.Second, time.Minute
 	for name, c := range map[string]struct {
@@ -56,13 +66,15 @@ func TestARetirementByACenterThatIsCutOffHidesNoRunThatEndsInABlackout(t *testin
 		dark, unordered bool
 	}{
 		"retired_before_the_second_save": {story{retired: 20 * second, blackout: minute}, true, false},
+		"no_second_save":                 {story{retired: 20 * second, blackout: 30 * second}, true, true},
 		"retired_after_it":               {story{retired: 5 * minute, blackout: 6 * minute}, true, true},
 		"the_center_restarts":            {story{retired: 5 * minute, restarts: 330 * second, blackout: 6 * minute}, true, true},
 		// No clock tells this one from the last two.
-		"retired_after_the_blackout": {story{blackout: 4 * minute, retired: 5 * minute}, true, true},
-		"seen_to_die_before":         {story{dies: 2 * minute, retired: 5 * minute, blackout: 6 * minute}, false, false},
-		"seen_to_stop_before":        {story{stops: 2 * minute, retired: 5 * minute, blackout: 6 * minute}, false, false},
-		"a_storm_and_no_cut":         {story{blackout: second, retired: 5 * minute}, false, false},
+		"retired_after_the_blackout":   {story{blackout: 4 * minute, retired: 5 * minute}, true, true},
+		"seen_to_die_before":           {story{dies: 2 * minute, retired: 5 * minute, blackout: 6 * minute}, false, false},
+		"seen_to_stop_before":          {story{stops: 2 * minute, retired: 5 * minute, blackout: 6 * minute}, false, false},
+		"in_a_site_long_after_its_end": {story{inSite: true, blackout: 4 * minute, retired: 5 * minute}, false, false},
+		"a_storm_and_no_cut":           {story{blackout: second, retired: 5 * minute}, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -74,11 +86,29 @@ func TestARetirementByACenterThatIsCutOffHidesNoRunThatEndsInABlackout(t *testin
 	}
 }
 
-// The disks are those of a storm that takes the large side 10 s after the cut, after which the retirement must stand.
-func TestARunThatEndsInABlackoutBeforeTheSecondSaveIsOnNoDisk(t *testing.T) {
+// The site saves every 12 s. Unless a save falls near the retirement, only the doubt lists the gateway.
+func TestARunInASiteThatLosesPowerBetweenTwoSavesIsListed(t *testing.T) {
+	t.Parallel()
+	doubts := 0
+	for at := 2 * time.Minute; at < 2*time.Minute+12*time.Second; at += 2 * time.Second {
+		death, dark := story{inSite: true, retired: at, blackout: at + time.Second}.play(t, 0)
+		if !dark {
+			t.Errorf("retired after %v, it stays so", at)
+		}
+		if death.Unordered {
+			doubts++
+		}
+	}
+	if doubts == 0 {
+		t.Error("no run came between two saves")
+	}
+}
+
+// All that is left is as after a storm that destroys the site at the cut, after which the retirement must stand.
+func TestARunWhoseWitnessesAreAllDestroyedIsOnNoDisk(t *testing.T) {
 	t.Parallel()
 	var shown error
-	if _, dark := (story{retired: 20 * time.Second, blackout: 30 * time.Second}).play(t, 0); !dark {
+	if _, dark := (story{inSite: true, destroyed: true, retired: time.Minute, blackout: 2 * time.Minute}).play(t, 0); !dark {
 		shown = errors.New("it has run after its retirement, and stays retired")
 	}
 	knownbug.Always(t, "r001-run-that-no-disk-has", shown)
