@@ -168,7 +168,7 @@ A second agent that is not on this machine and falls silent may add about 2 s, s
 | Neither | Most of its seeds, itself aside, have not answered since its start, or half its peers are lost. In a fleet of up to 16, one seed that has not answered since the founding is enough. In any, so is one gateway that had reached none of its seeds at the founding, also while that one is off | The same, or correct `seed` |
 
 A size from another network, or from another gateway's disk, does not excuse silent seeds. Nor does one without a roster, if no seed answers. One from a bench with the same network and ids may, so delete the data folder after a bench. A name with both IPv4 and IPv6 addresses is one seed.
-An answer is also marked if it rests on the denial of a gateway that is cut off, or if most neighbors count under three fifths of a fleet of over 16. While verdicts are pending, a third of them are enough, or its own count if that is under five ninths. That count leaves out suspects, and the views of slow or silent neighbors. So both sides of a nearly even split mark theirs. With a fifth of the fleet off no answer is marked, but for 1 or 2% of the first denials in a small fleet on poor links. With a third, a few are, or most on poor links.
+An answer is also marked if it rests on the denial of a gateway that is cut off, or if most neighbors count under three fifths of a fleet of over 16. While verdicts are pending, a third of them are enough, or in a fleet of up to 256 its own count, if that is under five ninths. That count leaves out suspects, the views of silent neighbors, and those of slow ones if they are a third at most. So both sides of a nearly even split mark theirs. With a fifth of the fleet off no answer is marked, but for 1 or 2% of the first denials in a small fleet on poor links. With a third, a few are, or most on poor links.
 If a separate fleet is heard but cannot be reached, answers that leave out its gateways are marked too, with no warning.
 
 For 3 s after a whole fleet's count has fallen, and until a verdict, only answers that leave out an id of the roster are marked. So a fade marks none.

@@ -157,4 +157,7 @@ These are the denials of the first 5 s, with a quarter of the links poor.
 On 800 fresh fleets of 17 to 40, one still had 7 unmarked denials. Its origins missed one to three of ten neighbors, and counted 13 to 15 of 23 where 11 were left. The one in the larger fleet counted 74% of a size that was a tenth too low.
 A storm that takes a third reads the same, so only a wait would mark those.
 
+At 1,000, those rules had `mixed-storm` mark 186 answers, where 0.6.1 marks 11. With most neighbors slow, too few views were left for a count. So slow views are now left out only if they are a third at most, and the ninth holds only up to 256 gateways.
+That took it to 1, against 29 on the same build without the first rule. The first 600 fleets still have no unmarked denial: none in 10,639 without the holds, and none in the 194 that the holds let through in those 5 s. The other rows were not taken again.
+
 `TestViewsThatMayBeOlderThanTheFirstDenialsDoNotHoldTheCountUp` fails without the first rule.

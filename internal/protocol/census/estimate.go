@@ -18,6 +18,8 @@ const (
 	maxLookouts = 96
 	// With no more than allInSight in sight, there is seldom another. An estimate could only add one too many.
 	allInSight = safety.SiteSize / 2
+	// The views of slow neighbors can be done without if they are one in slowOneIn at most.
+	slowOneIn = 3
 )
 
 // latest is the last count, and the fingerprint that the table had then.
@@ -92,12 +94,18 @@ func (a absence) outdated(table *overlay.Table, now base.Time) (slots []uint16) 
 	if a != suspected {
 		return nil
 	}
+	var slow []uint16
 	for _, n := range table.Neighbors {
-		if a.silent(n, now) || table.PaceOf(n.ID) != overlay.Usual {
+		if a.silent(n, now) {
 			slots = append(slots, n.Slot)
+		} else if table.PaceOf(n.ID) != overlay.Usual {
+			slow = append(slow, n.Slot)
 		}
 	}
-	return slots
+	if slowOneIn*len(slow) > len(table.Neighbors)-len(slots) {
+		return slots // the other views are too few for a count
+	}
+	return append(slots, slow...)
 }
 
 // overdue reports whether a neighbor's echo is. A slow one becomes a suspect only after the quick are denied.

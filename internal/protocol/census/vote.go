@@ -202,5 +202,5 @@ func (c *Census) outvoted(r Reach) bool {
 // allButHalved reports whether the count without suspects is within a ninth of half. A slow gateway or two that have yet to be missed make up that much.
 func (c *Census) allButHalved(size int) bool {
 	worthACount := c.Vote() > 0 || size <= safety.SiteSize
-	return size > allInSight && worthACount && 9*c.countWithout(suspected) < 5*size
+	return size > allInSight && size <= maxChecked && worthACount && 9*c.countWithout(suspected) < 5*size
 }
