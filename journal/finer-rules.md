@@ -5,6 +5,7 @@ Like [the map of the code](code-map.md), this page describes the present code. I
 ## Repair
 
 A change of view goes at once to the neighbors whose repair waits for it. In a fleet of over 64, the rest get changes in batches, within 4 s.
+A change that needs an echo asks for it at once, or within a second while a large table has over eight candidates and no suspect.
 
 ## Verdicts
 

@@ -1,6 +1,6 @@
 # Repair grew faster than log² n above 4,000 gateways
 
-Status: open. One cause is fixed, and 60,000 have not been run since.
+Status: open. Both causes are fixed, and the law holds up to 16,000. 60,000 have not been run since.
 
 ## Found by
 The model that ran `fernlab scaling`.
@@ -20,8 +20,8 @@ The command above now gives 2.7 s at 1,000 and 4.0 s at 4,000, in single runs wi
 ## Cost
 A narrow uplink behind a fast downlink may learn its rate a second later.
 
-## What is left
-Every gateway sends at its budget until it is exact, so the time follows its messages, and no longer the rounds. The median was 464 datagrams at 1,000 and about 880 at 8,000. That is 1.9 times as many, where log² n grows 1.7 times.
+## The second cause
+[Confirmations of views crowded out the repair](../repair-at-size.md). A line now takes 2.5 s at 1,000 and 3.6 s at 16,000.
 
 ## Test
 `TestNoFastLinkPassesForSlowWhileAFleetIsBuiltFromALine`. `TestRepairGrowsNoFasterThanItsBoundUpToFullSize` is marked to fail. It needs `-large`, and has not been run.
