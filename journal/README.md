@@ -76,7 +76,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [repair-rules](repair-rules.md) | SKIP+ within a budget | Stands |
 | [convergence](convergence.md) | Why repair converges | Stands |
 | [repair-backlog](repair-backlog.md) | Taking turns when repair falls behind | Stands |
-| [repair-at-size](repair-at-size.md) | Confirmations in a large cold start, returners at the seeds, and a center's first list |
+| [repair-at-size](repair-at-size.md) | Confirmations in a large cold start, returners at the seeds, and a center's first list | Stands |
 | [failure-detection](failure-detection.md) | How silence becomes a verdict | Stands |
 | [quicker-verdicts](quicker-verdicts.md) | Verdicts on mixed links, and what they send | Stands |
 | [few-ways](few-ways.md) | Verdicts and tenure when one slow gateway is the only way | Stands. It lists the kinds of denial that are left |

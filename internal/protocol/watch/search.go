@@ -149,9 +149,10 @@ func (w *Watcher) startSearches() {
 func (w *Watcher) planSearches() (planned []openSearch, ids int) {
 	s, room, unasked, resting := &w.searches, idsPerDatagram*w.Pacer.Budget(), 0, w.Self.Now < w.searches.restUntil
 	var busy idSet
+	underWay := 0
 	for _, open := range s.open {
 		busy.add(open.ids)
-		room -= open.size + searchCost
+		room, underWay = room-open.size-searchCost, underWay+open.size
 	}
 	for _, m := range w.members {
 		if m.run == 0 && !m.question.Open() {
@@ -161,7 +162,11 @@ func (w *Watcher) planSearches() (planned []openSearch, ids int) {
 			planned, ids, room = append(planned, openSearch{ids: skipplus.Only(m.ID), size: 1, lookup: true}), ids+1, room-1-searchCost
 		}
 	}
-	// No page is asked for while two of them wait for their first question. One that keeps failing holds no other up.
+	// Pages are asked for ahead as far as one round's budget has first questions for their members.
+	for _, page := range w.pagesAhead(min(w.Pacer.Budget()-unasked-underWay, room)) {
+		planned, ids, room = append(planned, page), ids+page.size, room-page.size-searchCost
+	}
+	// No other page is asked for while two of them wait for their first question. One that keeps failing holds no other up.
 	for turn := min(len(s.wanted), feederSize); turn > 0 && room > 0 && unasked < 2*pageSize; turn-- {
 		r := s.wanted[w.Self.Random.IntN(len(s.wanted))]
 		if resting && s.failed.overlaps(r) {
@@ -169,7 +174,7 @@ func (w *Watcher) planSearches() (planned []openSearch, ids int) {
 		}
 		members := w.members.within(r)
 		if len(members) > pageSize {
-			members, r.To = members[:pageSize*7/8], members[pageSize*7/8].ID // a search holds only so many of the dead
+			members, r.To = members[:pageFill], members[pageFill].ID // a search holds only so many of the dead
 		}
 		if size := cmp.Or(len(members), feederSize); !slices.ContainsFunc(slices.Concat(s.open, planned), func(other openSearch) bool { return other.lists(r) }) {
 			planned, ids, room = append(planned, openSearch{ids: r, size: size}), ids+size, room-size-searchCost
