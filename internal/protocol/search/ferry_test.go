@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -57,6 +58,34 @@ func TestAWayAsksNoMoreThanItIsAsked(t *testing.T) {
 		return false
 	}
 	f.run(timeout)
+}
+
+// crossings counts the questions that a way passes on, when it is asked for one id all the time and so many notices wait.
+func crossings(t *testing.T, waiting int) (count int) {
+	f := newFleet(t)
+	way := f.gateways[ferryWay]
+	f.lost = func(from, _ skipplus.ID, m wire.Message) bool {
+		if q, query := m.(*wire.Query); query && from == ferryWay && q.Purpose == wire.List {
+			count++
+		}
+		return false
+	}
+	for end := way.Self.Now + timeout; way.Self.Now < end; f.run(hop) {
+		way.Router.OnQuery(repairtest.From(ferryAsker), &wire.Query{
+			To: coretest.Peer(ferryWay), Purpose: wire.List, Way: wire.Help, Leg: wire.NearWay,
+			Subject: 300, Range: skipplus.Only(300), Left: wire.SpanOf(timeout),
+		})
+		for _, id := range ids[:waiting] {
+			way.Pacer.Post(pacer.Notices, coretest.Peer(id).Address, &wire.Receipt{Number: 1})
+		}
+	}
+	return count
+}
+
+func TestAFullWayCrossesLessOftenForOneID(t *testing.T) {
+	if idle, full := crossings(t, 0), crossings(t, 50); full == 0 || 2*full > idle {
+		t.Errorf("it crossed %d times when idle, and %d when full", idle, full)
+	}
 }
 
 func TestASearchWaitsForItsMostPatientWaiter(t *testing.T) {
