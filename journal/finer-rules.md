@@ -46,7 +46,7 @@ If the lost one has been heard since it was first missed, and still answers no d
 
 - Where loss, lag or a narrow link could explain the silence, the proof needs two words, 1.5 s apart. Any direct datagram ends it, if its sender says that its narrow link is full.
 - A veto is renewed about once a second, and lapses after 5 s. Renewals go on for up to 10 s without new testimony if the bridge is weak. If they stop, others that lost the same gateways plead in turn. A veto ends at once wherever its gateway answers.
-- A gateway whose neighbors are nearly all silent asks the rest to spread a veto on its own id.
+- A gateway whose neighbors are nearly all silent asks the rest to spread a veto on its own id. So does one that lags, once it hears only three. A way that lags or is swamped sends such a veto ahead of its queue, and one that lags also lodges for a neighbor from its first accusation until its own next turn.
 - If the bridge sees many on both sides, or there is proof for two, the veto also covers those who were lost around them at the same time, up to the next gateway that answers. For a gateway that is cut off, lasting word from across the cut covers all that it has lost.
 - A bridge between two sides takes no denial itself without an inquest, since each side may have given the other up.
 - A neighbor that is new or has restarted is handed the vetoes that stand.

@@ -267,7 +267,7 @@ Some came from the fixes above, and were in no release.
 | [One lost reply had a distant gateway's lookup refused](n-lost-reply-refuses-a-distant-gateway.md) | fixed |
 | [Ranges that cross a busy bridge are refused](n-busy-bridge-refuses-ranges.md) | open |
 | [A busy gateway on a narrow link missed the next group key, and was denied](n-busy-radio-misses-the-key.md) | fixed |
-| [A gateway whose only way is a neighbor short of CPU is denied](n-lagging-bridge-comes-too-late.md) | open |
+| [A gateway whose only way is a neighbor short of CPU is denied](n-lagging-bridge-comes-too-late.md) | fixed |
 | [A denial counted the silence from an earlier death](n-silence-counted-from-an-earlier-death.md) | fixed |
 | [Gateways that had missed a key were denied, or stayed out, after their return](n-return-after-a-missed-key.md) | fixed |
 | [As a block begins, gateways behind a slow bridge are denied for seconds](n-slow-bridge-is-heard-too-late.md) | fixed |

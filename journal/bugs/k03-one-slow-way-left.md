@@ -34,7 +34,7 @@ The traced case has one fade, and [is mended](../allowance.md#one-fault-of-the-o
 **When all who lodge die.** In `walls` 99000179, 13 of 32 gateways stop 2 s into the block, as the only way, on 64 kbit/s, fades. Those who had had the veto now keep it. The four traced denials that are left came from one far gateway, which mostly never had it.
 
 **The way's own queue.** That case denies in 11 replays of 200. In the runs that we traced, the way went on hearing the gateway, but passed its veto on up to 4.5 s into a lease of 5, or not at all.
-With [a patch](n-lagging-bridge-wards.patch), a swamped way sends it ahead of its queue, and 2 of 200 denied. But bridges with a budget of 8 then denied in three runs of `walls`: 77410066066, 77410071037 and 77410076077, in 16 replays of 48 against none.
-The patch now spares small budgets, and none of those 48 denies. It was not finished in time. Hurrying every mayday also left 2 of 200.
+Since [the fix for lagging ways](n-lagging-bridge-comes-too-late.md), a swamped way sends it ahead of its queue, and 2 of 200 denied. But bridges with a budget of 8 then denied in three runs of `walls`: 77410066066, 77410071037 and 77410076077, in 16 replays of 48 against none.
+Small budgets are now spared, and none of those 48 denies. Hurrying every mayday also left 2 of 200.
 
 **Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied`. With two faults, or those deaths, `TestTheHardestCasesKeepThePromises` may fail. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

@@ -1,6 +1,6 @@
 # A gateway whose only way is a neighbor short of CPU is denied
 
-Status: open. It is rarer than it was.
+Status: fixed.
 
 **Found by** a test written to check that [the rules for slow machines](../slow-machines.md) deny nobody.
 
@@ -24,9 +24,9 @@ Nobody lodges a veto where lag explains the silence, since vetoes would make mor
 
 **Since then.** A starved bridge lodges a veto at once for a neighbor that it hears while three prompt gateways accuse it, and the blocked gateway keeps asking for one. Of 44 runs, 11 deny in place of 16, with 647 denials in place of 1,490.
 
-**What is left, traced.** It is far more common than the table above says where the blocked gateway is the one that lags.
+**The rest, traced.** It was far more common than the table above says where the blocked gateway is the one that lags.
 
-| Cause | In [the patch](n-lagging-bridge-wards.patch) |
+| Cause | Fix (`veto/ward.go`, `veto/mayday.go`) |
 |---|---|
 | An idle bridge sees little of its own lag, so no verdict waits for it | At the first accusation it lodges a veto until its next turn |
 | A turn that begins with its timers has no budget left when the mayday is read, so the veto is dropped | The veto is kept, and goes first in the next turn |
@@ -34,11 +34,12 @@ Nobody lodges a veto where lag explains the silence, since vetoes would make mor
 | A blocked gateway that lags sends no mayday | It does once it hears only a few |
 | Its detours send up to 26 pleas a turn, which leaves no echo | It sends two for each |
 
-| Simulated runs that deny | Now | With the patch |
+| Simulated runs that deny | 0.6.1 | Now |
 |---|---|---|
-| The bridge lags, of 320 | 56 | 2 |
-| The blocked gateway lags | 54 of 64 | 2 of 160 |
+| The bridge lags | 56 of 320 | 0 of 200 |
+| The blocked gateway lags | 54 of 64 | 0 of 200 |
 
-Those figures are from before the patch's part for [narrow ways](k03-one-slow-way-left.md), and that form passed the tests of the core. Later forms broke some, and time ran out. So the patch is unfinished, and has not lost on its merits. Its cost in storms was not measured.
+The test's paused gateways did not learn how long their datagrams had waited, as an agent does from the kernel's stamps. Without that, 4 of 160 lagging bridges still denied: each was idle, had no timer due in a turn, and so saw no lag at all.
+Leaving out the veto at the first accusation had 2 of 160 deny, so it stays.
 
-**Test.** `TestABridgeThatLagsGetsNobodyDenied` is expected to fail.
+**Test.** `TestABlockedGatewayIsNotDeniedWhenItOrItsOnlyWayLags`. `-block-runs=200` gives the figures above.

@@ -103,6 +103,9 @@ func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.S
 	if m.Nonce&base.TryMask < base.BriefTries || from.Via.IsValid() || n.Doubted() {
 		h.accusedAt = h.self.Now // others may not get through at all
 	}
+	if !from.Via.IsValid() {
+		h.port.DropPath(n.Address) // the echoes may be going to a relay that is gone
+	}
 	if h.self.Lagging() {
 		// It knows why, and may not run again before the verdicts. One turn's budget would not answer all who ask.
 		h.accusedAt = h.self.Now
@@ -112,9 +115,6 @@ func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.S
 		return
 	}
 	h.ProbeNow(n)
-	if !from.Via.IsValid() {
-		h.port.DropPath(n.Address) // the echoes may be going to a relay that is gone
-	}
 }
 
 // refuteThrough picks a gateway that has just been heard to tell all neighbors that this gateway lives, if that is in doubt.

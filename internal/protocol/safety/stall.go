@@ -32,3 +32,7 @@ func NextStall(lag time.Duration, share float64) time.Duration {
 	}
 	return time.Duration(longest)
 }
+
+// NextTurn is how long word may take from a gateway with this lag, once it has begun to try a suspect:
+// the longest that the promises let it go without a turn, another turn for a lost try, and time to spread.
+func NextTurn(lag time.Duration) time.Duration { return earliestVerdict + lag }

@@ -166,6 +166,9 @@ func (n *Node) handle(e event) {
 		n.receive(*what)
 		n.advance()
 	case n.buffered < socketDatagrams:
+		if n.buffered == 0 {
+			n.bufferedAt = n.now
+		}
 		n.buffered++
 		n.act(n.receiving(n.world.sourceOf(what), what.datagram))
 	}

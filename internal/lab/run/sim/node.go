@@ -69,11 +69,12 @@ type Node struct {
 	powerFailsAt time.Duration
 	// resolvedAt is when its machine knows its router's address again.
 	resolvedAt time.Duration
-	// backlog is what a paused process does on waking; buffered counts the datagrams in it.
-	backlog  []func()
-	buffered int
-	calls    map[uint64]*Call
-	watches  []Watch
+	// backlog is what a paused process does on waking; buffered counts the datagrams in it, of which the first came at bufferedAt.
+	backlog    []func()
+	buffered   int
+	bufferedAt time.Duration
+	calls      map[uint64]*Call
+	watches    []Watch
 	// earlierCounters sums the counters of the runs that have ended.
 	earlierCounters base.Counters
 }

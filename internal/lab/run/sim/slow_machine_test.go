@@ -24,6 +24,10 @@ func (f fleet) runRarely(machine []*Node, turn, period time.Duration) {
 		f.RunFor(turn - time.Millisecond)
 		for _, n := range machine {
 			n.core.(*gateway.Gateway).Ran(n.clock(), n.clock()/2)
+			if n.buffered > 0 {
+				n.now = f.Now()
+				n.reportLag(n.now - n.bufferedAt) // an agent reads that from the kernel's stamps
+			}
 			n.Resume()
 		}
 		f.RunFor(time.Millisecond)
@@ -118,35 +122,32 @@ func TestAnOriginThatLagsStillDeniesTheDead(t *testing.T) {
 	}
 }
 
-// deniedBehindALaggingBridge counts the runs in which a gateway is denied after a block has left it one neighbor, which lags.
-func deniedBehindALaggingBridge(t *testing.T, runs int) (denied int) {
-	for i := range runs {
-		f, nodes := newFleet(t, Settings{Seed: 1}, 100)
-		f.must(f.Converge(nodes))
-		target := nodes[40+i]
-		neighbors := neighborsOf(target, nodes)
-		bridge := neighbors[2*i%len(neighbors)]
-		f.slowDown([]*Node{bridge}, rareTurn)
-		f.cut([]*Node{target}, except(nodes, target, bridge))
-		calls := f.schedule(20*time.Second, 10, except(nodes, target), *LookupCall(target.ID()))
-		f.runRarely([]*Node{bridge}, rareTurn, 24*time.Second)
-		if slices.ContainsFunc(f.finish(calls), func(c *Call) bool { return c.Answer.Outcome == search.NotFound }) {
-			denied++
-		}
+// blockBesideLag leaves a gateway one neighbor, and has one of the two run only once in each fade.
+func blockBesideLag(t *testing.T, run int, wayLags bool) {
+	const pairsInFleet = 16
+	f, nodes := newFleet(t, Settings{Seed: uint64(1 + run/pairsInFleet)}, 100)
+	f.must(f.Converge(nodes))
+	target := nodes[40+run%pairsInFleet]
+	neighbors := neighborsOf(target, nodes)
+	way := neighbors[2*run%len(neighbors)]
+	slow := []*Node{target}
+	if wayLags {
+		slow = []*Node{way}
 	}
-	return denied
+	f.slowDown(slow, rareTurn)
+	f.cut([]*Node{target}, except(nodes, target, way))
+	calls := f.schedule(20*time.Second, 10, except(nodes, target), *LookupCall(target.ID()))
+	f.runRarely(slow, rareTurn, 24*time.Second)
+	f.mustNeverGet(search.NotFound, f.finish(calls))
 }
 
-func TestABridgeThatLagsGetsNobodyDenied(t *testing.T) {
-	t.Parallel()
-	const runs = 16
-	var shown error
-	denied := deniedBehindALaggingBridge(t, runs)
-	if denied > 0 {
-		shown = fmt.Errorf("denied in %d runs of %d", denied, runs)
+func TestABlockedGatewayIsNotDeniedWhenItOrItsOnlyWayLags(t *testing.T) {
+	for _, wayLags := range []bool{false, true} {
+		for run := range *blockRuns {
+			t.Run(fmt.Sprintf("wayLags=%t/%d", wayLags, run), func(t *testing.T) {
+				t.Parallel()
+				blockBesideLag(t, run, wayLags)
+			})
+		}
 	}
-	if denied > runs/2 {
-		t.Error(shown) // without word of its lag, it is all of them
-	}
-	knownbug.Always(t, "n-lagging-bridge-comes-too-late", shown)
 }
