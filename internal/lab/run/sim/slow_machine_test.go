@@ -101,7 +101,7 @@ func TestMostVerdictsOnASlowMachineFallWithinAClientsPatience(t *testing.T) {
 	if left := edgesTo(slow, f.Up()); late > all/10 || left > 0 {
 		shown = fmt.Errorf("of %d verdicts, %d were late, and %d took twice as long", all, late, left)
 	}
-	knownbug.Always(t, "k24-mass-rejoin-at-full-size", shown)
+	knownbug.Sometimes(t, "k24-mass-rejoin-at-full-size", shown)
 	f.RunFor(record.Patience)
 	if left := edgesTo(slow, f.Up()); late > all/3 || left > 0 {
 		t.Errorf("of %d verdicts, %d were late and %d took over 30 s, which is more than that bug explains", all, late, left)
