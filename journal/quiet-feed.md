@@ -33,9 +33,13 @@ The outage file has the count above the 32 bits of its run, which earlier releas
 
 Twenty real agents, two of them centers, each with a forwarder at `--down-after 12s`. Four gateways were cut off, paused, killed or stopped eight times each, for 1.5 to 7 s or for 22 to 26 s. A forwarder was killed every few seconds, and at times left off for 20 s.
 
-| Run | Long outages | The consumer had | Downs that each center stored | With the same id |
+| Run | Long outages | The consumer had | Downs that the centers stored | Ids that both had |
 |---|---|---|---|---|
-| 19 crashes of a forwarder | 14 | 14 | 24 | 24 |
+| 19 crashes of a forwarder | 14 | 14 | 24 and 24 | 24 |
+| 18, and 5 restarts of a center | 12 | **11** | 21 and 19 | 18 |
+| 19, and 5 restarts of a center | 17 | 17 | 32 and 30 | 29 |
+
+No short outage came, and none twice. The one that was missed got its verdict over 10 s late at both centers, which then had it as dark for only 11.7 s and 10.2 s. The delay counts from the verdict, as a watch's does. Why that was so late was not traced: the fleet shared two cores with a build.
 
 `TestTwoCentersSendOnlyTheLongOutagesAndUnderTheSameIDs` keeps a short form of that, in which one center misses a blink.
 
