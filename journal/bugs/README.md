@@ -276,7 +276,8 @@ Some came from the fixes above, and were in no release.
 
 | Bug | Status |
 |---|---|
-| [A retired gateway stays retired if no disk has its last run](r001-run-that-no-disk-has.md) | open |
+| [A retired gateway stays retired if no disk has its last run](r001-run-that-no-disk-has.md) | limit |
+| [A retirement in a cut's first seconds outlasts the gateway's last run](n-retired-in-a-cuts-first-seconds.md) | open |
 | [A leap of the timeline could undo a retirement](r002-leap-undoes-a-retirement.md) | fixed |
 | [A gateway that joined as an agent began to watch could be listed as dark](r004-joiner-at-an-agents-start.md) | fixed |
 | [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | limit |

@@ -1,6 +1,6 @@
 # A retired gateway stays retired if no disk has its last run
 
-Status: open. What remains has the proof below, which no second reader has checked yet.
+Status: limit. That is so if no witness returns with a disk that could save. A cut's first seconds are [an open bug](n-retired-in-a-cuts-first-seconds.md).
 
 ## Found by
 
@@ -49,6 +49,11 @@ Taking a sighting for unended if it was within 10 s, and then 2 s, of the last o
 Dating the retirement itself at the loss of sight was not built: it would yield to every undoing and run since then, even where their order is known.
 
 A first proof called the time between two saves a limit. A second reader, a model, rejected it: listing is allowed in both of its runs, and the doubt can be narrow. Those are the two doubts above that go by the next save.
+
+## Checked by a second reader, a model
+
+This proof holds: nothing of the site is left to ask, and a doubt in run B would undo every retirement of a destroyed site. A disk that was full has the same bytes whenever the power went. It happens in every such run.
+I also played retirements from 5 to 45 s into a cut, on each side, with a blackout 2 s later. Those at 5 and 6 s on the small side stayed, though the witnesses returned. The proof does not cover that, nor witnesses of 0.6.1.
 
 ## Test
 

@@ -113,3 +113,13 @@ func TestARunWhoseWitnessesAreAllDestroyedIsOnNoDisk(t *testing.T) {
 	}
 	knownbug.Always(t, "r001-run-that-no-disk-has", shown)
 }
+
+// The site has yet to learn that it is cut off, and the center is on the large side. So neither raises a doubt.
+func TestARunInASiteThatLosesPowerInACutsFirstSecondsIsListed(t *testing.T) {
+	t.Parallel()
+	var shown error
+	if _, dark := (story{inSite: true, retired: 5 * time.Second, blackout: 6 * time.Second}).play(t, 0); !dark {
+		shown = errors.New("it has run after its retirement, and stays retired")
+	}
+	knownbug.Always(t, "n-retired-in-a-cuts-first-seconds", shown)
+}
