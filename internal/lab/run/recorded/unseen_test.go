@@ -118,7 +118,7 @@ func TestARunWhoseWitnessesAreAllDestroyedIsOnNoDisk(t *testing.T) {
 func TestARunInASiteThatLosesPowerInACutsFirstSecondsIsListed(t *testing.T) {
 	t.Parallel()
 	var shown error
-	if _, dark := (story{inSite: true, retired: 5 * time.Second, blackout: 6 * time.Second}).play(t, 0); !dark {
+	if _, dark := (story{inSite: true, retired: 6 * time.Second, blackout: 7 * time.Second}).play(t, 0); !dark {
 		shown = errors.New("it has run after its retirement, and stays retired")
 	}
 	knownbug.Always(t, "n-retired-in-a-cuts-first-seconds", shown)
