@@ -24,3 +24,13 @@ A fleet confirms alone only if its roster has no id beyond the process. "All oth
 ## The price
 
 A center that is cut off alone, or that is the only upgraded gateway it hears, exits 3. A decision takes two round trips and a sync longer.
+
+Among 16 agents on loopback, on a busy machine, the command took this long. Each build ran three times, in turns.
+
+| | 0.6.1 | Now |
+|---|---|---|
+| One id, median | 20 to 25 ms | 32 to 34 ms |
+| One id beside 6,400 others, median | 34 to 42 ms | 61 to 63 ms |
+| 6,340 at once | 0.33 to 0.42 s | 1.2 to 1.4 s |
+
+On slow links a large range will not be fetched within the time, and exits 3 until it is repeated. That was not measured.

@@ -33,13 +33,17 @@ Its model keeps only whether the last thing to happen to a gateway retired it. A
 | Another disk must confirm | 20 |
 | A retirement says that only an inventory named its id | 6 |
 
-It excuses two cases, by the true state of the run, and logs them: a gateway that is listed with `order_unknown` after a center lost power in a cut, and a run behind a cut that [the limits](../docs/limits.md#a-retired-gateway-that-ran-behind-a-partition) cover.
+It excuses two cases, by the true state of the run, and logs them: a gateway that is listed with `order_unknown` after another lost power during the cut in which it was retired, and a run behind a cut that [the limits](../docs/limits.md#a-retired-gateway-that-ran-behind-a-partition) cover.
 
 | It found | Cause |
 |---|---|
 | An id that was never installed, listed after its second undoing | A center that had missed the first undoing compared the dates of two retirements. Such a center now keeps no entry for that id |
 | A good retirement undone, with the first form of r001's fix | A center spoke for retirements that had only just reached it at the heal |
+| A history that lost a gap, and failed a read | [A torn line was made whole](bugs/n-torn-line-is-made-whole.md). 0.6.1 has that too |
+| A good retirement listed with `order_unknown` | The price of r001's fix: one witness had lost power while the gateway still ran beyond the cut. The excuse had covered only the centers' power, and was widened |
 | An unreadable first line of the outage file | The disk's model tore a write within a sector. That line is rewritten in place, and relies on whole sectors, so the model now keeps those. A disk that tears one gives a warning and a list that is not complete for a day |
+
+Real agents also played the lead about undoings under 0.5.0: an upgrade straight or by way of 0.6.1, a rollback with more decisions, and a second upgrade. All 8 checks of the lists were right.
 
 ## What is left
 

@@ -384,6 +384,7 @@ Some came from the fixes above, and were in no release.
 | [Several checks passed while a promise was broken](n-checks-excuse-too-much.md) | fixed |
 | [After a clock was set back, the history's gaps named the wrong times](n-clock-set-back-leaves-no-gap.md) | fixed |
 | [The earlier of two decisions can stand if each side of a cut loses power](n-crossing-after-two-power-cuts.md) | fixed |
+| [A torn line of the history is made whole, and hides the next event](n-torn-line-is-made-whole.md) | fixed |
 | [A retirement that has crossed an undoing can pass for its successor](n-marks-agree-by-chance.md) | open |
 | [A run of a moment, just after a retirement, does not end it](n-moments-run-after-a-retirement.md) | fixed |
 | [A picture's cursor missed an undoing for a gateway that had left the inventory](n-cursor-misses-a-hidden-undoing.md) | fixed |

@@ -182,7 +182,7 @@ func (h *History) flush(lapses []ledger.Lapse, until time.Time) error {
 	starts := make([]int64, len(h.unsaved))
 	err := h.add(func(write func([]byte) (start int64)) {
 		if h.torn {
-			write([]byte{'\n'})
+			write([]byte(" \n")) // A newline alone could make that line whole, and its number is about to be used again.
 		}
 		var text []byte
 		for i, e := range h.unsaved {

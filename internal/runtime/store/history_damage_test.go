@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"regexp"
@@ -126,5 +127,20 @@ func TestABadBlockCostsOnlyItsOwnEvents(t *testing.T) {
 	events := c.tell(watch.Up, 999).store().events(Cursor{})
 	if got := told(events); !regexp.MustCompile(`up 0, .*up 2\d, unrecorded, up 6\d, .*up 199, .*up 999`).MatchString(got) {
 		t.Errorf("got %s", got)
+	}
+}
+
+// Its number has gone to another event by then.
+func TestALineThatLacksOnlyItsNewlineStaysTorn(t *testing.T) {
+	dir := t.TempDir()
+	c := startChronicler(t, dir, noon).tell(watch.Up, 1).store().tell(watch.Down, 1).store()
+	stored, err := os.ReadFile(c.path)
+	must(t, err)
+	down := bytes.LastIndex(stored, []byte(" down "))
+	must(t, errors.Join(os.WriteFile(c.path, stored[:down+bytes.IndexByte(stored[down:], '\n')], 0o600), c.History.folder.Close()))
+	c = startChronicler(t, dir, noon.Add(time.Minute)).tell(watch.Up, 2).store()
+	events, err := c.Read(Cursor{}, 100, c.now)
+	if err != nil || slices.ContainsFunc(events, func(e Event) bool { return e.Kind == ledger.KindDown && e.Noted.Before(noon.Add(time.Minute)) }) {
+		t.Errorf("got %v: %v", events, err)
 	}
 }

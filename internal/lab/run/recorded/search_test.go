@@ -48,8 +48,9 @@ type target struct {
 	ranInCut bool
 	// mayBeHidden: docs/limits.md says that no disk need show such a run.
 	mayBeHidden bool
-	// mayBeUnordered: it was retired in a cut in which power was lost, so that it may be listed with that reason.
+	// mayBeUnordered: it was retired in a cut in which another lost power, so that it may be listed with that reason.
 	mayBeUnordered bool
+	bootsAtCut     uint32
 }
 
 type play struct {
@@ -230,7 +231,7 @@ func (p *play) cutOrHeal() {
 		for _, g := range p.targets {
 			erased := p.powerCuts >= 2
 			g.mayBeHidden = g.mayBeHidden || g.retiredInCut && erased && g.ranInCut
-			g.mayBeUnordered = g.mayBeUnordered || g.retiredInCut && p.powerCuts > 0
+			g.mayBeUnordered = g.mayBeUnordered || g.retiredInCut && p.bootsBeside(g) > g.bootsAtCut
 			g.retiredInCut, g.ranInCut = false, false
 		}
 		p.RunFor(settles)
@@ -239,9 +240,22 @@ func (p *play) cutOrHeal() {
 	p.cutOff(pick(p, []int{1, 4, 6, fleetSize - 1}))
 }
 
+// bootsBeside counts those of all other gateways.
+func (p *play) bootsBeside(g *target) (boots uint32) {
+	for _, a := range p.Agents {
+		if a != g.agent {
+			boots += a.Boots()
+		}
+	}
+	return boots
+}
+
 func (p *play) cutOff(count int) {
 	p.say("the last %d are cut off", count)
 	p.powerCuts = 0
+	for _, g := range p.targets {
+		g.bootsAtCut = p.bootsBeside(g)
+	}
 	p.far = p.Agents[fleetSize-count:]
 	p.heal = p.Partition(p.Nodes()[fleetSize-count:])
 }
