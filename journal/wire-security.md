@@ -40,6 +40,6 @@ There is no replay window for strangers, as that would be state. Instead nothing
 - A pointer is let go only for a nonce issued for that hand-off.
 - An answer carries its request's 64-bit nonce, and its address inside the encryption. Sending it again from elsewhere changes nothing.
 
-A replay can still waste budget, or renew an old shield and so delay some lookups. A snapshot of a running gateway's memory that is resumed twice would reuse nonces.
+A replay can still waste budget, or [delay some denials](bugs/k26-nonces-of-a-resumed-snapshot.md).
 
 The sender's id is in the clear, so that a later version can choose a per-gateway key by it.

@@ -1,6 +1,6 @@
 # A snapshot that is resumed twice reuses nonces, and replays count again
 
-Status: open. Replays are narrowed. No nonce is reused since revision 2: see [nonces](../nonces.md).
+Status: open. It is fixed but for replays of a third gateway's word. No nonce is reused since revision 2: see [nonces](../nonces.md).
 
 ## Found by
 A model that read the manual's own list of what security leaves out.
@@ -17,18 +17,21 @@ Before a turn seals anything, the node looks for missing time: a stall of 20 s, 
 
 The node keeps 8,192 fingerprints of datagrams that have opened, and drops a repeat from the same source as `stale`.
 
-## What is left
-- A snapshot whose clocks resume where they stood repeats nonces until its time of day is set. So do two copies that both resume within 20 s, and the rest of a turn that was under way. Copies also need a kernel that reseeds, as Linux 5.18 does if the hypervisor gives a generation id.
-- A replay counts again after some 8,192 other datagrams, from another source, or at another receiver.
+Since revision 2 the cipher is AES-SIV, so copies that cannot tell that they are copies share no key stream either.
 
-A copy that cannot tell that it is one is safe only if each nonce is drawn afresh, or derived from the messages. That needs some 64 free bits. 0d917d4 builds the nonce from the 18 header bytes alone: the sender must be the id, a Sync with another boot number is ignored until an echo proves it, and the 32-bit counter must ascend. So no such bits exist before wire 5.
-Nor does a datagram name its receiver or its time, and a stranger's first must be answered, so a receiver cannot tell an old one without having seen it.
+A datagram from before a neighbor's last Sync no longer puts off its verdict, nor vetoes its denial afterwards. One of another run may be of any age, and so may a repeat of the newest.
+Those count for 60 s, as long as a neighbor that is only heard is kept. After that only an echo does, until the gateway is forgotten some 40 s later.
+
+## What is left
+A replay of a living gateway's Sought or Veto about the dead one still holds up its denial, once the driver has forgotten the datagram. The answer is `retry`, and never wrong.
+Those messages carry ages, but echo no challenge of their receiver. A fix would add one to each, which 0.6.1 does not send.
 
 ## Cost
 32 KiB, a hash for each datagram and a reading of the clock for each turn. After a step of the clock, the gateway proves its neighbors again, which takes a round trip. A goodbye within that time may count as silence.
+The rule for old datagrams changed no figure of the scoreboard at 1,000, seed 1, in 16 of its 18 rows. `storm-random` gave up 3,793 requests against 3,825, and `cases` missed 1 repair against 5. No row gained a denial.
 
 ## Tried in vain
-Three fixes were built. The first two ran on four real agents beside four of 0.5.0, once each:
+Three fixes were built while fleets had to roll from 0.5.0. The first two ran on four real agents beside four of that release, once each:
 
 | Attempt | Result |
 |---|---|
@@ -39,9 +42,10 @@ Three fixes were built. The first two ran on four real agents beside four of 0.5
 The rest is on paper. A new boot number after every stall of a few seconds would have neighbors ignore a starved gateway just while they wait for it. A random jump of the counter must stay under 2²³ for brief headers, so the copies would overlap days later.
 Random steps of the counter for each datagram can have about 7 bits, for the same reason, so two copies would still share one nonce in 64.
 A longer nonce only for peers that state a newer revision leaves every datagram to a stranger, whose revision is not known.
-AES-SIV is still not sent, since fleets must go on rolling from 0.5.0, which cannot open it. Fleets with certificates have no such gateway, but 0.6.0 opens it only under a higher revision.
+Letting nothing but a fresh echo count would deny a gateway whose echoes all come late, as behind a deep queue, which is a wrong answer in place of a slow one.
 A hypervisor's generation id could tell a copy that it is one, but only after the resumed process may have sealed a turn, and no virtual machine was there to test it on.
 
 ## Test
 `TestANodeThatHasMissedTimeSealsWithNewNonces`, `TestCopiesThatAreRenewedShareNoNonceOrChallenge`, `TestARenewedGatewayKeepsItsPlace`, `TestADatagramCountsOnlyOnceFromOneSource`, `TestReplaysDoNotKeepADeadGatewayFromBeingDenied`.
-Expected to fail: `TestForgottenReplaysDoNotKeepADeadGatewayFromBeingDenied`.
+`TestASnapshotThatIsResumedWithItsClocksSealsWithNewNonces`, `TestForgottenReplaysDoNotKeepADeadGatewayFromBeingDenied`, `TestReplaysOfRunsThatWereNeverHeardHoldUpADenialOnlyForAWhile`.
+Expected to fail: `TestReplaysOfAnothersWordDoNotKeepADeadGatewayFromBeingDenied`.

@@ -15,7 +15,9 @@ func (g *Gateway) onRelay(from *session.Sender, m *wire.Relay) {
 		busy := m.Busy
 		g.pacer.HearReport(m.From.ID, busy)
 		g.port.Unwrap(from, m, func(origin session.Sender) {
-			g.tenure.Calls(origin.ID, busy, 0) // behind a block, its Syncs may be the last to get through
+			if g.tenure.MayBeFresh(&origin) {
+				g.tenure.Calls(origin.ID, busy, 0) // behind a block, its Syncs may be the last to get through
+			}
 			g.tenure.Vetoes.OnCarried(origin.Address, busy || origin.Waited > 0)
 			g.tenure.Vetoes.OnRelayed(origin.Pointer, from.Pointer, origin.Waited.Duration())
 			if g.read(&origin) != nil {

@@ -8,7 +8,10 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/tenure"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 func TestCopiesThatAreRenewedShareNoNonceOrChallenge(t *testing.T) {
@@ -54,30 +57,58 @@ func TestReplaysDoNotKeepADeadGatewayFromBeingDenied(t *testing.T) {
 // The driver forgets a datagram after 8,192 others.
 func TestForgottenReplaysDoNotKeepADeadGatewayFromBeingDenied(t *testing.T) {
 	w := newWired(t)
-	var shown error
-	if w.replayTheDead(); w.own.tenure.Judge(replayedID, tenure.Recent) != tenure.Absent {
-		shown = errors.New("it is not denied 30 s after its death")
-	}
-	knownbug.Sometimes(t, "k26-nonces-of-a-resumed-snapshot", shown)
-	w.run(time.Minute)
-	w.mustJudge("a minute after the last replay", replayedID, tenure.Absent)
+	w.replayTheDead()
+	w.mustJudge("30 s after its death", replayedID, tenure.Absent)
 }
 
-func (w *wired) replayTheDead() {
-	dead := w.running[replayedID/10-1]
-	dead.Renew(w.now, [32]byte{1}) // So that it sends with full headers.
-	var recorded []flight
+// Nothing tells these from the calls of a gateway that has restarted and is slow to hear.
+func TestReplaysOfRunsThatWereNeverHeardHoldUpADenialOnlyForAWhile(t *testing.T) {
+	earlier := newWired(t)
+	recorded := slices.Concat(earlier.recordTheDoomed(1), earlier.recordTheDoomed(2))
+	w := newWired(t)
+	w.replay(recorded, safety.FloodedPatience+safety.Patience)
+	w.mustJudge("75 s after its death", replayedID, tenure.Absent)
+}
+
+func (w *wired) replayTheDead() { w.replay(w.recordTheDoomed(1), 30*time.Second) }
+
+// recordTheDoomed returns a minute of a new run's datagrams.
+func (w *wired) recordTheDoomed(entropy byte) (recorded []flight) {
+	doomed := w.running[replayedID/10-1]
+	doomed.Renew(w.now, [32]byte{entropy}) // So that it sends with full headers.
 	for range time.Minute / wireTakes {
 		w.run(wireTakes)
 		for _, f := range w.inFlight {
-			if f.from == dead.config.Address && f.to == w.own.config.Address {
+			if f.from == doomed.config.Address && f.to == w.own.config.Address {
 				recorded = append(recorded, f)
 			}
 		}
 	}
-	w.running = slices.DeleteFunc(w.running, func(g *Gateway) bool { return g == dead })
-	for range 30 {
+	return recorded
+}
+
+// replay kills that gateway, and sends a recording of it every second.
+func (w *wired) replay(recorded []flight, lasts time.Duration) {
+	w.running = slices.DeleteFunc(w.running, func(g *Gateway) bool { return g.self.ID == replayedID })
+	for range lasts / time.Second {
 		w.inFlight = append(w.inFlight, recorded...)
 		w.run(time.Second)
 	}
+}
+
+func TestReplaysOfAnothersWordDoNotKeepADeadGatewayFromBeingDenied(t *testing.T) {
+	w := newWired(t)
+	doomed, helper := w.running[replayedID/10-1], w.running[0]
+	w.inFlight = nil
+	helper.port.Begin()
+	helper.port.Put(&wire.Sought{By: wire.Pointer{ID: replayedID, Address: doomed.config.Address}})
+	helper.pacer.Send(w.own.config.Address, pacer.Echoes)
+	w.replay(slices.Clone(w.inFlight), 2*time.Minute)
+	var shown error
+	if w.own.tenure.Judge(replayedID, tenure.Recent) != tenure.Absent {
+		shown = errors.New("it is not denied two minutes after its death")
+	}
+	knownbug.Always(t, "k26-nonces-of-a-resumed-snapshot", shown)
+	w.run(time.Minute)
+	w.mustJudge("a minute after the last replay", replayedID, tenure.Absent)
 }
