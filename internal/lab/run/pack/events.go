@@ -18,6 +18,7 @@ const (
 	kindTableSize
 	kindTraffic
 	kindWatched
+	kindUsage
 )
 
 // timeoutGuess is what timeouts are stored as differences from, so it is part of the format.
@@ -44,6 +45,8 @@ func entryOf(event record.Event) entry {
 		return entry{kindTraffic, e.Gateway, e}
 	case record.Watched:
 		return entry{kindWatched, e.Gateway, e}
+	case record.Usage:
+		return entry{kindUsage, e.Gateway, e}
 	default:
 		return entry{kindFault, 0, e}
 	}
@@ -114,6 +117,13 @@ func (c *coder) fleetEvent(in *entry, last *lastSeen) record.Event {
 		e.Gateway = in.gateway
 		last.watched = e
 		return e
+	case kindUsage:
+		e, _ := in.event.(record.Usage)
+		c.time("usage time", &e.Until, 0)
+		number(c, "usage", &e.Bytes, 0)
+		c.flag("usage on IPv6", &e.IPv6)
+		e.Gateway = in.gateway
+		return e
 	default:
 		e, _ := in.event.(record.Traffic)
 		c.traffic(&e, last.traffic)
@@ -140,6 +150,12 @@ func (c *coder) traffic(e *record.Traffic, last record.Traffic) {
 	number(c, "largest bytes", &e.LargestBytes, 0)
 }
 
+// has reports whether to code a column that the files of earlier releases lack.
+func (c *coder) has(column string) bool {
+	_, stored := c.columns[column]
+	return stored || !c.reading
+}
+
 func (c *coder) requests(requests *[]record.Request) {
 	slices.SortFunc(*requests, func(a, b record.Request) int { return cmp.Compare(a.Row, b.Row) })
 	var firstOrigin skipplus.ID
@@ -150,7 +166,7 @@ func (c *coder) requests(requests *[]record.Request) {
 		firstOrigin = cmp.Or(firstOrigin, r.Origin)
 		c.text("tag", &r.Tag)
 		c.flag("is range", &r.IsRange)
-		if _, has := c.columns["streamed"]; has || !c.reading { // Release 0.5.0 wrote no such column.
+		if c.has("streamed") {
 			c.flag("streamed", &r.Streamed)
 		}
 		c.id("from", &r.Range.From, 0)
@@ -167,6 +183,10 @@ func (c *coder) attempt(r *record.Request, a, previous *record.Attempt) {
 	marked(c, "outcome", &a.Outcome, &a.Partitioned, 0)
 	number(c, "hops", &a.Hops, 0)
 	c.pointers("listed", &a.Gateways, a.From)
+	if c.has("stalled") {
+		c.time("stalled", &a.Stalled, 0)
+		c.pointers("silent", &a.Silent, a.From)
+	}
 	if r.Streamed {
 		list(c, "lines", &a.Lines, func(line, previous *record.Line) {
 			c.time("line time", &line.At, max(a.Sent, previous.At))

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/judge/record"
 	"fernmoor.example/fernmoor/internal/lab/run/generate"
@@ -38,6 +39,8 @@ func TestPackingLosesNothing(t *testing.T) {
 	var whole bytes.Buffer
 	writer := record.NewWriter(&whole, sim.Header)
 	paged := record.Reply{Outcome: record.Complete, More: true, Next: 7, Partitioned: true, Gateways: []scenario.Pointer{{ID: 3, Slot: scenario.NoSlot}}}
+	paged.Stalled, paged.Silent = time.Second, []scenario.Pointer{{ID: 5, Slot: 2}}
+	writer.Write(record.Usage{Until: time.Minute, Gateway: 9, Bytes: 520, IPv6: true})
 	writer.Write(record.Request{Request: scenario.Request{Row: 1 << 30}, Attempts: []record.Attempt{{Reply: paged}}})
 	if _, err := sim.Run(t.Context(), s, sim.Options{}, writer); err != nil {
 		t.Fatal(err)

@@ -18,7 +18,7 @@ func (s *Scenario) Save(dir string) error {
 	}
 	return errors.Join(
 		s.writeManifest(filepath.Join(dir, manifestFile)),
-		writeTable(filepath.Join(dir, fleetFile), fleetColumns, s.fleetRows),
+		writeTable(filepath.Join(dir, fleetFile), s.savedFleetColumns(), s.fleetRows),
 		writeTable(filepath.Join(dir, groupsFile), groupsColumns, s.groupRows),
 		s.writePointers(filepath.Join(dir, pointersFile)),
 		s.writeWatches(filepath.Join(dir, watchesFile)),
@@ -27,11 +27,21 @@ func (s *Scenario) Save(dir string) error {
 	)
 }
 
+// savedFleetColumns leaves out the last, leaf, unless it is used. Scripts that edit other fleets then see the file that they know.
+func (s *Scenario) savedFleetColumns() []string {
+	if s.HasLeaves() {
+		return fleetColumns
+	}
+	return fleetColumns[:len(fleetColumns)-1]
+}
+
 func (s *Scenario) fleetRows(yield func([]string) bool) {
+	columns := len(s.savedFleetColumns())
 	for _, g := range s.Fleet {
 		bits, slot := strconv.Itoa(g.PrefixBits), strconv.Itoa(int(g.Slot))
 		round, budget := optionalCell(Millis(g.Round)), optionalCell(float64(g.RoundDatagrams))
-		if !yield([]string{g.ID.String(), g.District, g.Feeder.String(), bits, g.Link, slot, upWords.of(g.Up), round, budget, string(g.Role)}) {
+		row := []string{g.ID.String(), g.District, g.Feeder.String(), bits, g.Link, slot, upWords.of(g.Up), round, budget, string(g.Role)}
+		if !yield(row[:columns]) {
 			return
 		}
 	}
