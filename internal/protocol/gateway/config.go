@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/host"
+	"fernmoor.example/fernmoor/internal/protocol/leaf"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -76,6 +77,8 @@ type Config struct {
 	LeafList LeafList
 	// Host, if set, makes the gateway a host of leaves. Its id must be valid for one.
 	Host *host.Config
+	// Leaf is for NewLeaf, which also needs a Machine.
+	Leaf *leaf.Settings
 	// Center says that an operator may retire gateways at it. Its fleet then dates sightings even before the first retirement.
 	Center bool
 	// MeasuredRate is what Gateway.MeasuredRate returned then. StatedRate, unless zero, states the link's rate instead, in bytes a second.

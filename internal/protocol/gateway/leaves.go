@@ -39,6 +39,9 @@ type leaves struct {
 	blindUntil base.Checked[base.Time]
 }
 
+// HostConfig is the settings that make a gateway a host.
+type HostConfig = host.Config
+
 // LeafList is a gateway's copy of who the hosts are and which ids are leaves.
 type LeafList = leaflist.Saved
 
@@ -48,6 +51,19 @@ func (g *Gateway) LeafList() LeafList {
 		return LeafList{}
 	}
 	return g.leaves.list.Saved()
+}
+
+// RecallLeafList takes in Config.LeafList late.
+func (g *Gateway) RecallLeafList(now base.Time, saved LeafList) {
+	g.setClock(now)
+	switch {
+	case saved.Empty():
+	case g.leaves == nil:
+		g.wireLeaves(saved)
+		g.leaves.blindUntil.Set(now)
+	default:
+		g.leaves.list.Merge(saved)
+	}
 }
 
 // Hosting returns the status of a host, and what to keep on disk of it. It reports false for any other gateway.
@@ -130,6 +146,13 @@ func (l *leaves) send(lane pacer.Lane, to wire.Pointer, m wire.Message) bool {
 		return true
 	}
 	return l.g.pacer.Post(lane, to.Address, m)
+}
+
+func (l *leaves) describe(status *Status) {
+	if h := l.hosting(); h != nil {
+		status.Host = new(h.Status())
+		status.Warnings = append(status.Warnings, status.Host.Warnings...)
+	}
 }
 
 func (l *leaves) hosting() *host.Host {

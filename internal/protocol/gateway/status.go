@@ -6,6 +6,8 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/census"
+	"fernmoor.example/fernmoor/internal/protocol/host"
+	"fernmoor.example/fernmoor/internal/protocol/leaf"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -44,6 +46,9 @@ type Status struct {
 	Peak     int
 	Counters base.Counters
 	Warnings []base.Warning
+	// Leaf and Host are nil unless the gateway is one.
+	Leaf *leaf.Status
+	Host *host.Status
 }
 
 // Neighbor is a member of the stable set.

@@ -95,7 +95,8 @@ func (l *Leaf) knock() base.Time {
 		return l.seedAt
 	}
 	for _, seed := range l.config.Seeds {
-		if !slices.ContainsFunc(l.hosts, func(h host) bool { return h.Address == seed }) {
+		known := slices.ContainsFunc(l.hosts, func(h host) bool { return h.Address == seed })
+		if seed.IsValid() && !known {
 			l.postInFull(seed, wire.Hold{Described: true})
 		}
 	}

@@ -29,10 +29,8 @@ type Config struct {
 	Hosts []wire.Pointer
 	// Advertise, if valid, is the address that answers give. Otherwise that is the machine's own, unless a NAT hides it.
 	Advertise netip.AddrPort
-	// SourceFor returns the address from which the machine now sends to a host. It must not call the leaf.
-	SourceFor func(host netip.AddrPort) netip.AddrPort
-	Keepalive time.Duration
-	Plan      Plan
+	Machine   Machine
+	Settings
 	// Profile is returned, unread, with each found answer about this leaf.
 	Profile []byte
 	// Budget is the most datagrams sent in any stretch of time one Round long.
@@ -40,6 +38,20 @@ type Config struct {
 	Budget int
 	// Entropy must be fresh and secret at each start.
 	Entropy [32]byte
+}
+
+// Settings are those that only a leaf has.
+type Settings struct {
+	Keepalive time.Duration
+	Plan      Plan
+}
+
+// Machine is the one that a leaf runs on. It must not call the leaf.
+type Machine interface {
+	// SourceFor returns the address from which it now sends to a host.
+	SourceFor(host netip.AddrPort) netip.AddrPort
+	// Reached is told of each answer from a host.
+	Reached(host netip.AddrPort)
 }
 
 // Driver carries out a leaf's decisions, as it does a gateway's. It must not call back into the leaf.
@@ -139,6 +151,7 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 		return
 	}
 	from.source, from.last = source, header
+	l.config.Machine.Reached(source)
 	switch m := message.(type) {
 	case *wire.Held:
 		l.onHeld(from.ID, m)
@@ -192,6 +205,20 @@ func (l *Leaf) Reconnect(now base.Time) {
 		l.sites[i].told = wire.Terms{}
 		l.renew(&l.sites[i])
 	}
+}
+
+// Renew begins a new run, with fresh entropy. Call it first if this memory may be a copy, as of a resumed snapshot.
+func (l *Leaf) Renew(now base.Time, entropy [32]byte) {
+	l.entropy.Seed(entropy)
+	l.port.reboot()
+	l.Reconnect(now)
+}
+
+// SetSeeds replaces Config.Seeds.
+func (l *Leaf) SetSeeds(now base.Time, seeds []netip.AddrPort) {
+	l.enter(now)
+	defer l.seal()
+	l.config.Seeds, l.seedAt = seeds, now
 }
 
 // SetKeys replaces Config.Keys.

@@ -37,11 +37,17 @@ type sending struct {
 func newPort(self *base.Self, keys []wire.Key, transmit func(netip.AddrPort, []byte)) port {
 	p := port{self: self, sealer: wire.NewSealer(self.Network, keys), transmit: transmit}
 	p.header.Sender = self.ID
-	for p.header.Boot == 0 { // to a host, zero is no run
-		p.header.Reboot(&self.Random)
-	}
+	p.reboot()
 	p.recent = []sending{{self.Now, p.roundBytes()}}
 	return p
+}
+
+// reboot drops what waits, since a host could not open a brief datagram of the new run.
+func (p *port) reboot() {
+	p.header.Boot, p.waiting = 0, nil
+	for p.header.Boot == 0 { // to a host, zero is no run
+		p.header.Reboot(&p.self.Random)
+	}
 }
 
 func (p *port) roundBytes() int { return base.DefaultRoundBytes * p.self.Budget / base.DefaultBudget }

@@ -83,7 +83,7 @@ func (l *Leaf) terms(to netip.AddrPort) wire.Terms {
 		CallEveryMs: uint32(min(l.config.Plan.CallEvery/time.Millisecond, math.MaxUint32)),
 	}
 	if !terms.Advertised {
-		terms.Address = l.config.SourceFor(to)
+		terms.Address = l.config.Machine.SourceFor(to)
 	}
 	return terms
 }

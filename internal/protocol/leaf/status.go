@@ -1,6 +1,9 @@
 package leaf
 
 import (
+	"net/netip"
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -16,6 +19,8 @@ const (
 // Status is a snapshot of a leaf.
 type Status struct {
 	Joined bool
+	// Run is what watches give for this run.
+	Run uint32
 	// Holders are the hosts that have its leases.
 	Holders []wire.Pointer
 	// Keepalive is the time between keep-alives that is in use.
@@ -28,7 +33,7 @@ type Status struct {
 // Status returns a snapshot, and changes nothing.
 func (l *Leaf) Status(now base.Time) Status {
 	status := Status{
-		Joined: l.self.Joined, Keepalive: l.keepalive(), Plan: l.config.Plan,
+		Joined: l.self.Joined, Run: uint32(l.port.header.Boot) | 1, Keepalive: l.keepalive(), Plan: l.config.Plan,
 		Counters: l.self.Counters, Warnings: l.self.RaisedWarnings(now),
 	}
 	moving := false
@@ -45,8 +50,23 @@ func (l *Leaf) Status(now base.Time) Status {
 	if moving {
 		status.Warnings = append(status.Warnings, base.Warning{Code: WarnShortBinding})
 	}
-	if len(status.Holders) == 0 {
+	if l.Isolated() {
 		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnIsolated})
 	}
 	return status
+}
+
+// Isolated reports whether no host has a lease, as far as the leaf knows.
+func (l *Leaf) Isolated() bool {
+	return !slices.ContainsFunc(l.sites[:], func(s site) bool { return s.tested && s.state != lost })
+}
+
+// Address returns the leaf's own as a holder has confirmed it, or none.
+func (l *Leaf) Address() netip.AddrPort {
+	for _, s := range l.sites {
+		if s.told.Address.IsValid() {
+			return s.told.Address
+		}
+	}
+	return netip.AddrPort{}
 }

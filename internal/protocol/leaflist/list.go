@@ -7,6 +7,7 @@ package leaflist
 import (
 	"iter"
 	"net/netip"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -103,6 +104,12 @@ func (l *List) AddLeaves(ids []skipplus.ID) {
 		}
 	}
 	l.leaves.Write(entries...)
+}
+
+// Merge takes in what another copy has.
+func (l *List) Merge(other Saved) {
+	l.hosts.Write(slices.Collect(other.Hosts.All())...)
+	l.leaves.Write(slices.Collect(other.Leaves.All())...)
 }
 
 // Declare lists this gateway as a host, unless it is so listed.

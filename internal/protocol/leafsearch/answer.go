@@ -141,7 +141,7 @@ func detailOf(answer *search.Answer, i int) wire.Detail {
 func (r *request) listAbsent(answer *search.Answer, end skipplus.ID) {
 	answer.Silent = slices.DeleteFunc(answer.Silent, func(p wire.Pointer) bool { return p.ID > end || r.find(p.ID) != nil })
 	var reason search.Reason
-	var unconfirmed []skipplus.ID
+	var unconfirmed []wire.Awaited
 	if !r.fixed {
 		reason = search.ReasonNoHost
 	}
@@ -153,13 +153,16 @@ func (r *request) listAbsent(answer *search.Answer, end skipplus.ID) {
 			answer.Silent = append(answer.Silent, wire.Pointer{ID: q.id})
 			answer.Partitioned = answer.Partitioned || q.verdict == marked
 		default:
-			unconfirmed, reason = append(unconfirmed, q.id), cmp.Or(reason, r.reasonFor(q))
+			unconfirmed, reason = append(unconfirmed, wire.Awaited{ID: q.id, Wait: wire.ForLeaf}), cmp.Or(reason, r.reasonFor(q))
 		}
 	}
 	slices.SortFunc(answer.Silent, base.ComparePointers)
 	if reason != "" && answer.Outcome != search.Retry {
 		answer.Outcome, answer.Reason, answer.Partitioned = search.Retry, reason, false
-		answer.Silent, answer.Leased = nil, unconfirmed
+		answer.Silent = nil
+		if r.isRange && len(unconfirmed) <= search.MostUnconfirmed {
+			answer.Unconfirmed = unconfirmed
+		}
 	}
 }
 

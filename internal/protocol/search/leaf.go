@@ -13,6 +13,7 @@ import (
 const (
 	ReasonLeafSilent Reason = "a leaf does not answer, and its lease has yet to lapse"
 	ReasonMetered    Reason = "a leaf's data plan pays for no more calls now: ask with a longer max_age"
+	ReasonLeafAsks   Reason = "a leaf can only look up and list: ask a gateway that is not one"
 	ReasonNoHost     Reason = "no host of leaves has answered in time"
 )
 

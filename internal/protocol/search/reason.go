@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A retry names up to mostUnconfirmed, which is a whole feeder. More say nothing about what holds it up.
-	mostUnconfirmed = mostCharged
+	// MostUnconfirmed is how many a retry names, which is a whole feeder. More say nothing about what holds it up.
+	MostUnconfirmed = mostCharged
 	// The budget is blamed if it was short for one part in shortShare of a request's time.
 	shortShare = 3
 	// A waiter with less than lastLook left may not ask again before it gives up.
@@ -69,7 +69,7 @@ func (s *search) unconfirmed(since base.Time) (awaited []wire.Awaited) {
 		if settled {
 			continue
 		}
-		if len(awaited) == mostUnconfirmed {
+		if len(awaited) == MostUnconfirmed {
 			return nil
 		}
 		awaited = append(awaited, wire.Awaited{ID: e.ID, Wait: e.wait()})

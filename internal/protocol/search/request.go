@@ -119,8 +119,6 @@ type Answer struct {
 
 	// Leaves has an entry for Gateway, or for each of Members, that is a leaf.
 	Leaves []Leaf
-	// Leased, with Retry, are the leaves that alone keep the answer from being definite, in id order.
-	Leased []skipplus.ID
 }
 
 // list adds members to an answer.

@@ -13,6 +13,8 @@ const (
 	ForVerdict
 	// ForCrossing: a block may hide it, and no word has come across.
 	ForCrossing
+	// ForLeaf: it is a leaf that has not answered, and whose hosts cannot yet deny it. Only an origin gives this.
+	ForLeaf
 )
 
 // String returns the wait's name in the HTTP API.
@@ -22,6 +24,8 @@ func (w Wait) String() string {
 		return "verdict"
 	case ForCrossing:
 		return "crossing"
+	case ForLeaf:
+		return "leaf"
 	case ForAnswer:
 	}
 	return "answer"

@@ -56,6 +56,7 @@ type Config struct {
 	LinkKbit       int
 	Picture        []skipplus.Range
 	Inventory      []skipplus.ID
+	Leaves         Leaves
 
 	// Troubles, if set, returns the warnings that only the caller can know. It runs under the node's mutex.
 	Troubles func() []base.Warning
@@ -87,7 +88,7 @@ func (c Config) core() (core gateway.Config, err error) {
 		Keys:    slices.Clone(c.Keys),
 		Network: cmp.Or(c.Network, skipplus.DefaultNetwork),
 		Round:   cmp.Or(c.Round, gateway.DefaultRound),
-		Budget:  cmp.Or(c.Budget, gateway.DefaultBudget),
+		Budget:  cmp.Or(c.Budget, c.Leaves.DefaultBudget()),
 
 		Credentials:    c.Credentials,
 		ExpectGateways: c.ExpectGateways,
@@ -112,6 +113,7 @@ func (c Config) core() (core gateway.Config, err error) {
 	if c.Advertise != "" {
 		core.Advertise, err = advertisedAddress(c.Advertise, core.Address)
 	}
+	err = cmp.Or(err, c.applyLeaves(&core))
 	return core, err
 }
 

@@ -69,8 +69,8 @@ func (n *Node) snapshot() (s store.Snapshot) {
 	}
 	_, lineage, doubt := n.heritage.read()
 	s = store.Snapshot{
-		Peers: n.peers(), Roster: n.core.Roster(), Rate: n.core.OwnLink().MeasuredRate, Lineage: lineage,
-		Last: n.closing || n.rejoin != nil, Interim: doubt != nil,
+		Peers: n.peers(), Roster: n.core.Roster(), Rate: n.role.OwnLink().MeasuredRate, Lineage: lineage,
+		Last: n.closing || n.rejoin != nil, Interim: doubt != nil, LeafList: n.core.LeafList(),
 	}
 	if s.Last && !s.Interim {
 		s.Sightings = n.core.Witnessed()
@@ -80,7 +80,7 @@ func (n *Node) snapshot() (s store.Snapshot) {
 
 // peers is called under the node's mutex.
 func (n *Node) peers() store.Peers {
-	return store.Peers{All: n.core.Remembered(), Heard: n.core.Heard()}
+	return store.Peers{All: n.role.Remembered(), Heard: n.core.Heard()}
 }
 
 // fleetMemory returns the latest word on the fleet's size, for a core that starts.

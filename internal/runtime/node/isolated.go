@@ -11,7 +11,7 @@ import (
 // The node can ask the machine whether it has. A core also finds itself only by a datagram, which a firewall may drop with all others.
 
 func (n *Node) noticeAddress() {
-	if address := n.core.OwnLink().Address; base.Usable(address) {
+	if address := n.role.OwnLink().Address; base.Usable(address) {
 		n.seen.address = address
 	}
 }
@@ -23,15 +23,15 @@ func (n *Node) findAlone(id skipplus.ID) (answer search.Answer, found bool) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !n.seen.joined || !n.core.Isolated() || n.rejoin != nil || n.closing {
+	if !n.seen.joined || !n.role.Isolated() || n.rejoin != nil || n.closing {
 		return answer, false
 	}
 	own := wire.Pointer{ID: id, Address: n.seen.address}
 	answer = search.Answer{Outcome: search.Found, Gateway: own, Profile: n.profile}
-	for _, warning := range n.core.Status(n.now).Warnings {
+	for _, warning := range n.role.Status(n.now).Warnings {
 		if warning.Code == base.WarnDuplicateID && warning.Peer.IsValid() {
 			answer.Conflict = []wire.Pointer{own, {ID: id, Address: warning.Peer}}
 		}
 	}
-	return answer, own.Address == n.core.OwnLink().Address || (*machine)(n).Owns(own.Address)
+	return answer, own.Address == n.role.OwnLink().Address || (*machine)(n).Owns(own.Address)
 }

@@ -44,7 +44,7 @@ func (n *Node) SetKeys(keys []wire.Key) error {
 	}
 	n.call(func() {
 		n.keys = slices.Clone(keys)
-		n.core.SetKeys(n.keys)
+		n.role.SetKeys(n.keys)
 		if n.noteKeys(); n.disk != nil {
 			n.record(recorder.FolderChanged{})
 		}
@@ -56,7 +56,7 @@ func (n *Node) SetKeys(keys []wire.Key) error {
 func (n *Node) KeyFingerprints() []string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	keys := n.core.Keys()
+	keys := n.role.Keys()
 	fingerprints := make([]string, len(keys))
 	for i, key := range keys {
 		fingerprints[i] = Fingerprint(key)

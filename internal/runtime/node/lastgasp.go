@@ -19,7 +19,7 @@ func (n *Node) LastGasp() {
 			return
 		}
 		if n.rejoin == nil {
-			n.core.LastGasp(n.now)
+			n.role.LastGasp(n.now)
 			n.feeds.endAll()
 			n.seen.joined, n.afterGoodbyes = false, func() { go n.saveAfterLastGasp() }
 			n.publish(Observation{Kind: Unjoined})
@@ -52,15 +52,15 @@ func (n *Node) startAgain() {
 	n.log.Info("the power has held: joining again")
 	n.rejoin, n.afterGoodbyes = nil, nil
 	config := n.coreConfig
-	config.Remembered, config.Fleet, config.Roster = n.core.Remembered(), n.core.Fleet(), n.core.Roster()
-	config.MeasuredRate = n.core.OwnLink().MeasuredRate
+	config.Remembered, config.Fleet, config.Roster = n.role.Remembered(), n.core.Fleet(), n.core.Roster()
+	config.MeasuredRate = n.role.OwnLink().MeasuredRate
 	n.replaceCore(config)
 }
 
 // replaceCore needs all requests to have ended.
 func (n *Node) replaceCore(config gateway.Config) {
 	n.feeds.endAll()
-	for _, neighbor := range n.core.Status(n.now).Neighbors {
+	for _, neighbor := range n.role.Status(n.now).Neighbors {
 		n.publish(Observation{Kind: NeighborRemoved, ID: neighbor.ID, Address: neighbor.Address})
 	}
 	n.startCore(config)
@@ -73,11 +73,17 @@ func (n *Node) startCore(config gateway.Config) {
 	if n.core != nil {
 		config.Heard = slices.Concat(config.Heard, n.core.Heard())
 		config.Retirements, config.Witnessed, config.Keyring = n.core.Retirements(), n.core.Witnessed(), n.core.Keyring()
+		if config.LeafList.Empty() {
+			config.LeafList = n.core.LeafList()
+		}
 		if n.heritage.doubted() != nil {
+			config.LeafList = gateway.LeafList{}
 			config.Retirements, config.Witnessed = register.Table{}, register.Witnessed{} // They may be another fleet's.
 		}
 	}
 	n.core = gateway.New(n.now, config, (*driver)(n))
+	n.startRole(config)
+	config.LeafList = gateway.LeafList{}
 	config.Remembered, config.Heard, config.Roster, config.Workspace = nil, nil, gateway.Roster{}, nil
 	config.Retirements, config.Witnessed = register.Table{}, register.Witnessed{}
 	n.coreConfig = config

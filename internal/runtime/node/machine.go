@@ -96,7 +96,7 @@ func (n *Node) followNetwork(listen netip.Addr) {
 func (n *Node) networkChanged(network *transport.Network) {
 	n.call(func() {
 		if n.outlet.SetNetwork(n.now, network) && !n.paused {
-			n.core.Reconnect(n.now)
+			n.role.Reconnect(n.now)
 		}
 	})
 }
@@ -134,7 +134,7 @@ func (n *Node) tendOutlet() (stirred bool) {
 	}
 	if o.peer.IsValid() && n.socket.Address().Addr().IsUnspecified() && n.chooseUplink(o.peer) {
 		n.stir()
-		n.core.Reconnect(n.now)
+		n.role.Reconnect(n.now)
 		stirred = true
 	}
 	o.full, o.peer = false, netip.AddrPort{}
@@ -162,13 +162,17 @@ func (n *Node) chooseUplink(peer netip.AddrPort) bool {
 		return false
 	}
 	before := o.Uplink().Index
+	cutOff := quiet >= uplinkTrial && n.role.Isolated()
+	// A leaf is quiet between its keep-alives.
+	tooQuiet := quiet >= longQuiet && !n.isLeaf()
+	lost := cutOff || tooQuiet
 	switch {
 	case o.backup != 0:
-		if n.core.OwnLink().Address.Addr() != o.usual {
+		if n.role.OwnLink().Address.Addr() != o.usual {
 			o.SetUplink(o.backup)
 		}
 		o.backup = 0
-	case tried >= uplinkTrial && (quiet >= uplinkTrial && n.core.Isolated() || quiet >= longQuiet):
+	case tried >= uplinkTrial && lost:
 		o.NextUplink(peer.Addr())
 	case tried >= returnEvery && before != 0:
 		o.SetUplink(0)

@@ -75,7 +75,7 @@ func (n *Node) Observe(observe func(Observation)) (stop func()) {
 		observe(Observation{UnixNs: n.seen.joinedAt.UnixNano(), Kind: Joined})
 	}
 	now := time.Now().UnixNano()
-	for _, neighbor := range n.core.Status(Clock()).Neighbors {
+	for _, neighbor := range n.role.Status(Clock()).Neighbors {
 		observe(Observation{UnixNs: now, Kind: NeighborAdded, ID: neighbor.ID, Address: neighbor.Address})
 	}
 	observe(Observation{UnixNs: now, Kind: Table, Stable: n.seen.stable, Temporary: n.seen.temporary})
@@ -134,6 +134,7 @@ func (n *Node) notice(event base.Event) {
 		return
 	case base.EventRegisterChanged:
 		n.noticeRegister()
+		n.noticeLeafList()
 		n.noticeKeyring(firstSavePause)
 		return
 	case base.EventRosterChanged, base.EventHostsChanged:

@@ -23,6 +23,7 @@ type legacy struct {
 	fleet     gateway.FleetMemory
 	roster    gateway.Roster
 	rate      int
+	leaves    gateway.LeafList
 	keyring   gateway.Keyring
 	witnessed register.Witnessed
 	// read: all those files have been. Refused is why the folder may not be used.
@@ -109,6 +110,7 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 		l.fleet = gateway.FleetMemory{}
 	}
 	n.recallLineage(&l)
+	l.leaves = n.recallLeafList()
 	progress <- l
 
 	l.retirements = n.recall()
@@ -131,7 +133,7 @@ func (n *Node) inherit(core *gateway.Config, l legacy) {
 		return
 	}
 	core.Remembered, core.Heard = l.peers.All, l.peers.Heard
-	core.Fleet, core.Roster, core.MeasuredRate = l.fleet, l.roster, l.rate
+	core.Fleet, core.Roster, core.MeasuredRate, core.LeafList = l.fleet, l.roster, l.rate, l.leaves
 	core.Retirements, core.Witnessed, core.Keyring = l.retirements, l.witnessed, l.keyring
 	core.Withholds = func() bool { return n.heritage.doubted() != nil }
 	n.disk.fleet.Store(new(l.fleet))
@@ -203,6 +205,7 @@ func (n *Node) takeInLate(l legacy, seedless bool) {
 		n.disk.fleet.Store(new(l.fleet))
 	}
 	n.core.RecallWitnessed(n.now, l.witnessed)
+	n.core.RecallLeafList(n.now, l.leaves)
 	if n.rejoin != nil || !hasMore(l.roster, n.core.Roster()) {
 		return
 	}

@@ -21,7 +21,7 @@ func (n *Node) noticeResumption() {
 	stepped := n.clockOffset != 0 && (offset-n.clockOffset).Abs() >= leastClockStep
 	if n.clockOffset = offset; stepped || n.now-n.coreDueAt >= safety.LongestStall {
 		n.stir()
-		n.core.Renew(n.now, freshEntropy())
+		n.role.Renew(n.now, freshEntropy())
 	}
 }
 

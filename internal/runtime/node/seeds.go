@@ -84,7 +84,7 @@ func (n *Node) followSeedNames(seeds seedList) (stop func()) {
 					n.log.Info("seed resolved", "name", seed.name, "addresses", addresses)
 					seeds.resolved[i] = addresses
 					n.coreConfig.Seeds, n.coreConfig.SeedNames = seeds.addresses(), slices.Clone(seeds.resolved)
-					n.core.SetSeeds(n.now, n.coreConfig.Seeds, n.coreConfig.SeedNames...)
+					n.role.SetSeeds(n.now, n.coreConfig.Seeds, n.coreConfig.SeedNames...)
 				}
 			})
 		}))
@@ -139,11 +139,13 @@ func (n *Node) resolveAge(addresses []netip.AddrPort) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch {
+	case n.isLeaf() && !n.role.Isolated():
+		return leafResolveAge
 	case !n.seen.joined || n.seen.stable == 0:
 		return 0
-	case len(addresses) > 0 && !n.core.AnySeedSilent(addresses):
+	case len(addresses) > 0 && !n.role.AnySeedSilent(addresses):
 		return settledResolveAge
 	}
 	// Its neighbors may be only its own site, and the name the way to its fleet.
-	return min(fleetResolveGap*time.Duration(n.core.Status(n.now).Reach.Now), settledResolveAge)
+	return min(fleetResolveGap*time.Duration(n.role.Status(n.now).Reach.Now), settledResolveAge)
 }

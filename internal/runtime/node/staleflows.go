@@ -12,7 +12,7 @@ func (n *Node) tendStaleFlows() (stirred bool) {
 		return false
 	}
 	silent := slices.DeleteFunc(slices.Clone(n.coreConfig.Seeds), func(seed netip.AddrPort) bool {
-		return !o.Network().IsRouted(seed.Addr()) || !n.core.AnySeedSilent([]netip.AddrPort{seed})
+		return !o.Network().IsRouted(seed.Addr()) || !n.role.AnySeedSilent([]netip.AddrPort{seed})
 	})
 	seed, fresh, rest := o.flows.Next(n.now, n.socket.Address().Addr(), silent)
 	if rest > 0 {

@@ -55,7 +55,7 @@ func (n *Node) Cancel(tags ...uint64) {
 			}
 		}
 		if len(canceled) > 0 {
-			n.core.Cancel(n.now, func(tag uint64) bool { return canceled[tag] })
+			n.role.Cancel(n.now, func(tag uint64) bool { return canceled[tag] })
 		}
 	})
 }

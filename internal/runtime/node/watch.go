@@ -100,7 +100,7 @@ func (n *Node) openFeed(ranges []skipplus.Range, filled chan struct{}) *Feed {
 	n.feeds.open[f] = true
 	n.record(recorder.ListChanged{})
 	n.stir()
-	if err := n.core.Watch(n.now, watch.Request{Tag: f.tag, Ranges: ranges, Emit: f.add, Recount: n.recount}); err != nil {
+	if err := n.role.Watch(n.now, watch.Request{Tag: f.tag, Ranges: ranges, Emit: f.add, Recount: n.recount}); err != nil {
 		f.end(err)
 	}
 	return f

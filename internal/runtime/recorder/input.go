@@ -42,6 +42,16 @@ func (Resized) step(r *Recorder) {
 	r.savePeersSoon()
 }
 
+// LeavesChanged says that the list of leaves has. It is large, so only a gateway that Hosts them saves it at once.
+type LeavesChanged struct{ Hosts bool }
+
+func (c LeavesChanged) step(r *Recorder) {
+	r.planPeers()
+	if c.Hosts {
+		r.savePeersSoon()
+	}
+}
+
 // RosterLoaded gives the roster that the data folder has.
 type RosterLoaded struct{ Roster gateway.Roster }
 

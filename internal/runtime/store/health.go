@@ -16,6 +16,7 @@ const (
 	KeyringFile
 	SightingsFile
 	LineageFile
+	LeavesFile
 
 	AnyFile = ^Part(0)
 )

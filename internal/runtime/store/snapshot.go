@@ -13,11 +13,12 @@ const staleRosterAge = 24 * time.Hour
 
 // Snapshot is what a gateway rejoins by.
 type Snapshot struct {
-	Peers   Peers
-	Fleet   gateway.FleetMemory
-	Roster  gateway.Roster
-	Rate    int
-	Lineage Lineage
+	Peers    Peers
+	Fleet    gateway.FleetMemory
+	Roster   gateway.Roster
+	Rate     int
+	Lineage  Lineage
+	LeafList gateway.LeafList
 	// Sightings are empty but for the last, since they have saves of their own.
 	Sightings register.Witnessed
 	// Last says that the core has said goodbye.
@@ -34,6 +35,8 @@ type Saver struct {
 	Health  *Health
 	// Saved is what the folder has.
 	Saved Snapshot
+
+	leafFiles leafFiles
 }
 
 // Save tries each file by itself. It writes nothing if there are no peers: old ones are a better way back in than none.
@@ -67,6 +70,10 @@ func (s *Saver) Save(next Snapshot) (failures error) {
 	}
 	if try(LinkFile, next.Rate != saved.Rate, func() error { return folder.SaveRate(next.Rate) }) {
 		saved.Rate, wrote = next.Rate, true
+	}
+	otherLeaves := next.LeafList.Sum() != saved.LeafList.Sum()
+	if try(LeavesFile, otherLeaves, func() error { return s.saveLeafList(next.LeafList) }) {
+		saved.LeafList, wrote = next.LeafList, true
 	}
 	if wrote {
 		s.Health.Saves.Add(1)

@@ -107,7 +107,8 @@ func (f *Folder) removeUnfinishedSaves() {
 	for _, name := range f.system.Names(f.dir) {
 		stem := strings.TrimRight(name, "0123456789")
 		begins := func(prefix string) bool { return strings.HasPrefix(stem, prefix) }
-		if slices.ContainsFunc([]string{permit.FilePrefix, "." + outageName + ".", "." + historyName, "." + interimPrefix, "." + RetirementsName + "-", "." + clearedName + "-"}, begins) ||
+		if begins("."+hostsName+"-") || begins("."+leavesName+"-") ||
+			slices.ContainsFunc([]string{permit.FilePrefix, "." + outageName + ".", "." + historyName, "." + interimPrefix, "." + RetirementsName + "-", "." + clearedName + "-"}, begins) ||
 			slices.Contains([]string{"." + peersName, "." + fleetName, "." + tieName, "." + linkName, "." + lineageName, "." + outageName, "." + rosterName, "." + sightingsName, "." + pastName}, stem) {
 			_ = f.system.Remove(filepath.Join(f.dir, name))
 		}

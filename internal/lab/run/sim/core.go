@@ -75,7 +75,7 @@ func (n *Node) scramble(junk []wire.Pointer) {
 	if g := n.current(); g != nil {
 		scramble.Scrambler{Rand: n.random, Now: n.clock(), Junk: junk}.Scramble(g)
 	} else if core, ok := n.core.(leafCore); ok {
-		scramble.Scrambler{Rand: n.random, Now: n.clock(), Junk: junk}.Scramble(core.Leaf)
+		scramble.Scrambler{Rand: n.random, Now: n.clock(), Junk: junk}.Scramble(core.Leaf.Leaf)
 	} else if old, ok := n.core.(releasedCore); ok {
 		old.scramble(n.random, n.clock(), junk)
 	}

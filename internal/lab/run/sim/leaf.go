@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -14,9 +13,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/host"
 	"fernmoor.example/fernmoor/internal/protocol/leaf"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
-	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -24,10 +22,7 @@ import (
 const listenLimit = 10 * time.Minute
 
 // LeafSettings make a node a leaf.
-type LeafSettings struct {
-	Keepalive time.Duration
-	Plan      leaf.Plan
-}
+type LeafSettings = leaf.Settings
 
 // MakeLeaf has the node run as a leaf from its next start on, whose seeds must be hosts.
 func (n *Node) MakeLeaf(settings LeafSettings) { n.leaf, n.world.hasLeaves = &settings, true }
@@ -43,7 +38,7 @@ func (n *Node) IsLeaf() bool { return n.leaf != nil }
 // LeafStatus returns that of a leaf, which is zero while it is off.
 func (n *Node) LeafStatus() leaf.Status {
 	if core, ok := n.core.(leafCore); ok {
-		return core.Leaf.Status(max(n.now, n.world.now) + n.clockOffset)
+		return *core.Status(max(n.now, n.world.now) + n.clockOffset).Leaf
 	}
 	return leaf.Status{}
 }
@@ -90,41 +85,30 @@ func (n *Node) saveLeaves() {
 }
 
 func (n *Node) newLeaf(config gateway.Config) leafCore {
-	return leafCore{leaf.New(n.clock(), leaf.Config{
-		ID: config.ID, Network: config.Network, Keys: config.Keys, Seeds: config.Seeds, Hosts: n.disk.leaves.hosts,
-		Advertise: config.Advertise, SourceFor: func(netip.AddrPort) netip.AddrPort { return n.address },
-		Keepalive: n.leaf.Keepalive, Plan: n.leaf.Plan, Profile: config.Profile,
-		Round: config.Round, Budget: config.Budget, Entropy: config.Entropy,
-	}, driver{n}), config.ID, n}
+	config.Leaf, config.Remembered, config.Machine = n.leaf, n.disk.leaves.hosts, leafMachine{node: n}
+	return leafCore{gateway.NewLeaf(n.clock(), config, driver{n})}
 }
 
-// leafCore is a leaf where the simulator expects a gateway. It has no table, so what concerns one does nothing.
-type leafCore struct {
-	*leaf.Leaf
-	id   skipplus.ID
+// leafMachine has the two methods that a leaf calls.
+type leafMachine struct {
+	session.Machine
 	node *Node
 }
+
+func (m leafMachine) SourceFor(netip.AddrPort) netip.AddrPort { return m.node.address }
+func (leafMachine) Reached(netip.AddrPort)                    {}
+
+// leafCore is a leaf where the simulator expects a member. It has no table, so what concerns one does nothing.
+type leafCore struct{ *gateway.Leaf }
 
 func (leafCore) Lagged(_, _ base.Time)                                {}
 func (leafCore) Fulfill(base.Time, gateway.Commission, wire.Findings) {}
 func (leafCore) Introduce(base.Time, []wire.Pointer)                  {}
 func (leafCore) Plant(base.Time, []contact.Planted, bool)             {}
 func (leafCore) TableSize() (stable, temporary int)                   { return 0, 0 }
-func (leafCore) Remembered() []wire.Pointer                           { return nil }
 func (leafCore) Fleet() gateway.FleetMemory                           { return gateway.FleetMemory{} }
 func (leafCore) Roster() gateway.Roster                               { return gateway.Roster{} }
 func (leafCore) RosterTrusted() bool                                  { return false }
-func (leafCore) OwnLink() gateway.OwnLink                             { return gateway.OwnLink{} }
-func (leafCore) Watch(base.Time, watch.Request) error                 { return errors.New("a leaf cannot watch") }
-
-func (c leafCore) Inquire(_ base.Time, request gateway.InquiryRequest) {
-	driver{c.node}.Answer(search.Answer{Tag: request.Tag, Reason: search.ReasonTimeout})
-}
-
-func (c leafCore) Status(now base.Time) gateway.Status {
-	status := c.Leaf.Status(now)
-	return gateway.Status{ID: c.id, Address: c.node.address, Joined: status.Joined, Counters: status.Counters, Warnings: status.Warnings}
-}
 
 // GiveLeafLists puts on the disk of each member that these hosts and leaves have long been in the fleet.
 func GiveLeafLists(members, leaves []*Node) {

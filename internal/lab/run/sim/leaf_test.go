@@ -86,8 +86,8 @@ func TestADeadLeafIsUnconfirmedUntilItsLeaseLapsesAndThenDenied(t *testing.T) {
 		}
 	}
 	answer := f.members[0].await(call)
-	if answer.Reason != search.ReasonLeafSilent || !slices.Equal(answer.Leased, []skipplus.ID{dead.ID()}) {
-		t.Errorf("its feeder got %v (%s), with %v unconfirmed", answer.Outcome, answer.Reason, answer.Leased)
+	if answer.Reason != search.ReasonLeafSilent || !slices.Equal(answer.Unconfirmed, []wire.Awaited{{ID: dead.ID(), Wait: wire.ForLeaf}}) {
+		t.Errorf("its feeder got %v (%s), with %v unconfirmed", answer.Outcome, answer.Reason, answer.Unconfirmed)
 	}
 	if survivors := 2 + len(f.leaves) - 1; len(answer.Members) != survivors || streamed != survivors {
 		t.Errorf("of %d survivors, %d were streamed in a second and %d listed", survivors, streamed, len(answer.Members))

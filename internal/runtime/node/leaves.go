@@ -1,0 +1,125 @@
+package node
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leaf"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
+)
+
+const (
+	// HostBudget is a host's default. That serves about 10,000 leaves under field load.
+	HostBudget = 1024
+	// leafResolveAge is how long a seed's name holds for a leaf that has a lease. It pays for each lookup.
+	leafResolveAge = 24 * time.Hour
+)
+
+// Leaves are the settings that make a gateway a leaf or a host. The zero value makes it neither.
+type Leaves struct {
+	Leaf, Host bool
+	// Keepalive is a leaf's time between them, and the longest that a host allows.
+	Keepalive time.Duration
+	// MonthlyMB, unless zero, is a leaf's data plan.
+	MonthlyMB float64
+}
+
+// DefaultBudget returns that of a gateway with these settings.
+func (l Leaves) DefaultBudget() int {
+	if l.Host {
+		return HostBudget
+	}
+	return gateway.DefaultBudget
+}
+
+// applyLeaves checks those settings, and adds them to the core's.
+func (c Config) applyLeaves(core *gateway.Config) error {
+	l, keepalive := c.Leaves, cmp.Or(c.Leaves.Keepalive, leaf.DefaultKeepalive)
+	switch {
+	case l == Leaves{}:
+		return nil
+	case l.Leaf && l.Host:
+		return invalid.Errorf("a gateway cannot be both a leaf and a host")
+	case l.MonthlyMB != 0 && !l.Leaf:
+		return invalid.Errorf("only a leaf has a monthly plan")
+	case !l.Leaf && !l.Host:
+		return invalid.Errorf("only a leaf or a host has a keep-alive")
+	case c.Credentials != nil:
+		return invalid.Errorf("a leaf or a host cannot have a certificate yet: give it the fleet's key")
+	case keepalive < leaf.MinKeepalive || keepalive > leaf.MaxKeepalive:
+		return invalid.Errorf("keep-alive %s is not from %s to %s", keepalive, leaf.MinKeepalive, leaf.MaxKeepalive)
+	case l.Leaf:
+		return c.applyLeaf(core, keepalive)
+	case !hostid.Valid(c.ID):
+		first := hostid.Reserved.From
+		return invalid.Errorf("%s is not a host's id: %s and %s are two sites that serve every leaf", c.ID, first, first+1)
+	}
+	core.Host = &gateway.HostConfig{Keepalive: keepalive}
+	return nil
+}
+
+func (c Config) applyLeaf(core *gateway.Config, keepalive time.Duration) error {
+	switch {
+	case hostid.Reserved.Contains(c.ID):
+		return invalid.Errorf("%s is among the ids of hosts, so a leaf cannot have it", c.ID)
+	case len(c.Seeds) == 0:
+		return invalid.Errorf("a leaf needs seeds: give the address of a host in each site")
+	case len(c.Picture) > 0 || len(c.Inventory) > 0:
+		return invalid.Errorf("a leaf cannot watch, so it takes no picture or inventory")
+	}
+	core.Leaf = &leaf.Settings{Keepalive: keepalive}
+	if c.Leaves.MonthlyMB == 0 {
+		return nil
+	}
+	var err error
+	if core.Leaf.Plan, err = leaf.NewPlan(c.Leaves.MonthlyMB, keepalive, c.mayUseIPv6(core.Address)); err != nil {
+		return invalid.Errorf("%w", err)
+	}
+	return nil
+}
+
+// mayUseIPv6 reports whether a plan must allow for its larger headers.
+func (c Config) mayUseIPv6(listen netip.AddrPort) bool {
+	for _, seed := range c.Seeds {
+		address, err := netip.ParseAddrPort(seed)
+		if err != nil || !address.Addr().Is4() {
+			return !listen.Addr().Is4()
+		}
+	}
+	return false
+}
+
+func (n *Node) isLeaf() bool { return n.coreConfig.Leaf != nil }
+
+// startRole follows the start of a core. A leaf's core is never driven, and stands for its lack of a table.
+func (n *Node) startRole(config gateway.Config) {
+	n.role, n.listSum = n.core, n.core.LeafList().Sum()
+	if config.Leaf != nil {
+		n.role = gateway.NewLeaf(n.now, config, (*driver)(n))
+	}
+}
+
+// noticeLeafList follows a change of any register.
+func (n *Node) noticeLeafList() {
+	if n.core == nil || n.core.LeafList().Sum() == n.listSum {
+		return
+	}
+	n.listSum = n.core.LeafList().Sum()
+	n.record(recorder.LeavesChanged{Hosts: n.coreConfig.Host != nil})
+}
+
+// recallLeafList has the disk's turn. That of a folder in doubt is dropped: a bench's hosts would stay listed for good.
+func (n *Node) recallLeafList() gateway.LeafList {
+	list, err := n.disk.saver.LoadLeafList()
+	if err != nil {
+		n.log.Warn("the list of leaves is damaged: fetching it from the neighbors", "error", err)
+	}
+	if n.heritage.doubted() != nil {
+		return gateway.LeafList{}
+	}
+	return list
+}
