@@ -53,6 +53,9 @@ func (g *Gateway) LeafList() LeafList {
 	return g.leaves.list.Saved()
 }
 
+// LeafListWhole reports whether that has caught up in this run, as far as can be told.
+func (g *Gateway) LeafListWhole() bool { return g.leaves == nil || g.leaves.list.Whole() }
+
 // RecallLeafList takes in Config.LeafList late.
 func (g *Gateway) RecallLeafList(now base.Time, saved LeafList) {
 	g.setClock(now)
@@ -89,6 +92,7 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 		l.host = host.New(host.Parts{
 			Self: &g.self, Port: &g.port, Pacer: &g.pacer, List: &l.list, Lookup: g.lookup, Range: g.list,
 			Spreading: func() bool { return !g.Isolated() && !g.mark.CutOff() },
+			Retired:   func(id skipplus.ID) bool { return register.IsRetired(g.Retirements().Get(id).Version) },
 			Reply:     func(to wire.Pointer, m wire.Message) { l.send(pacer.Notices, to, m) },
 		}, *g.config.Host)
 	}
@@ -338,6 +342,6 @@ func (l *leaves) audit() {
 	if l.host != nil {
 		l.host.Audit()
 	} else if l.g.self.Joined {
-		l.list.Withdraw()
+		l.list.Withdraw(l.g.self.ID) // An earlier run may have been a host.
 	}
 }

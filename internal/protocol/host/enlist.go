@@ -55,6 +55,11 @@ func (h *Host) enlist() {
 		e.declareAt = now + declareEvery
 		h.List.Declare(own)
 	}
+	for _, other := range h.missing() {
+		if h.Retired(other) {
+			h.List.Withdraw(other)
+		}
+	}
 	// An entry is for good, so junk must not make one.
 	e.waiting = slices.DeleteFunc(e.waiting, func(id skipplus.ID) bool { return !h.leases.leased(now, id) })
 	slices.Sort(e.waiting)

@@ -53,6 +53,8 @@ type Parts struct {
 	List  *leaflist.List
 	// Spreading reports whether what is written to the list now reaches the fleet.
 	Spreading func() bool
+	// Retired reports whether an operator has retired a gateway.
+	Retired func(skipplus.ID) bool
 	// Lookup and Range start a request for a leaf.
 	Lookup func(search.LookupRequest)
 	Range  func(search.RangeRequest)

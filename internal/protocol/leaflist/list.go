@@ -120,9 +120,9 @@ func (l *List) Declare(host Host) {
 	}
 }
 
-// Withdraw ends the entry of an earlier run in which this gateway was a host.
-func (l *List) Withdraw() {
-	old := l.hosts.Table().Get(l.parts.Self.ID)
+// Withdraw ends a host's entry, if it has one. A host that runs declares itself again.
+func (l *List) Withdraw(host skipplus.ID) {
+	old := l.hosts.Table().Get(host)
 	if stands(old) {
 		l.hosts.Write(register.Entry{Key: old.Key, Version: old.Version + 1})
 	}

@@ -93,6 +93,10 @@ func (q *question) list(answer *search.Answer, detailed bool) {
 	pointer := wire.Pointer{ID: q.id, Address: q.lease.Address}
 	answer.Members = append(answer.Members, pointer)
 	answer.Leaves = append(answer.Leaves, search.Leaf{ID: q.id, Heard: q.heard})
+	if !pointer.Address.IsValid() {
+		at, _ := slices.BinarySearch(answer.Translated, q.id)
+		answer.Translated = slices.Insert(slices.Clip(answer.Translated), at, q.id)
+	}
 	if detailed {
 		answer.Details = append(answer.Details, wire.Detail{Given: true, Profile: q.lease.Profile})
 	}
@@ -126,6 +130,9 @@ func (r *request) listGateways(answer, members *search.Answer) (end skipplus.ID)
 		answer.Members, answer.Details = answer.Members[:limit], answer.Details[:min(len(answer.Details), limit)]
 	}
 	answer.Leaves = slices.DeleteFunc(answer.Leaves, func(leaf search.Leaf) bool { return leaf.ID > end })
+	beyond := func(id skipplus.ID) bool { return id > end }
+	answer.Relayed = slices.DeleteFunc(answer.Relayed, beyond)
+	answer.Translated = slices.DeleteFunc(answer.Translated, beyond)
 	answer.Conflict = slices.DeleteFunc(answer.Conflict, func(p wire.Pointer) bool { return p.ID > end })
 	return end
 }

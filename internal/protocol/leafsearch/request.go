@@ -3,6 +3,7 @@ package leafsearch
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -63,7 +64,9 @@ func (ss *Searches) askMembers(r *request) {
 		r.members.told = map[skipplus.ID]bool{}
 	}
 	asked := r.asked
-	asked.Tag, asked.Range, asked.Timeout = TagBit|uint64(r.number), r.page, r.deadline-ss.Self.Now
+	asked.Tag, asked.Range = TagBit|uint64(r.number), r.page
+	// Its Retry must come in time to give the reason, and the members that were found.
+	asked.Timeout = max(r.deadline-ss.Self.Now-time.Millisecond, 0)
 	if r.isRange {
 		ss.Members.Range(asked)
 	} else {
@@ -145,6 +148,7 @@ func (m *members) listUntold(news *search.Answer, detailed bool) {
 			continue
 		}
 		news.Members = append(news.Members, member)
+		news.Relayed, news.Translated = m.answer.Relayed, m.answer.Translated
 		if detailed {
 			news.Details = append(news.Details, detailOf(m.answer, i))
 		}

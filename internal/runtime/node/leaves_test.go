@@ -68,10 +68,11 @@ func TestALeafOnRealSockets(t *testing.T) {
 
 	// With every host off, a member knows from its disk which ids it cannot be sure of.
 	must(t, errors.Join(member.Close(), hosts[1].Close()))
-	for _, name := range []string{"peers", "fleet", "roster"} { // so that it takes itself for the whole fleet
+	for _, name := range []string{"peers", "fleet", "roster"} { // so that it and a newcomer take themselves for the whole fleet
 		must(t, os.RemoveAll(filepath.Join(memberConfig.DataDir, name)))
 	}
 	member = nodetest.Start(t, memberConfig)
+	nodetest.Start(t, node.Config{ID: 2, Seeds: nodetest.Seeds(member)})
 	if !awaitDenial(t, member, leafID).Partitioned {
 		t.Error("the leaf was denied without the mark")
 	}

@@ -1,11 +1,14 @@
 package recorder
 
 import (
+	"iter"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
@@ -35,6 +38,7 @@ type rosterMark struct {
 	generation uint64
 	ids        int
 	register   register.Summary
+	leaves     uint32
 }
 
 // Feed is what the outage list must be told of the fleet. It shares nothing that changes, so another goroutine may apply it.
@@ -43,6 +47,7 @@ type Feed struct {
 	Trusted bool
 
 	roster      gateway.Roster
+	leaves      gateway.LeafList
 	retirements register.Table
 	// changed: they are not those of the last feed. lagging: the retirements are known to lack something.
 	changed, lagging, tick bool
@@ -63,11 +68,12 @@ func (r *Recorder) nextFeed(tick bool) *Feed {
 	if s.Paused || s.Leaving {
 		return nil
 	}
-	feed := &Feed{roster: core.Roster(), retirements: core.Retirements(), tick: tick}
+	feed := &Feed{roster: core.Roster(), leaves: core.LeafList(), retirements: core.Retirements(), tick: tick}
 	if s.Doubted != nil {
 		feed.roster, feed.retirements = s.Doubted.Roster, s.Doubted.Retirements
 	}
-	withheld, knowsWhom := r.foldersWithheld(s), s.Inventoried || core.RosterTrusted()
+	withheld, knowsWhom := r.foldersWithheld(s), core.RosterTrusted() && core.LeafListWhole()
+	knowsWhom = knowsWhom || s.Inventoried
 	feed.Trusted = core.RetirementsCaughtUp() && knowsWhom && !s.Loading && !withheld
 	f.settled = f.settled || feed.Trusted
 	f.everFetched = f.everFetched || core.RetirementsCompared()
@@ -79,7 +85,7 @@ func (r *Recorder) nextFeed(tick bool) *Feed {
 	}
 	feed.lagging = r.now-f.levelAt > briefFetch
 
-	mark := rosterMark{feed.roster.Generation, feed.roster.Known.Len(), feed.retirements.Summary()}
+	mark := rosterMark{feed.roster.Generation, feed.roster.Known.Len(), feed.retirements.Summary(), feed.leaves.Sum()}
 	feed.changed, f.compared = mark != f.compared, mark
 	feed.grown, feed.grownAgo = f.rosterGrewAt != 0, r.now-f.rosterGrewAt
 	return feed
@@ -97,10 +103,20 @@ func (r *Recorder) noticeRoster() {
 	}
 }
 
+// expected yields the roster's ids and the leaves', in order.
+func (f *Feed) expected(ids skipplus.Range) iter.Seq[skipplus.ID] {
+	if f.leaves.Empty() {
+		return f.roster.Known.Within(ids)
+	}
+	all := slices.AppendSeq(slices.Collect(f.roster.Known.Within(ids)), f.leaves.Within(ids))
+	slices.Sort(all)
+	return slices.Values(slices.Compact(all))
+}
+
 // Apply tells a list. Now is the steady time at which the feed was made.
 // If it is trusted, unsearched must have each watch that has been synced since the last that was.
 func (f *Feed) Apply(l *ledger.Ledger, unsearched []*ledger.Watch, now time.Time) {
-	roster := f.roster.Known.Within
+	roster := f.expected
 	l.Tick(now)
 	l.Follow(f.retirements, now)
 	l.SetLagging(f.lagging)

@@ -46,6 +46,7 @@ func (Resized) step(r *Recorder) {
 type LeavesChanged struct{ Hosts bool }
 
 func (c LeavesChanged) step(r *Recorder) {
+	r.feed.rosterGrewAt = r.now // A new leaf may still be joining.
 	r.planPeers()
 	if c.Hosts {
 		r.savePeersSoon()

@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/host"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -261,4 +262,15 @@ func TestADistrictThatReturnsWithEmptyDisksDeniesNoLeaf(t *testing.T) {
 		n.Start(append(f.members[:1:1], district...)[i].Address())
 	}
 	f.mustNeverDeny(f.leaves, f.finish(f.schedule(30*time.Second, 50, district, *RangeCall(allLeaves))))
+}
+
+func TestASiteIsSureAgainOnceItsDeadHostIsRetired(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 2, leaves: 60})
+	dead := f.hosts[0]
+	cutPower(append(f.site(1), dead, f.leaves[0]))
+	f.RunFor(2 * leaseLasts)
+	f.mustList(allLeaves, true, f.leaves[1:])
+	f.members[0].WriteRetirements(register.Retirement(dead.ID(), register.Reversed(0), 1))
+	f.RunFor(listensAfter)
+	f.mustList(allLeaves, false, f.leaves[1:])
 }

@@ -267,3 +267,13 @@ func TestALeafWithTheWrongKeySaysSo(t *testing.T) {
 	f.start(n)
 	f.mustWarn(n, base.WarnWrongKey)
 }
+
+func TestARequestThatTimesOutGivesTheMembersReason(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4})
+	origin := f.members[5]
+	f.Partition([]*Node{origin})
+	f.start(origin)
+	if answer := origin.await(RangeCall(allLeaves)); answer.Reason != search.ReasonNotJoined {
+		t.Errorf("got %v (%s)", answer.Outcome, answer.Reason)
+	}
+}
