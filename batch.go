@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/batch"
 )
@@ -24,7 +25,7 @@ func (g *Gateway) Lookups(ctx context.Context, b Batch) iter.Seq2[Result, error]
 		began, status := time.Now(), g.node().Status()
 		plan := batch.New(b.IDs, 0, status)
 		// The node answers under its mutex, so there is room for all that can be under way.
-		flying := flight{g, make(chan reply, min(len(b.IDs), batch.MaxInFlight)), map[ID]uint64{}}
+		flying := flight{g, make(chan reply, min(len(b.IDs), batch.MaxInFlight)), map[ID]uint64{}, directory.MaxAgeOf(ctx)}
 		defer flying.cancel()
 		rounds := time.NewTicker(status.Round)
 		defer rounds.Stop()
@@ -58,12 +59,13 @@ type flight struct {
 	gateway *Gateway
 	replies chan reply
 	tags    map[ID]uint64
+	maxAge  time.Duration
 }
 
 func (f flight) start(requests []batch.Request, timeout time.Duration) {
 	lookups := make([]search.LookupRequest, len(requests))
 	for i, request := range requests {
-		lookups[i] = search.LookupRequest{ID: request.ID, Timeout: timeout}
+		lookups[i] = search.LookupRequest{ID: request.ID, Timeout: timeout, MaxAge: f.maxAge}
 	}
 	for i, tag := range f.gateway.node().Lookups(lookups, func(i int, answer search.Answer) { f.replies <- reply{requests[i], &answer} }) {
 		f.tags[requests[i].ID] = tag

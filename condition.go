@@ -2,7 +2,6 @@ package fernmoor
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -11,15 +10,19 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// StatusOf finds a gateway and asks how it is doing. It fails as [Gateway.Lookup] does.
+// StatusOf finds a gateway and asks how it is doing. It fails as [Gateway.Lookup] does, or with [ErrInvalid] for a leaf.
 func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeoutOf(ctx))
 	defer cancel()
-	found, err := g.Lookup(ctx, id)
-	if err != nil && !errors.Is(err, ErrConflict) {
+	answer, err := g.awaitLookup(ctx, id, false)
+	found := foundOf(answer)
+	if err != nil {
 		return Condition{Caveats: found.Caveats}, err
 	}
-	answer, err := g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
+	if len(answer.Leaves) > 0 {
+		return Condition{}, errStatusOfLeaf
+	}
+	answer, err = g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
 		return g.node().Inquire(gateway.InquiryRequest{Gateway: wire.Pointer(found.Gateway.Peer), Timeout: timeout}, done)
 	})
 	if err != nil {

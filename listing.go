@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/deadline"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -63,7 +64,9 @@ func (l *listing) page(ctx context.Context, r Range, limit int) (next *ID, err e
 	}
 	// Beyond a feeder's, lookups would take the budget from the list itself.
 	began, feeder := time.Now(), l.node.Expected(r, min(limit, largestFeeder+1)) <= largestFeeder
-	tag := l.node.Range(search.RangeRequest{Range: r, Limit: limit, Timeout: timeoutOf(ctx), Detailed: l.profiles, Streamed: true}, l.inbox.Put)
+	tag := l.node.Range(search.RangeRequest{
+		Range: r, Limit: limit, Timeout: timeoutOf(ctx), MaxAge: directory.MaxAgeOf(ctx), Detailed: l.profiles, Streamed: true,
+	}, l.inbox.Put)
 	for listed := false; !listed || len(l.describing) > 0; {
 		for _, answer := range l.inbox.Take(deadline.Canceled(ctx)) { // The core answers in time.
 			if l.openWindow(answer, time.Since(began)); answer.Tag != tag {
@@ -179,7 +182,8 @@ func (l *listing) describe(ctx context.Context) {
 	slices.Sort(l.undescribed)
 	for ; len(l.undescribed) > 0 && len(l.describing) < l.window; l.undescribed = l.undescribed[1:] {
 		id := l.undescribed[0]
-		l.describing[l.node.Lookup(search.LookupRequest{ID: id, Timeout: timeoutOf(ctx)}, l.inbox.Put)] = id
+		request := search.LookupRequest{ID: id, Timeout: timeoutOf(ctx), MaxAge: directory.MaxAgeOf(ctx)}
+		l.describing[l.node.Lookup(request, l.inbox.Put)] = id
 	}
 }
 

@@ -41,11 +41,15 @@ func (g *Gateway) StartLookup(id ID, timeout time.Duration, done func(Found, err
 }
 
 func (g *Gateway) lookup(ctx context.Context, id ID, trace bool) (Found, error) {
-	answer, err := g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
-		return g.node().Lookup(search.LookupRequest{ID: id, Timeout: timeout, Trace: trace}, done)
-	})
+	answer, err := g.awaitLookup(ctx, id, trace)
 	found := foundOf(answer)
 	return found, cmp.Or(err, found.Contested())
+}
+
+func (g *Gateway) awaitLookup(ctx context.Context, id ID, trace bool) (search.Answer, error) {
+	return g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
+		return g.node().Lookup(search.LookupRequest{ID: id, Timeout: timeout, Trace: trace, MaxAge: directory.MaxAgeOf(ctx)}, done)
+	})
 }
 
 func foundOf(answer search.Answer) Found {
@@ -85,7 +89,8 @@ func (g *Gateway) Range(ctx context.Context, r Range, limit int) (Page, error) {
 		return Page{}, err
 	}
 	answer, err := g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
-		return g.node().Range(search.RangeRequest{Range: r, Limit: cmp.Or(limit, DefaultLimit), Timeout: timeout}, done)
+		request := search.RangeRequest{Range: r, Limit: cmp.Or(limit, DefaultLimit), Timeout: timeout, MaxAge: directory.MaxAgeOf(ctx)}
+		return g.node().Range(request, done)
 	})
 	page := Page{Gateways: appendPeers(make([]Peer, 0, len(answer.Members)), answer.Members), Caveats: caveatsOf(answer)}
 	if err == nil && answer.More {

@@ -23,6 +23,7 @@ func (g *Gateway) Status() Status {
 		Received: Traffic{Datagrams: core.Counters.ReceivedDatagrams, Bytes: core.Counters.ReceivedBytes},
 		Warnings: make([]Warning, len(core.Warnings)),
 		Keys:     g.node().KeyFingerprints(),
+		Leaf:     leafStatusOf(&core), Host: hostStatusOf(&core),
 	}
 	for i, neighbor := range core.Neighbors {
 		status.Neighbors[i] = Neighbor{Peer: Peer(neighbor.Pointer), Level: neighbor.Level, RoundTripMs: milliseconds(neighbor.RoundTrip)}

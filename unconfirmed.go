@@ -16,6 +16,7 @@ const (
 	WaitAnswer   = directory.WaitAnswer
 	WaitVerdict  = directory.WaitVerdict
 	WaitCrossing = directory.WaitCrossing
+	WaitLeaf     = directory.WaitLeaf
 )
 
 func unconfirmedOf(answer search.Answer) (unconfirmed []Unconfirmed) {

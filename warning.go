@@ -49,7 +49,7 @@ func explain(w base.Warning) Warning {
 		warning.Explanation = "Other gateways see this one at an address that its machine does not have, as behind NAT. " +
 			"Either that keeps it out of the fleet, or it is found there, where clients may not reach its other ports."
 		warning.NextStep = "Give the machine a routed address, for example through a VPN. " +
-			"If the router translates one to one or forwards the UDP port, set the outer address as --advertise."
+			"If the router translates one to one or forwards the UDP port, set the outer address as --advertise. Behind a carrier's NAT, run it with --leaf."
 	case base.WarnShortOfCPU:
 		warning.Explanation = "This gateway keeps waiting for the processor, so its answers are slow and others route around it."
 		warning.NextStep = "See what else is running on the machine. The promises hold while it runs at least every 1.5 s."
@@ -104,7 +104,7 @@ func explainCertificate(w base.Warning, peer string) Warning {
 		warning.Explanation = "This gateway has a certificate, but its fleet still uses a key file. Whoever has that file can claim any id."
 		warning.NextStep = "Once every gateway has a certificate, run 'fernmoor revoke --fleet-key'. Until then, each needs the key file too."
 	default:
-		return explainMachine(w)
+		return explainLeaves(w)
 	}
 	return warning
 }

@@ -138,6 +138,7 @@ func (r *batchRun) try(ctx context.Context, a *agent, left map[directory.ID]*ent
 		return nil
 	}
 	query := url.Values{"timeout": {r.batch.Timeout.String()}}
+	setMaxAge(ctx, query)
 	if r.batch.Profiles {
 		query.Set("include", "profile")
 	}

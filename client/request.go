@@ -246,7 +246,12 @@ func aboutGateway[Value any](id directory.ID, path string, query url.Values, par
 
 // isTwinned tells the retry for an id that two gateways use, which is a whole answer, from any other.
 func isTwinned(gateway directory.Peer, caveats directory.Caveats) bool {
-	return gateway.Address.IsValid() && len(caveats.Conflict) > 0
+	return wasFound(gateway, caveats) && len(caveats.Conflict) > 0
+}
+
+// wasFound reports whether an answer has a gateway. Only a leaf behind NAT has no address.
+func wasFound(gateway directory.Peer, caveats directory.Caveats) bool {
+	return gateway.Address.IsValid() || slices.Contains(caveats.Translated, gateway.ID)
 }
 
 // joinConflicts pairs the gateway of an answer with each other address that was given for its id.
@@ -265,7 +270,15 @@ func withTimeout(ctx context.Context, query url.Values, roundTrip time.Duration)
 	left, query := max(time.Until(deadline), time.Millisecond), maps.Clone(query)
 	left -= min(left/10, maxReplyMargin) + min(left/2, roundTrip)
 	query.Set("timeout", min(left, directory.MaxTimeout).Truncate(time.Microsecond).String())
+	setMaxAge(ctx, query)
 	return query
+}
+
+// setMaxAge leaves out a zero, since agents of earlier releases refuse that parameter.
+func setMaxAge(ctx context.Context, query url.Values) {
+	if age := directory.MaxAgeOf(ctx); age > 0 {
+		query.Set("max_age", age.String())
+	}
 }
 
 // timed tells the agent its time, and corrects that once there is a connection, since the handshakes may have taken much of it.

@@ -119,7 +119,7 @@ func (r streamRun) parse(agent int, text []byte) error {
 	}
 	switch err := json.Unmarshal(text, &line); {
 	case err != nil:
-	case line.State == directory.StateUp && line.Gateway.Address.IsValid():
+	case line.State == directory.StateUp && wasFound(line.Gateway.Peer, line.Caveats):
 		return r.hear(agent, directory.Line{State: line.State, Gateway: line.Gateway, Caveats: line.Caveats})
 	case line.State == directory.StateWaiting, line.State == directory.StateDown:
 		return r.hear(agent, directory.Line{State: line.State, Gateway: directory.Record{Peer: line.Peer}, Caveats: line.Caveats})

@@ -20,7 +20,7 @@ const (
 	MaxLimit     = 4096
 )
 
-// Peer is a gateway, and the address of its directory port.
+// Peer is a gateway, and the address of its directory port. A leaf behind NAT has none.
 type Peer struct {
 	ID      ID             `json:"id"`
 	Address netip.AddrPort `json:"address"`
@@ -48,6 +48,7 @@ type Caveats struct {
 	Conflict []Peer `json:"conflict,omitempty"`
 	// Partitioned says that the gateway that was asked reaches less than half of
 	// the fleet it knew, or has yet to recover from that. What it calls absent may well be running in the rest.
+	// It also marks the denial of a leaf that no site of hosts is sure of.
 	Partitioned bool `json:"partitioned,omitempty"`
 	AddressMarks
 }
@@ -69,6 +70,8 @@ const (
 	WaitVerdict Wait = "verdict"
 	// WaitCrossing says that a block in the network may hide it, and no word has come across.
 	WaitCrossing Wait = "crossing"
+	// WaitLeaf says that it is a leaf which has not answered, and whose hosts cannot deny it yet.
+	WaitLeaf Wait = "leaf"
 )
 
 // Contested returns [ErrConflict] if there is a conflict, and else nil.
@@ -88,7 +91,7 @@ func (c Caveats) Doubt() error {
 	return c.Contested()
 }
 
-// Found is the answer to a lookup. The gateway itself gave it, after the lookup began.
+// Found is the answer to a lookup. The gateway itself gave it, after the lookup began, but see [WithMaxAge].
 type Found struct {
 	Gateway Record `json:"gateway"`
 	Hops    int    `json:"hops"`

@@ -8,6 +8,7 @@ type AddressMarks struct {
 	// Relayed reach some of their neighbors only through another gateway. A block may lie in the way, or the address work only at its own site.
 	Relayed []ID `json:"relayed,omitempty"`
 	// Translated are given at a router's address, and not their machine's. Their other ports may be closed there.
+	// A leaf behind NAT is among them, and is given no address.
 	Translated []ID `json:"translated,omitempty"`
 }
 

@@ -37,6 +37,9 @@ type Status struct {
 	Warnings []Warning `json:"warnings"`
 	// Keys are the fingerprints of the accepted keys, the sealing key first.
 	Keys []string `json:"keys"`
+	// Leaf and Host are nil unless the gateway is one.
+	Leaf *LeafStatus `json:"leaf,omitempty"`
+	Host *HostStatus `json:"host,omitempty"`
 }
 
 // Neighbor is one of a gateway's stable neighbors.
@@ -98,6 +101,7 @@ type Condition struct {
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, silent_seed, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, translated_address, over_budget, high_degree,
+	// host_missing, host_deaf, one_site, older_members, short_binding,
 	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, bad_file, tls_expiry, address_gone, untrusted_certificate, revoked or fleet_key_in_use.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.

@@ -90,6 +90,16 @@ const (
 	WarnOverBudget WarningCode = "over_budget"
 	// WarnHighDegree: SKIP+ gives this gateway more than 6·log2 n neighbors, by its estimate of n.
 	WarnHighDegree WarningCode = "high_degree"
+	// WarnHostMissing: the host at Peer has not lately answered this host or leaf.
+	WarnHostMissing WarningCode = "host_missing"
+	// WarnHostDeaf: leaves seem not to reach this host.
+	WarnHostDeaf WarningCode = "host_deaf"
+	// WarnOneSite: all hosts are in one site.
+	WarnOneSite WarningCode = "one_site"
+	// WarnOlderMembers: a host's neighbor runs a release that knows no leaves.
+	WarnOlderMembers WarningCode = "older_members"
+	// WarnShortBinding: a NAT forgets this leaf between two keep-alives, so it often cannot be called.
+	WarnShortBinding WarningCode = "short_binding"
 )
 
 // Warning is trouble that holds now. Peer is the other party, if there is one.

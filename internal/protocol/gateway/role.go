@@ -102,7 +102,7 @@ func (l *Leaf) Status(now base.Time) Status {
 	status := Status{
 		ID: c.ID, Network: c.Network, Bits: skipplus.BitsOf(c.Network, c.ID), Address: cmp.Or(l.Address(), c.Address),
 		Run: own.Run, Joined: own.Joined, Stable: len(own.Holders) > 0, Round: c.Round, Budget: c.Budget,
-		Counters: own.Counters, Warnings: own.Warnings, Leaf: &own,
+		Peak: own.Peak, Counters: own.Counters, Warnings: own.Warnings, Leaf: &own,
 	}
 	if c.Troubles != nil {
 		status.Warnings = append(status.Warnings, c.Troubles()...)

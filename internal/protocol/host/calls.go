@@ -19,6 +19,8 @@ const (
 	ringGap = 200 * time.Millisecond
 	// A ring that is not answered is repeated, after up to longestRingGap.
 	longestRingGap = time.Second
+	// After hopelessRings, the leaf is dead or its NAT has forgotten it. Either way, it is rung each hopelessGap.
+	hopelessRings, hopelessGap = 12, 3 * time.Second
 	// burstCalls is how many a metered leaf's plan saves up.
 	burstCalls = 20
 	// askersPerDatagram caps the askers by the budget.
@@ -116,6 +118,9 @@ func (l *lease) callEvery() base.Time { return base.Time(l.terms.CallEveryMs) * 
 func (e *entry) repeatAfter() base.Time {
 	if e.rings == 0 {
 		return ringGap
+	}
+	if e.rings >= hopelessRings {
+		return hopelessGap
 	}
 	first := max(min(e.roundTrip, safety.LongestRoundTrip)*3/2, ringGap)
 	return max(first, min(ringGap<<min(e.rings/2, 3), longestRingGap))

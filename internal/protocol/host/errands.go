@@ -3,6 +3,7 @@ package host
 import (
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -15,19 +16,40 @@ const (
 	TagBit = 1 << 61
 	// errandLimit is about the longest page that an Outcome holds, and outcomeRoom what that has for it.
 	errandLimit, outcomeRoom = 64, session.MaxMessageBytes - 24
+	// The living are gathered for gatherFor, so that a stream takes few datagrams.
+	gatherFor = 200 * time.Millisecond
 )
 
 // errands are the requests that are under way for leaves. The searches cap them, and end each by its deadline.
 type errands struct {
-	byTag  map[uint64]errand
-	open   map[errand]bool
-	serial uint64
+	byTag  map[uint64]*errand
+	byName map[errandName]*errand
+	// reports has each errand at the time of its next Partial, among others that are out of date.
+	reports agenda.Queue[*errand]
+	serial  uint64
 }
 
-type errand struct {
+type errandName struct {
 	leaf   skipplus.ID
 	boot   uint64
 	number uint32
+}
+
+type errand struct {
+	errandName
+	// living are those that its stream has named. The leaf has been sent so many.
+	living []wire.Gateway
+	sent   int
+	// reportAt is when the leaf is next told that it is under way, or never.
+	reportAt base.Time
+}
+
+func (all *errands) reportBy(at base.Time, e *errand) {
+	if at < e.reportAt {
+		e.reportAt = at
+		all.serial++
+		all.reports.Push(agenda.Entry[*errand]{At: at, Order: all.serial, What: e})
+	}
 }
 
 // OnErrand makes a request for a leaf, unless that is under way.
@@ -35,13 +57,17 @@ func (h *Host) OnErrand(from *session.Sender, m *wire.Errand) {
 	if h.hearAgain(from) == nil {
 		return
 	}
-	all, asked := &h.errands, errand{from.ID, from.Boot, m.Number}
-	if all.open[asked] {
+	all, name := &h.errands, errandName{from.ID, from.Boot, m.Number}
+	if repeated := all.byName[name]; repeated != nil {
+		repeated.sent = 0
+		all.reportBy(h.Self.Now, repeated)
 		return
 	}
 	all.serial++
 	tag := TagBit | all.serial
-	all.byTag[tag], all.open[asked] = asked, true
+	e := &errand{errandName: name, reportAt: base.Never}
+	all.byTag[tag], all.byName[name] = e, e
+	all.reportBy(h.Self.Now+wire.PartialWithin, e)
 	timeout, maxAge := base.Time(m.LeftMs)*time.Millisecond, base.Time(m.MaxAgeMs)*time.Millisecond
 	if m.IsRange {
 		limit := min(max(int(m.Limit), 1), errandLimit)
@@ -55,18 +81,43 @@ func (h *Host) OnErrand(from *session.Sender, m *wire.Errand) {
 
 // OnAnswer takes in an answer whose tag has TagBit. It starts no search.
 func (h *Host) OnAnswer(answer *search.Answer) {
-	asked := h.errands.byTag[answer.Tag]
-	if answer.Outcome != search.Partial {
-		delete(h.errands.byTag, answer.Tag)
-		delete(h.errands.open, asked)
-	} else if len(answer.Members) == 0 {
-		return
+	all := &h.errands
+	e, m := all.byTag[answer.Tag], answer.ForLeaf(outcomeRoom)
+	switch {
+	case e == nil:
+	case answer.Outcome != search.Partial:
+		delete(all.byTag, answer.Tag)
+		delete(all.byName, e.errandName)
+		e.reportAt = base.Never
+		h.sendOutcome(e, &m)
+	case len(m.Gateways) > 0:
+		e.living = append(e.living, m.Gateways...)
+		all.reportBy(h.Self.Now+gatherFor, e)
 	}
-	e := h.leases.find(asked.leaf)
-	if e == nil || e.boot != asked.boot {
-		return
+}
+
+// reportErrands keeps each leaf from having the other site make the same request, which in a storm would double the load.
+func (h *Host) reportErrands() {
+	all := &h.errands
+	for all.reports.Earliest() <= h.Self.Now {
+		e := all.reports.Pop().What
+		if e.reportAt > h.Self.Now {
+			continue
+		}
+		m := wire.Outcome{Partial: true}
+		m.Fill(e.living[min(e.sent, len(e.living)):], outcomeRoom)
+		e.sent, e.reportAt = e.sent+len(m.Gateways), base.Never
+		if len(m.Gateways) > 0 && e.sent < len(e.living) {
+			all.reportBy(h.Self.Now, e)
+		}
+		h.sendOutcome(e, &m)
 	}
-	m := answer.ForLeaf(outcomeRoom)
-	m.Number = asked.number
-	h.owe(owed{to: e.source, message: &m})
+}
+
+func (h *Host) sendOutcome(e *errand, m *wire.Outcome) {
+	lease := h.leases.find(e.leaf)
+	if lease != nil && lease.boot == e.boot {
+		m.Number = e.number
+		h.owe(&h.outcomes, owed{to: lease.source, message: m})
+	}
 }

@@ -156,14 +156,14 @@ func (h *Host) answer(e *entry, m *wire.Hold, moved bool) {
 		held.Better = ranked[0] != h.Self.ID && !h.misses(ranked[0])
 	}
 	// A leaf that leaves out its terms has heard this run, which has them.
-	h.owe(owed{to: e.source, message: &held, brief: m.Terms.Seconds == 0})
+	h.owe(&h.helds, owed{to: e.source, message: &held, brief: m.Terms.Seconds == 0})
 }
 
 // refer tells a leaf of another region who its hosts are.
 func (h *Host) refer(from *session.Sender, m *wire.Hold) {
 	hosts := h.hostsOf(from.ID)
 	if len(hosts) > 0 && !m.Goodbye {
-		h.owe(owed{to: from.Source, message: &wire.Held{Turn: m.Turn, Unlisted: true, Hosts: hosts}})
+		h.owe(&h.helds, owed{to: from.Source, message: &wire.Held{Turn: m.Turn, Unlisted: true, Hosts: hosts}})
 	}
 }
 
@@ -184,19 +184,21 @@ func (e *enlisting) spreadHosts() *leaflist.Hosts {
 	return &e.hosts
 }
 
-func (h *Host) owe(answer owed) {
-	if len(h.owed) >= h.mostOwed() {
+func (h *Host) owe(queue *[]owed, answer owed) {
+	if len(*queue) >= h.mostOwed() {
 		h.Self.Counters.Shed++
 		h.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
 		return
 	}
-	h.owed = append(h.owed, answer)
+	*queue = append(*queue, answer)
 }
 
-func (h *Host) sendHelds() {
-	for len(h.owed) > 0 && h.Pacer.Admits(pacer.Lookups) {
-		h.send(h.owed[0].to, h.owed[0].message, h.owed[0].brief)
-		h.owed = h.owed[1:]
+func (h *Host) sendOwed() {
+	for _, queue := range [...]*[]owed{&h.helds, &h.outcomes} {
+		for ; len(*queue) > 0 && h.Pacer.Admits(pacer.Lookups); *queue = (*queue)[1:] {
+			next := (*queue)[0]
+			h.send(next.to, next.message, next.brief)
+		}
 	}
 }
 

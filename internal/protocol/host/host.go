@@ -23,18 +23,6 @@ import (
 // sweepEvery is how often a host looks at all its leases, and speaks to its fellows.
 const sweepEvery = time.Second
 
-// The troubles of a host.
-const (
-	// WarnMissing: the host at Peer has not been heard lately.
-	WarnMissing base.WarningCode = "host_missing"
-	// WarnDeaf: leaves seem not to reach this host.
-	WarnDeaf base.WarningCode = "host_deaf"
-	// WarnOneSite: all hosts are in one site.
-	WarnOneSite base.WarningCode = "one_site"
-	// WarnOlderMembers: a neighbor runs a release that knows no leaves.
-	WarnOlderMembers base.WarningCode = "older_members"
-)
-
 // Config is a host's settings. The driver validates it.
 type Config struct {
 	// Keepalive is the longest time between keep-alives that it allows.
@@ -73,11 +61,11 @@ type Host struct {
 	calls     calls
 	news      news
 	errands   errands
-	// owed are the answers to leaves that wait for the budget.
-	owed []owed
-	// heldsFirst takes turns, so that neither leaves nor origins can shut the others out.
-	heldsFirst bool
-	sweepAt    base.Time
+	// The answers to leaves wait here for the budget. Those to Holds go first, and errands cannot crowd them out.
+	helds, outcomes []owed
+	// leavesFirst takes turns, so that neither leaves nor origins can shut the others out.
+	leavesFirst bool
+	sweepAt     base.Time
 }
 
 // New returns a host that is not listening yet.
@@ -86,7 +74,7 @@ func New(parts Parts, config Config) *Host {
 	h.listening.begin(parts.Self.Now)
 	h.fellows = fellows{byID: map[skipplus.ID]fellow{}, wokeAt: parts.Self.Now}
 	h.calls.byLeaf = map[skipplus.ID]*call{}
-	h.errands = errands{byTag: map[uint64]errand{}, open: map[errand]bool{}}
+	h.errands = errands{byTag: map[uint64]*errand{}, byName: map[errandName]*errand{}}
 	return h
 }
 
@@ -97,24 +85,26 @@ func (h *Host) Advance() {
 		h.sweepAt = now + sweepEvery
 		h.sweep()
 	}
-	h.heldsFirst = !h.heldsFirst
-	if h.heldsFirst {
-		h.sendHelds()
+	h.reportErrands()
+	h.leavesFirst = !h.leavesFirst
+	if h.leavesFirst {
+		h.sendOwed()
 	}
 	h.tellWhatIsDue()
 	h.spreadNews()
 	h.Pacer.Drain(pacer.Notices, pacer.Lookups)
-	h.sendHelds()
+	h.sendOwed()
 	h.ringWhatIsDue()
 }
 
 // DueAt returns when Advance is next needed.
 func (h *Host) DueAt() base.Time {
 	next := h.calls.rings.Earliest()
-	if len(h.owed) > 0 {
+	if len(h.helds)+len(h.outcomes) > 0 {
 		next = h.Self.Now
 	}
-	return min(max(next, h.Pacer.OpensAt(pacer.Lookups)), h.calls.tells.Earliest(), h.sweepAt, h.news.dueAt)
+	next = max(next, h.Pacer.OpensAt(pacer.Lookups))
+	return min(next, h.calls.tells.Earliest(), h.errands.reports.Earliest(), h.sweepAt, h.news.dueAt)
 }
 
 func (h *Host) sweep() {
@@ -151,7 +141,8 @@ func (h *Host) Audit() {
 	h.auditNews()
 	h.enlisting.audit(h.Self.Now)
 	h.fellows.audit(h.Self.Now, hosts)
-	h.owed = h.owed[:min(len(h.owed), h.mostOwed())]
+	h.helds = h.helds[:min(len(h.helds), h.mostOwed())]
+	h.outcomes = h.outcomes[:min(len(h.outcomes), h.mostOwed())]
 }
 
 // entry is this host as the list should have it.
@@ -179,17 +170,17 @@ func (h *Host) Status() Status {
 	hosts := h.List.Hosts().All()
 	for _, other := range hosts {
 		if h.misses(other.ID) {
-			warn(WarnMissing, other.Address)
+			warn(base.WarnHostMissing, other.Address)
 		}
 	}
 	if l.deaf && l.expected > 0 {
-		warn(WarnDeaf, netip.AddrPort{})
+		warn(base.WarnHostDeaf, netip.AddrPort{})
 	}
 	if !slices.ContainsFunc(hosts, func(other leaflist.Host) bool { return !h.sameSite(other.ID) }) {
-		warn(WarnOneSite, netip.AddrPort{})
+		warn(base.WarnOneSite, netip.AddrPort{})
 	}
 	if h.List.AmidOlder() {
-		warn(WarnOlderMembers, netip.AddrPort{})
+		warn(base.WarnOlderMembers, netip.AddrPort{})
 	}
 	return status
 }

@@ -14,8 +14,8 @@ import (
 
 const (
 	maxErrands = 32
-	// An errand is repeated at the other site after errandGap and a round trip, and then each time twice as late, up to longestErrandGap.
-	errandGap, longestErrandGap = 500 * time.Millisecond, 2 * time.Second
+	// An errand is repeated after errandGap and a round trip, and then each time twice as late, up to longestErrandGap.
+	errandGap, longestErrandGap = wire.PartialWithin + 100*time.Millisecond, 2 * time.Second
 )
 
 // errands are the requests of this leaf's own clients, which its holders make.
@@ -30,6 +30,9 @@ type errand struct {
 	// It began and ends at these times, and is next sent at dueAt.
 	began, deadline, dueAt base.Time
 	tries                  int
+	// It was last sent to this site. With underWay, that has answered since.
+	site     int
+	underWay bool
 	// told are the gateways that its stream has named.
 	told []skipplus.ID
 }
@@ -57,7 +60,9 @@ func (l *Leaf) begin(now base.Time, tag uint64, timeout, maxAge base.Time, m wir
 		l.errands.serial++
 		m.Number, m.MaxAgeMs = l.errands.serial, uint32(min(maxAge/time.Millisecond, math.MaxUint32))
 		deadline := now + min(timeout, search.MaxTimeout)
-		l.errands.open = append(l.errands.open, errand{tag: tag, message: m, began: now, deadline: deadline, dueAt: now})
+		l.errands.open = append(l.errands.open, errand{
+			tag: tag, message: m, began: now, deadline: deadline, dueAt: now, site: int(m.Number % hostid.Sites),
+		})
 	}
 }
 
@@ -87,10 +92,13 @@ func (l *Leaf) whyUnanswered() search.Reason {
 	return search.ReasonNoHost
 }
 
-// send has the sites take turns, as far as both hold the leaf.
+// send stays with a site that answers. Otherwise the sites take turns, as far as both hold the leaf.
 func (l *Leaf) send(e *errand) {
 	now := l.self.Now
-	s := &l.sites[(int(e.message.Number%hostid.Sites)+e.tries)%hostid.Sites]
+	s := &l.sites[uint(e.site)%hostid.Sites]
+	if !e.underWay {
+		s = l.other(s)
+	}
 	if s.state != held && l.other(s).state == held || s.state == empty {
 		s = l.other(s)
 	}
@@ -104,17 +112,26 @@ func (l *Leaf) send(e *errand) {
 	e.message.LeftMs = uint16(max(left-s.roundTrip*5/4, left/2) / time.Millisecond)
 	l.port.post(holder.address(), &e.message, false)
 	e.dueAt = now + s.roundTrip + min(errandGap<<min(e.tries, 2), longestErrandGap)
-	e.tries++
+	e.tries, e.site, e.underWay = e.tries+1, s.number, false
 }
 
-func (l *Leaf) onOutcome(m *wire.Outcome) {
+// noteUnderWay puts the first repeat off. That is still soon, since a Partial may have been lost.
+func (e *errand) noteUnderWay(site int) {
+	if e.tries == 1 && !e.underWay {
+		e.dueAt += errandGap
+	}
+	e.site, e.underWay = site, true
+}
+
+func (l *Leaf) onOutcome(from skipplus.ID, m *wire.Outcome) {
 	i := slices.IndexFunc(l.errands.open, func(e errand) bool { return e.message.Number == m.Number })
 	if i < 0 {
 		return
 	}
 	e := l.errands.open[i]
 	if m.Partial {
-		// Both sites may be streaming.
+		l.errands.open[i].noteUnderWay(hostid.Site(from))
+		// A repeat has all of them again.
 		m.Gateways = slices.DeleteFunc(m.Gateways, func(g wire.Gateway) bool { return slices.Contains(e.told, g.ID) })
 		for _, g := range m.Gateways {
 			l.errands.open[i].told = append(l.errands.open[i].told, g.ID)

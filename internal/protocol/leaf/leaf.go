@@ -161,7 +161,7 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 			l.renew(s)
 		}
 	case *wire.Outcome:
-		l.onOutcome(m)
+		l.onOutcome(from.ID, m)
 	}
 }
 

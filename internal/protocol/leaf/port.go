@@ -20,6 +20,10 @@ type port struct {
 	waiting  []letter
 	// recent are the datagrams of the last round, the oldest first.
 	recent []sending
+	// used is the bytes of this run, both ways and with IP and UDP headers.
+	used uint64
+	// peak is the most datagrams that it has sent in a round.
+	peak int
 }
 
 type letter struct {
@@ -55,6 +59,7 @@ func (p *port) roundBytes() int { return base.DefaultRoundBytes * p.self.Budget 
 // open returns no message for a datagram that has none to read.
 func (p *port) open(source netip.AddrPort, datagram []byte, lastHeader func(netip.AddrPort) (wire.Header, bool)) (wire.Header, wire.Message) {
 	counters := &p.self.Counters
+	p.count(source, datagram)
 	counters.ReceivedDatagrams++
 	counters.ReceivedBytes += uint64(len(datagram))
 	header, payload, err := wire.Header{}, []byte(nil), wire.ErrStale
@@ -114,7 +119,16 @@ func (p *port) send(l letter) {
 	p.header.Advance(&p.self.Random)
 	datagram := seal(make([]byte, 0, len(l.payload)+wire.SealBytes), p.header, l.payload)
 	p.recent = append(p.recent, sending{p.self.Now, len(datagram)})
+	p.peak = max(p.peak, len(p.recent))
 	p.self.Counters.SentDatagrams++
 	p.self.Counters.SentBytes += uint64(len(datagram))
+	p.count(l.to, datagram)
 	p.transmit(l.to, datagram)
+}
+
+func (p *port) count(other netip.AddrPort, datagram []byte) {
+	p.used += uint64(len(datagram)) + ipv4Bytes
+	if other.Addr().Is6() {
+		p.used += ipv6Bytes - ipv4Bytes
+	}
 }

@@ -8,14 +8,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// The troubles of a leaf.
-const (
-	// WarnSiteLost: no host of the site of Peer answers.
-	WarnSiteLost base.WarningCode = "host_missing"
-	// WarnShortBinding: a NAT forgets the leaf between two keep-alives, so it often cannot be called.
-	WarnShortBinding base.WarningCode = "short_binding"
-)
-
 // Status is a snapshot of a leaf.
 type Status struct {
 	Joined bool
@@ -26,14 +18,19 @@ type Status struct {
 	// Keepalive is the time between keep-alives that is in use.
 	Keepalive base.Time
 	Plan      Plan
-	Counters  base.Counters
-	Warnings  []base.Warning
+	// UsedBytes counts both ways, as a plan does.
+	UsedBytes uint64
+	// Peak is the most datagrams sent in a round.
+	Peak     int
+	Counters base.Counters
+	Warnings []base.Warning
 }
 
 // Status returns a snapshot, and changes nothing.
 func (l *Leaf) Status(now base.Time) Status {
 	status := Status{
 		Joined: l.self.Joined, Run: uint32(l.port.header.Boot) | 1, Keepalive: l.keepalive(), Plan: l.config.Plan,
+		UsedBytes: l.port.used, Peak: l.port.peak,
 		Counters: l.self.Counters, Warnings: l.self.RaisedWarnings(now),
 	}
 	moving := false
@@ -42,13 +39,13 @@ func (l *Leaf) Status(now base.Time) Status {
 		switch {
 		case holder == nil:
 		case s.state == lost:
-			status.Warnings = append(status.Warnings, base.Warning{Code: WarnSiteLost, Peer: holder.Address})
+			status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnHostMissing, Peer: holder.Address})
 		case s.tested:
 			status.Holders, moving = append(status.Holders, holder.Pointer), moving || s.moves == shortBinding
 		}
 	}
 	if moving {
-		status.Warnings = append(status.Warnings, base.Warning{Code: WarnShortBinding})
+		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnShortBinding})
 	}
 	if l.Isolated() {
 		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnIsolated})

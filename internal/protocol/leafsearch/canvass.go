@@ -18,6 +18,8 @@ const (
 	window, slowWindow = 256, 48
 	// A host that is calling is asked again after callingGap, and one that has no lease after absentGap.
 	callingGap, absentGap = time.Second, 2 * time.Second
+	// While another has a lease, that is only after elsewhereGap.
+	elsewhereGap = 4 * time.Second
 	// askRoom is what an Ask has for its ids.
 	askRoom = session.MaxMessageBytes - 32
 )
@@ -58,7 +60,7 @@ func (ss *Searches) canvass(r *request) base.Time {
 		hosts, widensAt := ss.whomToAsk(q, &ranking)
 		next = min(next, widensAt)
 		for _, host := range hosts {
-			at := ss.askAt(q.words.of(host))
+			at := ss.askAt(q, host)
 			if at <= ss.Self.Now {
 				due, at = append(due, asking{host, q}), ss.Self.Now+ss.patience()
 			}
@@ -136,8 +138,9 @@ func (ss *Searches) whomToAsk(q *question, ranking *hostid.Ranking) (hosts []ski
 	return hosts[:1], q.began + patience
 }
 
-// askAt returns when a host is next asked. The word is nil if it never was.
-func (ss *Searches) askAt(w *word) base.Time {
+// askAt returns when a host is next asked.
+func (ss *Searches) askAt(q *question, host skipplus.ID) base.Time {
+	w := q.words.of(host)
 	switch {
 	case w == nil:
 		return base.LongAgo
@@ -147,6 +150,8 @@ func (ss *Searches) askAt(w *word) base.Time {
 		return w.askedAt + min(ss.patience(), callingGap)
 	case w.state >= wire.Calling:
 		return w.askedAt + callingGap
+	case q.verdict == held:
+		return w.askedAt + elsewhereGap
 	}
 	return w.askedAt + absentGap
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -35,7 +37,7 @@ type Outcome struct {
 	Number uint32
 	// Definite is false for a refusal, which has a Reason.
 	Definite, Partitioned bool
-	// Partial ends nothing, and has some of the living.
+	// Partial ends nothing. It says that the request is under way, and may have some of the living.
 	Partial bool
 	// More: the page ends before the range does, which goes on at Next.
 	More     bool
@@ -95,3 +97,6 @@ func (m *Outcome) Fill(gateways []Gateway, room int) {
 	}
 	m.Gateways = slices.Clip(gateways[:fitting])
 }
+
+// PartialWithin is how soon a host answers an Errand, if only to say that it is under way.
+const PartialWithin = 450 * time.Millisecond

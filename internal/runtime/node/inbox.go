@@ -1,6 +1,7 @@
 package node
 
 import (
+	"iter"
 	"sync"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -40,14 +41,17 @@ func (b *Inbox) Take(canceled <-chan struct{}) (answers []search.Answer) {
 	return answers
 }
 
-// Expected returns how many ids of a range the roster has, up to most.
+// Expected returns how many ids of a range the roster and the list of leaves have, up to most.
 func (n *Node) Expected(r skipplus.Range, most int) (count int) {
 	n.mu.Lock()
-	known := n.core.Roster().Known
+	known, leaves := n.core.Roster().Known, n.core.LeafList()
 	n.mu.Unlock()
-	for range known.Within(r) {
-		if count++; count == most {
-			break
+	for _, ids := range []iter.Seq[skipplus.ID]{known.Within(r), leaves.Within(r)} {
+		for range ids {
+			count++
+			if count == most {
+				return count
+			}
 		}
 	}
 	return count

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// HostBudget is a host's default. That serves about 10,000 leaves under field load.
-	HostBudget = 1024
+	// HostBudget is a host's default. Under field load, that serves the site of a fleet of 8,000 in a storm.
+	HostBudget = 4096
 	// leafResolveAge is how long a seed's name holds for a leaf that has a lease. It pays for each lookup.
 	leafResolveAge = 24 * time.Hour
 )

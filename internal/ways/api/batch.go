@@ -17,10 +17,11 @@ const maxBatchBytes = 48 * fernmoor.MaxBatch
 
 // lookups streams a line for each id. The status is sent before any is answered, so a stream that breaks off shows only by its missing lines.
 func (h *handler) lookups(w http.ResponseWriter, r *http.Request) {
-	q, queryErr := parseQuery(r, "timeout", "include")
+	q, queryErr := parseQuery(r, "timeout", "include", "max_age")
 	timeout, timeoutErr := q.timeout()
 	profiles, includeErr := q.profiles()
-	if err := cmp.Or(queryErr, timeoutErr, includeErr); err != nil {
+	r, ageErr := q.withMaxAge(r)
+	if err := cmp.Or(queryErr, timeoutErr, includeErr, ageErr); err != nil {
 		fail(w, err)
 		return
 	}

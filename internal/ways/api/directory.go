@@ -32,12 +32,13 @@ func isPlainLookup(r *http.Request) bool {
 }
 
 func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
-	q, queryErr := parseQuery(r, "timeout", "trace")
+	q, queryErr := parseQuery(r, "timeout", "trace", "max_age")
 	typed := strings.TrimPrefix(r.URL.Path, lookupPath)
 	id, idErr := fernmoor.ParseID(typed)
 	timeout, timeoutErr := q.timeout()
 	trace, traceErr := q.flag("trace")
-	if err := cmp.Or(idErr, queryErr, timeoutErr, traceErr); err != nil {
+	r, ageErr := q.withMaxAge(r)
+	if err := cmp.Or(idErr, queryErr, timeoutErr, traceErr, ageErr); err != nil {
 		fail(w, err)
 		return
 	}
@@ -79,13 +80,14 @@ func (h *handler) statusOf(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *handler) list(w http.ResponseWriter, r *http.Request) {
-	q, queryErr := parseQuery(r, "prefix", "from", "to", "limit", "timeout", "include", "tag", "stream")
+	q, queryErr := parseQuery(r, "prefix", "from", "to", "limit", "timeout", "include", "tag", "stream", "max_age")
 	ids, rangeErr := q.idRange()
 	limit, limitErr := q.limit()
 	timeout, timeoutErr := q.timeout()
 	profiles, includeErr := q.profiles()
 	streamed, streamErr := q.streamed()
-	if err := cmp.Or(queryErr, rangeErr, limitErr, timeoutErr, includeErr, streamErr); err != nil {
+	r, ageErr := q.withMaxAge(r)
+	if err := cmp.Or(queryErr, rangeErr, limitErr, timeoutErr, includeErr, streamErr, ageErr); err != nil {
 		fail(w, err)
 		return
 	}

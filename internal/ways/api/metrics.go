@@ -33,6 +33,7 @@ var (
 		base.WarnUnreachableAddress, base.WarnOverBudget, base.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnBadFile, node.WarnAddressGone,
 		base.WarnRelayed, base.WarnRepliesOnly, base.WarnLinkOutage, base.WarnSlowLink, base.WarnLossyLink, base.WarnShortOfCPU, node.WarnCrashLoop,
 		node.WarnTLSExpiry,
+		base.WarnHostMissing, base.WarnHostDeaf, base.WarnOneSite, base.WarnOlderMembers, base.WarnShortBinding,
 	}
 )
 

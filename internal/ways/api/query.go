@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 )
 
@@ -59,6 +60,15 @@ func (q query) timeout() (time.Duration, error) {
 			q.Get("timeout"), fernmoor.MaxTimeout.Seconds())
 	}
 	return timeout, nil
+}
+
+// withMaxAge returns a request whose context has that parameter.
+func (q query) withMaxAge(r *http.Request) (*http.Request, error) {
+	if !q.Has("max_age") {
+		return r, nil
+	}
+	age, err := directory.ParseMaxAge(q.Get("max_age"))
+	return r.WithContext(directory.WithMaxAge(r.Context(), age)), err
 }
 
 func (q query) limit() (int, error) {

@@ -3,6 +3,7 @@ package audit
 import (
 	"encoding/csv"
 	"io"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -48,7 +49,7 @@ func (v *Inventory) WriteCSV(w io.Writer, report Report) error {
 	for _, peer := range report.Unlisted {
 		cells := make([]string, v.idColumn+1)
 		cells[v.idColumn] = HexCell(peer.ID)
-		write([]string{"", HexCell(peer.ID), prefixName(peer.ID, v.feederBits), "unlisted", peer.Address.String(), "", ""}, cells)
+		write([]string{"", HexCell(peer.ID), prefixName(peer.ID, v.feederBits), "unlisted", addressCell(peer.Address), "", ""}, cells)
 	}
 	out.Flush()
 	return out.Error()
@@ -70,15 +71,19 @@ func (v *Inventory) keptColumns() (kept []int, header []string) {
 	return kept, header
 }
 
-func (r Result) cells() []string {
-	address, repeats := "", ""
-	if r.Address.IsValid() {
-		address = r.Address.String()
+func addressCell(address netip.AddrPort) string {
+	if !address.IsValid() {
+		return ""
 	}
+	return address.String()
+}
+
+func (r Result) cells() []string {
+	repeats := ""
 	if r.Repeats != 0 {
 		repeats = strconv.Itoa(r.Repeats)
 	}
-	return []string{strconv.Itoa(r.Row), HexCell(r.ID), AsText(r.Feeder), string(r.Outcome), address, AsText(r.Note), repeats}
+	return []string{strconv.Itoa(r.Row), HexCell(r.ID), AsText(r.Feeder), string(r.Outcome), addressCell(r.Address), AsText(r.Note), repeats}
 }
 
 // HexCell keeps a spreadsheet from taking an id for a number.

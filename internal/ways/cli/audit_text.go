@@ -39,7 +39,7 @@ func printAudit(w io.Writer, report audit.Report) error {
 		return fmt.Sprintf("%d\t%s", report.BadRows[i].Row, printable(report.BadRows[i].Problem))
 	})
 	printSome(table, "LIVE, NOT IN THE FILE\tADDRESS", len(report.Unlisted), func(i int) string {
-		return fmt.Sprintf("%s\t%s", report.Unlisted[i].ID, report.Unlisted[i].Address)
+		return fmt.Sprintf("%s\t%s", report.Unlisted[i].ID, addressText(report.Unlisted[i].Address))
 	})
 	total := report.Total
 	fmt.Fprintf(table, "\n%d in all: %d found, %d not found, %d undecided.", total.All(), total.Found, total.NotFound, total.Undecided)

@@ -46,6 +46,7 @@ func newLookupCommand() *cobra.Command {
 		return cmp.Or(printFound(cmd.OutOrStdout(), found, trace), err)
 	})
 	command.Flags().BoolVar(&trace, "trace", false, "show the gateways that the lookup passed")
+	takeMaxAge(command)
 	return command
 }
 
@@ -68,7 +69,7 @@ func printProgress(w io.Writer, path []fernmoor.ID) {
 
 func printFound(w io.Writer, found fernmoor.Found, trace bool) error {
 	table := newTable(w)
-	fmt.Fprintf(table, "id\t%s\naddress\t%s\n", found.Gateway.ID, found.Gateway.Address)
+	fmt.Fprintf(table, "id\t%s\naddress\t%s\n", found.Gateway.ID, addressText(found.Gateway.Address))
 	printProfile(table, found.Gateway.Profile)
 	fmt.Fprintf(table, "hops\t%d\n", found.Hops)
 	if trace && found.Hops == 0 {

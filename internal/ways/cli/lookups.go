@@ -48,6 +48,7 @@ func newLookupsCommand() *cobra.Command {
 		return cmp.Or(unsure, absent)
 	})
 	command.Flags().BoolVar(&profiles, "profile", false, "show each gateway's name, ports and tags")
+	takeMaxAge(command)
 	return command
 }
 

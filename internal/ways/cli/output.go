@@ -47,6 +47,7 @@ var waitTexts = map[fernmoor.Wait]string{
 	fernmoor.WaitAnswer:   "has not answered yet",
 	fernmoor.WaitVerdict:  "is silent, and its neighbors have yet to find it or give it up",
 	fernmoor.WaitCrossing: "may be behind a block in the network, and no word has come across yet",
+	fernmoor.WaitLeaf:     "is a leaf that has not answered, and its hosts cannot deny it yet",
 }
 
 // remarks returns a line for each thing that a reader of an answer should know.
@@ -70,13 +71,13 @@ func remarks(caveats fernmoor.Caveats, advice answer.Advice) string {
 	}
 	for i := 1; i < len(caveats.Conflict); i += 2 {
 		shown, other := caveats.Conflict[i-1], caveats.Conflict[i]
-		fmt.Fprintf(&lines, "Conflict: two gateways use the id %s, at %s and at %s. Either may be the copy.\n", shown.ID, shown.Address, other.Address)
+		fmt.Fprintf(&lines, "Conflict: two gateways use the id %s, at %s and at %s. Either may be the copy.\n", shown.ID, addressText(shown.Address), other.Address)
 	}
 	for _, id := range caveats.Relayed {
 		fmt.Fprintf(&lines, "%s is relayed: some gateways cannot reach it directly, so its address may not work from here.\n", id)
 	}
 	for _, id := range caveats.Translated {
-		fmt.Fprintf(&lines, "%s is translated: that address is a router's, where its other ports may be closed.\n", id)
+		fmt.Fprintf(&lines, "%s is translated: it is behind a router, where its other ports may be closed.\n", id)
 	}
 	if advice.Hint != "" {
 		fmt.Fprintln(&lines, advice.Hint)

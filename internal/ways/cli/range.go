@@ -42,6 +42,7 @@ func newRangeCommand() *cobra.Command {
 	command.Flags().BoolVar(&f.profiles, "profile", false, "show each gateway's name, ports and tags")
 	command.Flags().BoolVar(&f.streamed, "stream", false, "print each gateway as it answers, then those that are waited for or down, and last the verdict")
 	command.Flags().StringArrayVar(&f.tags, "tag", nil, "list only the gateways with this `TAG`, with their profiles (repeatable: all must match)")
+	takeMaxAge(command)
 	return command
 }
 

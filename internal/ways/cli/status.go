@@ -87,7 +87,14 @@ func printStatus(w io.Writer, status fernmoor.Status, listNeighbors bool) error 
 		Version: status.Version, Joined: status.Joined, Stable: status.Stable, Reach: status.Reach, Warnings: status.Warnings, Keys: status.Keys,
 	})
 	fmt.Fprintf(table, "network\t%s\n", printable(status.Network))
-	fmt.Fprintf(table, "neighbors\t%d stable, %d temporary, %d lost\n", len(status.Neighbors), status.Temporary, status.Lost)
+	if status.Leaf != nil {
+		printLeaf(table, status.Leaf)
+	} else {
+		fmt.Fprintf(table, "neighbors\t%d stable, %d temporary, %d lost\n", len(status.Neighbors), status.Temporary, status.Lost)
+	}
+	if status.Host != nil {
+		printHost(table, status.Host)
+	}
 	fmt.Fprintf(table, "budget\t%d datagrams in %g ms; the busiest round sent %d\n",
 		status.Budget.Datagrams, status.Budget.RoundMs, status.Budget.Peak)
 	fmt.Fprintf(table, "sent\t%d datagrams, %d bytes\n", status.Sent.Datagrams, status.Sent.Bytes)

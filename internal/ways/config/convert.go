@@ -21,7 +21,7 @@ func (s *Settings) Node() (config node.Config, err error) {
 	config = node.Config{
 		Network: s.Network, Listen: s.Listen, Advertise: s.Advertise, Seeds: s.Seeds,
 		DataDir: s.DataDir, Round: s.Round, Budget: s.Budget, LinkKbit: s.LinkKbit, ExpectGateways: s.ExpectGateways,
-		Profile: profile.Profile{Name: s.Name, Tags: s.Tags},
+		Profile: profile.Profile{Name: s.Name, Tags: s.Tags}, Leaves: s.Leaves,
 	}
 	for _, name := range s.required() {
 		if flag := s.flags.Lookup(name); flag.Value.String() == "" {

@@ -37,6 +37,7 @@ type Settings struct {
 	Picture           []string
 	Inventory         string
 	InventoryColumn   string
+	Leaves            node.Leaves
 
 	Name        string
 	Ports, Tags []string
@@ -82,8 +83,13 @@ func Declare(flags *pflag.FlagSet) *Settings {
 	path(&s.Inventory, "inventory", "", "`FILE` of the gateways that there should be, as for 'fernmoor audit'; only those then count as dark")
 	flags.StringVar(&s.InventoryColumn, "inventory-column", "", "`NAME` of the inventory's column of ids (default: found by its name and content)")
 	flags.DurationVar(&s.Round, "round", gateway.DefaultRound, "length of a round")
-	flags.IntVar(&s.Budget, "budget", gateway.DefaultBudget, "most datagrams sent in a round")
+	flags.IntVar(&s.Budget, "budget", gateway.DefaultBudget, "most datagrams sent in a round; for a host, 4096 unless it is set")
 	flags.IntVar(&s.LinkKbit, "link-kbit", 0, "`RATE` of the link each way, in kbit/s (default: measured)")
+
+	flags.BoolVar(&s.Leaves.Leaf, "leaf", false, "only call out, to the hosts that --seed names: for NAT, a private APN or a small data plan")
+	flags.BoolVar(&s.Leaves.Host, "host", false, "serve leaves; the id must be a host's, such as fffffffe00000000")
+	flags.DurationVar(&s.Leaves.Keepalive, "keepalive", 0, "`TIME` between a leaf's keep-alives, or the longest that a host allows (default 25s)")
+	flags.Float64Var(&s.Leaves.MonthlyMB, "monthly-mb", 0, "`MB` of a leaf's data plan, which caps the calls to it (default: no cap)")
 
 	flags.StringVar(&s.Name, "name", "", "`NAME` to publish")
 	flags.StringSliceVar(&s.Ports, "port", nil, "`SERVICE=PORT` to publish, such as dnp3=20000 (repeatable)")

@@ -40,6 +40,9 @@ func (s *Settings) Resolve(environ []string) error {
 			return invalid.Errorf("config file %s: %w", s.File, err)
 		}
 	}
+	if !s.flags.Changed("budget") {
+		s.Budget = s.Leaves.DefaultBudget()
+	}
 	return s.checkGuards(environ)
 }
 
@@ -160,6 +163,11 @@ func textsOf(flag *pflag.Flag, value any) ([]string, error) {
 		case "int":
 			want = "a whole number without quotes"
 			_, ok = item.(int64)
+		case "float64":
+			want = "a number without quotes"
+			_, whole := item.(int64)
+			_, ok = item.(float64)
+			ok = ok || whole
 		case "bool":
 			want = "true or false, without quotes"
 			_, ok = item.(bool)

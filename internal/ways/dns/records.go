@@ -46,6 +46,8 @@ func ofType(asked uint16, all ...dns.RR) []dns.RR {
 // peerRecords answers for a name that stands for these peers. With labels below
 // it, the name is either a bare protocol, which has no records, or a service.
 func (r resolver) peerRecords(question dns.Question, below []string, peers ...fernmoor.Peer) (found records) {
+	// A leaf behind NAT has no address.
+	peers = slices.DeleteFunc(slices.Clone(peers), func(p fernmoor.Peer) bool { return !p.Address.IsValid() })
 	switch {
 	case len(below) == 1:
 	case question.Qtype == dns.TypeSRV:

@@ -45,7 +45,7 @@ const (
 const (
 	hostLink = "host"
 	// The lab adds a host to each site for so many leaves, and gives each a budget that carries field load.
-	leavesPerHost, hostBudget = 10_000, 2048
+	leavesPerHost, hostBudget = 10_000, 4096
 )
 
 // Leaves are the settings of a fleet that has some. A field that is zero has its default.

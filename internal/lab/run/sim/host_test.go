@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/host"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -27,7 +26,7 @@ func TestLosingAHostAndThenItsSiteMarksNothing(t *testing.T) {
 					f.RunFor(5 * time.Second)
 				}
 			}
-			if warnings := f.hosts[1].HostStatus().Warnings; !slices.Contains(warnings, base.Warning{Code: host.WarnMissing, Peer: f.hosts[0].Address()}) {
+			if warnings := f.hosts[1].HostStatus().Warnings; !slices.Contains(warnings, base.Warning{Code: base.WarnHostMissing, Peer: f.hosts[0].Address()}) {
 				t.Errorf("the other site warns of %v", warnings)
 			}
 		})

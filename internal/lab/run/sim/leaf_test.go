@@ -149,7 +149,7 @@ func TestANATThatForgetsDeniesNobody(t *testing.T) {
 
 	f.leaves[0].PutBehindNAT(12 * time.Second)
 	f.mustNeverDeny(f.leaves, f.scan(4*keepalive))
-	f.mustWarn(f.leaves[0], leaf.WarnShortBinding)
+	f.mustWarn(f.leaves[0], base.WarnShortBinding)
 }
 
 func TestACrowdSharesALeafsCalls(t *testing.T) {
@@ -273,7 +273,23 @@ func TestARequestThatTimesOutGivesTheMembersReason(t *testing.T) {
 	origin := f.members[5]
 	f.Partition([]*Node{origin})
 	f.start(origin)
-	if answer := origin.await(RangeCall(allLeaves)); answer.Reason != search.ReasonNotJoined {
+	if answer := origin.await(RangeCall(allLeaves)); answer.Reason != search.ReasonIsolated {
 		t.Errorf("got %v (%s)", answer.Outcome, answer.Reason)
+	}
+}
+
+func TestOnlyOneSiteMakesALeafsSlowRequest(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	f.leaves[1].PowerCut()
+	asked := map[netip.AddrPort]bool{}
+	f.leaves[0].OnSend = func(to netip.AddrPort, datagram []byte) {
+		if !wire.IsBrief(datagram) { // as keep-alives are
+			asked[to] = true
+		}
+	}
+	call := LookupCall(f.leaves[1].ID())
+	call.Timeout = 8 * time.Second
+	if answer := f.leaves[0].await(call); answer.Reason != search.ReasonLeafSilent || len(asked) != 1 {
+		t.Errorf("it asked %v, and got %v (%s)", asked, answer.Outcome, answer.Reason)
 	}
 }

@@ -100,7 +100,8 @@ var spared = map[string]string{
 	"host.Host.config":             setting,
 	"host.Host.calls":              "it is what origins have asked for, and ends within about a second",
 	"host.Host.errands":            clients,
-	"host.Host.owed":               "it is sent within a few rounds",
+	"host.Host.helds":              "it is sent within a few rounds",
+	"host.Host.outcomes":           clients,
 
 	"watch.Publisher.Parts":   wiring,
 	"watch.Publisher.run":     "it is fixed at the start",

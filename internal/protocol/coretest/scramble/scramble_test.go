@@ -93,7 +93,7 @@ func TestEveryFieldOfAGatewayIsScrambledOrSparedWithAReason(t *testing.T) {
 		g := busyGateway(t)
 		Scrambler{rand.New(rand.NewPCG(seed, 0)), time.Hour, []wire.Pointer{peer(7), peer(8), peer(9)}}.Scramble(g)
 		seen.note(reflect.ValueOf(g))
-		l := leaf.New(0, leaf.Config{ID: 1, Keys: []wire.Key{{1}}, Keepalive: time.Minute}, idle{})
+		l := leaf.New(0, leaf.Config{ID: 1, Keys: []wire.Key{{1}}, Settings: leaf.Settings{Keepalive: time.Minute}}, idle{})
 		Scrambler{rand.New(rand.NewPCG(seed, 0)), time.Hour, []wire.Pointer{peer(7), peer(8), peer(9)}}.Scramble(l)
 		seen.note(reflect.ValueOf(l))
 	}

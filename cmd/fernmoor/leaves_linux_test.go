@@ -1,0 +1,85 @@
+package main
+
+import (
+	"net"
+	"net/netip"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+)
+
+// translating returns an address that leads to a host as a NAT would, for one leaf.
+func translating(t *testing.T, host string) string {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
+	must(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	go func() {
+		outside, inside, datagram := netip.MustParseAddrPort(host), netip.AddrPort{}, make([]byte, 2048)
+		for {
+			size, from, err := socket.ReadFromUDPAddrPort(datagram)
+			if err != nil {
+				return
+			}
+			to := inside
+			if from != outside {
+				inside, to = from, outside
+			}
+			_, _ = socket.WriteToUDPAddrPort(datagram[:size], to) // The protocol repeats what is lost.
+		}
+	}()
+	return socket.LocalAddr().String()
+}
+
+// says runs a command against the agent, and wants an exit code and a pattern in all that it prints.
+func (p *process) says(t *testing.T, args string, wantCode int, pattern string) {
+	t.Helper()
+	c := program(t, nil, append(strings.Fields(args), "--api", p.API)...)
+	output, _ := c.CombinedOutput()
+	code := c.ProcessState.ExitCode()
+	if code != wantCode || !regexp.MustCompile(pattern).Match(output) {
+		t.Errorf("%s: exit %d and %q, want %d and %s", args, code, output, wantCode, pattern)
+	}
+}
+
+// One fleet serves all steps, since its first leaf waits for over half a minute.
+func TestALeafBehindNATThroughTheWaysIn(t *testing.T) {
+	t.Parallel()
+	const leafID, leafText = 0x500, "0000000000000500"
+	key := nodetest.Key(t)
+	center := newProcess(t, key).start(t, 1, nil, "--picture", "0/0")
+	host := newProcess(t, key).start(t, hostid.Reserved.From, nil, "--host", "--seed", center.Listen)
+	leaf := newProcess(t, key)
+	config := leaf.write(t, "agent.toml", "leaf = true\nmonthly_mb = 50\nname = \"recloser\"\n")
+	leaf.start(t, leafID, nil, "--config", config, "--seed", translating(t, host.Listen))
+	for began := time.Now(); !leaf.hasLogged(`"joined"`); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > 2*time.Minute {
+			t.Fatal("the leaf has not joined")
+		}
+	}
+
+	center.says(t, "lookup 500", 0, `(?s)address +none.*recloser`)
+	center.says(t, "range 500/56 --stream --profile", 0, leafText+`.*recloser`)
+	center.says(t, "lookups 500", 0, leafText)
+	center.says(t, "status 500", 2, "is a leaf")
+	center.says(t, "lookup 500 --max-age soon", 2, "with its unit")
+	host.says(t, "status", 0, `(?s)1 leases.*4096 datagrams.*one_site`)
+	leaf.says(t, "status", 0, `(?s)plan +50.0 MB.*host +fffffffe00000000`)
+	leaf.says(t, "lookup 1", 0, center.Listen)
+	leaf.says(t, "watch 0/0", 2, "a leaf cannot watch")
+
+	must(t, leaf.Process.Signal(syscall.SIGSTOP))
+	center.says(t, "lookup 500 --max-age 1m", 0, "recloser")
+	center.says(t, "range 500/56 --timeout 2s", 3, leafText+" is a leaf that has not answered")
+	must(t, leaf.Process.Signal(syscall.SIGCONT))
+
+	must(t, leaf.Process.Signal(syscall.SIGTERM))
+	const outage = "GET /v1/watch/outage?prefix=0/0"
+	center.await(t, outage, "", leafText)
+	// One that never saw it run expects it too.
+	newProcess(t, key).start(t, 2, nil, "--picture", "0/0", "--seed", center.Listen).await(t, outage, "", leafText)
+}
