@@ -49,6 +49,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [history](history.md) | A history that consumers can resume | Stands |
 | [identity](identity.md) | Certificates, the group key and revocations | Stands |
 | [chatter](chatter.md) | A gateway that is heard and cannot answer | Stands |
+| [crossing](crossing.md) | Lookups and feeders cross a full way by ferry, and a retry says what it waits for | Stands. A lone bridge is still slow |
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
 | [openers](openers.md) | A feeder's first members call the rest | Stands |
 | [crowds](crowds.md) | Keeping a crowd off a narrow link | Stands. Marks for slow gateways won too, and are not merged |

@@ -1,6 +1,6 @@
 # A crowd for one id in bad weather
 
-Nothing here is merged. [The patch](crowds-in-weather.patch), on ce9f533b, missed the last moment for new mechanisms. Figures are single simulated runs, with attempts of 3 s.
+Nothing here is merged. [The patch](crowds-in-weather.patch) was written on ce9f533b, and now applies to f35746ec. Figures are single simulated runs, with attempts of 3 s.
 
 ## The problem
 
@@ -35,6 +35,18 @@ With no merging of retries, the fifth row was 3,674.
 
 The last column is no new mechanism, but is not merged either. Against ce9f533b, on seeds 707824 and 707825, `mixed-storm` gave up 65 against 48, and `storm-random` 34 against 30. Seed 1 of that at 300 gave up 4,325 against 3,736, and two seeded tests failed.
 With the patch, the saved case `absent-id-past-the-end-of-the-line` was refused in 3 of 361 replays, against none. That is not traced.
+
+## Tried again
+
+These are the requests that gave up in `fernlab sweep storm-random --gateways 300 --seed 201 --seeds 8 --attempt 3s`, shortly before f35746ec. Seeds 202 and 208 had none.
+
+| Seed | 201 | 207 | 205 | 203 | 206 | 204 |
+|---|---|---|---|---|---|---|
+| Without the patch | 15,433 of 69,029 | 5,009 of 43,900 | 2,169 of 21,040 | 135 | 11 | 2 |
+| With it | 8,074 | 3,345 | 2,263 | 158 | 23 | 0, and 11 excused denials |
+
+So three seeds in eight lose a tenth of their requests or more, and the patch mends two of them only in part. In 201, three quarters have a fault at the origin or target. In 205, two thirds are damaged feeders. Neither was traced further.
+On the scoreboard at 1,000 (seed 1), `fades`, `storm-weather` and `mixed-storm` gave up as many with it as without, but `mixed-storm` marked 124 answers against 1. That and the denials are not explained, so it is still not merged.
 
 ## What is left
 

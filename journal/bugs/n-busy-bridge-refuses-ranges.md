@@ -1,6 +1,6 @@
 # Ranges that cross a busy bridge are refused
 
-Status: open. It is mended for a lasting block under moderate load.
+Status: open. It is mended for a pair once its ways are named, and for a lone bridge under moderate load.
 
 ## Found by
 
@@ -39,7 +39,7 @@ A lookup crosses after its second missed try, and not its first. Edges across a 
 
 ## What is left
 
-The ways are named only about 9 s after a block begins, so the requests of its first seconds are still late. Under the check's load the pair stays full, and about a sixth of all attempts get retry, or a third among 60 real agents. It was not measured above 150.
+The ways of a pair are named 8 to 16 s after a block begins, so the requests of its first seconds are still late. A lone bridge under the check's load is named later, and stays full. [A later page](../crossing.md) has the figures, and the further fixes.
 
 ## Tried
 
@@ -49,7 +49,7 @@ A gateway that is asked for a proof which it lacks fetches it for the next deman
 
 ## Test
 
-`TestRangesCrossTheOnePairOfALoadedDistrict` has the part that is fixed. `TestRangesCrossABusyBridge` in lab/judge/chaos is marked to fail.
+`TestRangesCrossTheOnePairOfALoadedDistrict` and `TestFeedersAndLookupsCrossAFullPair` have the part that is fixed. `TestRangesCrossABusyBridge` in lab/judge/chaos is marked to fail.
 
 ## Three more forms
 A model testing the ferry found these on real agents. The build before it has them too. No fix was tried.
