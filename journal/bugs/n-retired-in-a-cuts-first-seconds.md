@@ -13,7 +13,8 @@ Witnesses that run 0.6.1 raise none of the doubts, so there a later retirement c
 By reading: the site has not yet saved that it is cut off. The center is on the large side, and so does not say since when it has missed the gateway.
 
 ## Fix
-None yet. Any center could say that of a gateway which it retires within seconds of losing it.
+None yet. Any center could say that of a gateway which it retires within seconds of losing it. But the site's last save may be hours old, so any unended sighting would have to count. A neighbor that had been off for a week would then undo such a retirement. That is not built.
 
 ## Test
 `TestARunInASiteThatLosesPowerInACutsFirstSecondsIsListed` in lab/run/recorded is marked.
+It first retired 5 s into the cut, and now does so at 6 s. At 5 s the center has not always reached its verdict: on 1 of 12 shifts it retired nothing, so the test had nothing to judge. The bug showed on the other 11, and must show at 6 s.
