@@ -29,6 +29,9 @@ If a member stays missing for a second, the way also tries a scout at random, an
 
 The last two rows are of dde2b15c with the same code as a patch. In `churn`, 150 of 644 ranges were late and 109 are, and in `mixed` 102 of 981 and 99. Those span other changes too, and an earlier build had 145 and 59.
 
+The searches `bridges`, `ties` and `walls` (290 runs, seed 1) had one forbidden denial, as 0.6.1 has, and refusals in 45 runs against 44. With half of each fleet on 0.6.1 they had the same one denial, and 43.
+Among 36 real agents, a district behind one pair, a healthy bridge or a slow one had no denial, and one refusal in 2,483 requests. That load is light, and 0.6.1 was not run beside it.
+
 ## Each change
 
 Each row leaves one change out, on seeds 201 to 204, which nothing had been tuned to. The build came before [the holds were rebuilt](holds.md), and its collectors still asked every 0.4 s.
@@ -79,5 +82,5 @@ The list is no denial of anybody else. That would have needed all the checks of 
 ## What is left
 
 - **Behind a pair,** most late requests begin before the ways are named, which is 8 to 16 s into the block.
-- **A lone bridge** was known to most only after 14 to 26 s in four traces. It sheds about 450 messages a second throughout, and sends only half of its datagrams, so packed repair probably fills its bytes. Half of its feeders' ranges stay late once it is named.
+- **A lone bridge** was known to most only after 14 to 26 s in four traces. Half of its feeders' ranges stay late even then, since its downlink is flooded. On seeds 2 and 303 it was offered 225 and 245 kB/s, on a link of 125. Messages to relay were 108 and 125 of that, questions for the ferry 61 and 69, and its own repair 35 and 37. So the senders must hold back, and no order of its own lanes can help.
 - **Churn** waits for verdicts, in two ways (seeds 1 and 2, on 0636e9ed and a little after). A starved machine passes for a bridge, so the dead all over the fleet wait over 8 s on "a bridge reaches its hole". And a dead gateway with starved neighbors cannot be denied for 16 to 20 s: those try it only every 2.5 s, and their views veto all others meanwhile. Its healthy witnesses had not begun their closing tries after 11 s either, which was not traced.
