@@ -46,16 +46,21 @@ func explainLeaves(w base.Warning) Warning {
 	warning := Warning{Code: string(w.Code), Peer: w.Peer}
 	switch w.Code {
 	case base.WarnHostMissing:
-		warning.Explanation = "The host at " + w.Peer.String() + " does not answer this gateway, so leaves depend on the other site."
+		warning.Explanation = "The host at " + w.Peer.String() + " does not answer this gateway, so leaves " +
+			"depend on the other site."
 		warning.NextStep = "Check that host, and the way to it. If it is gone for good, retire it."
 	case base.WarnHostDeaf:
-		warning.Explanation = "Leaves seem not to reach this host, or most of its leaves are missing. It cannot be sure that they are off."
-		warning.NextStep = "Check its link to the carrier, and that UDP can come in. After a wide outage, this ends as the leaves return."
+		warning.Explanation = "Leaves seem not to reach this host, or most of its leaves are missing. " +
+			"It cannot be sure that they are off."
+		warning.NextStep = "Check its link to the carrier, and that UDP can come in. " +
+			"After a wide outage, this ends as the leaves return."
 	case base.WarnOneSite:
 		warning.Explanation = "All hosts are in one site, so the loss of that site would leave no leaf in reach."
-		warning.NextStep = "Start a host in a second place. Hosts with even ids are one site, and those with odd ids the other."
+		warning.NextStep = "Start a host in a second place. " +
+			"Hosts with even ids are one site, and those with odd ids the other."
 	case base.WarnOlderMembers:
-		warning.Explanation = "Some of this host's neighbors run a release that knows no leaves. Such an agent calls every leaf not found."
+		warning.Explanation = "Some of this host's neighbors run a release that knows no leaves. " +
+			"Such an agent calls every leaf not found."
 		warning.NextStep = "Upgrade the fleet. Until then, have clients ask only upgraded agents."
 	case base.WarnShortBinding:
 		warning.Explanation = "A NAT forgets this leaf between two keep-alives, so it often cannot be called."

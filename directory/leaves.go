@@ -12,7 +12,8 @@ const LongestMaxAge = 24 * time.Hour
 
 type maxAgeKey struct{}
 
-// WithMaxAge returns a context whose lookups and ranges find a leaf without calling it, if it is known to have run that lately.
+// WithMaxAge returns a context whose lookups and ranges find a leaf without calling it, if it
+// is known to have run that lately.
 // That spares its data plan. It changes nothing for other gateways.
 func WithMaxAge(ctx context.Context, age time.Duration) context.Context {
 	return context.WithValue(ctx, maxAgeKey{}, min(max(age, 0), LongestMaxAge))
@@ -41,7 +42,8 @@ type LeafStatus struct {
 	KeepaliveMs float64 `json:"keepalive_ms"`
 	// UsedBytes is what it has sent and received in this run, with IP and UDP headers.
 	UsedBytes uint64 `json:"used_bytes"`
-	// MonthlyBytes is its plan, if it has one. Keep-alives take ReservedBytes of that, and the rest pays for a call from each site every CallEveryMs.
+	// MonthlyBytes is its plan, if it has one.
+	// Keep-alives take ReservedBytes of that, and the rest pays for a call from each site every CallEveryMs.
 	MonthlyBytes  int64   `json:"monthly_bytes,omitempty"`
 	ReservedBytes int64   `json:"reserved_bytes,omitempty"`
 	CallEveryMs   float64 `json:"call_every_ms,omitempty"`

@@ -17,7 +17,8 @@ const (
 	fewUpgraded = 3
 )
 
-// seekHosts finds the hosts for a gateway that has nearly only older neighbors, which pass no list on. Their rosters do have the hosts' ids.
+// seekHosts finds the hosts for a gateway that has nearly only older neighbors, which pass no list on.
+// Their rosters do have the hosts' ids.
 // A member with such an id need not be a host, so it is only asked for its list.
 func (g *Gateway) seekHosts() {
 	upgraded := 0

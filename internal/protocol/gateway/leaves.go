@@ -25,7 +25,8 @@ const ownTags = leafsearch.TagBit | host.TagBit | seekTag
 // maxToSelf caps the messages that a host sends itself in one turn.
 const maxToSelf = 4096
 
-// leaves is the layers that a gateway has only once there is a sign that its fleet has a host. Nil has the methods that the rest calls, and changes nothing.
+// leaves is the layers that a gateway has only once there is a sign that its fleet has a host.
+// Nil has the methods that the rest calls, and changes nothing.
 type leaves struct {
 	g        *Gateway
 	list     leaflist.List
@@ -35,7 +36,8 @@ type leaves struct {
 	host *host.Host
 	// toSelf are the messages that wait to pass between the host and the layers that ask it.
 	toSelf [][]byte
-	// blindUntil is when the sign came, if leaves may have been acknowledged before. A request that began earlier has not asked about them.
+	// blindUntil is when the sign came, if leaves may have been acknowledged before.
+	// A request that began earlier has not asked about them.
 	blindUntil base.Checked[base.Time]
 }
 
@@ -82,7 +84,9 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 	g.leaves = l
 	l.list = leaflist.New(register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, saved)
 	ask := func(to wire.Pointer, m wire.Message) bool { return l.send(pacer.Queries, to, m) }
-	l.searches = leafsearch.New(leafsearch.Parts{Self: &g.self, Pacer: &g.pacer, List: &l.list, Members: &g.searches, Deliver: g.finish, Send: ask})
+	l.searches = leafsearch.New(leafsearch.Parts{
+		Self: &g.self, Pacer: &g.pacer, List: &l.list, Members: &g.searches, Deliver: g.finish, Send: ask,
+	})
 	l.follower.Init(leafwatch.Parts{
 		Self: &g.self, Pacer: &g.pacer, List: &l.list, Searches: &l.searches, Send: ask,
 		InTouch:  func() bool { return g.self.Joined && !g.Isolated() },
@@ -98,7 +102,8 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 	}
 }
 
-// meetLeaves takes in the first sign of a host. A gateway that has been in the fleet all along has that before any leaf is acknowledged.
+// meetLeaves takes in the first sign of a host.
+// A gateway that has been in the fleet all along has that before any leaf is acknowledged.
 func (g *Gateway) meetLeaves() {
 	g.wireLeaves(LeafList{})
 	if g.self.Joined && !watch.JustWoke(&g.watcher) {
@@ -177,7 +182,8 @@ func (b *briefSenders) LastHeader(source netip.AddrPort) (wire.Header, bool) {
 	return header, known
 }
 
-// takeFromLeaf reports whether the datagram that is open is a leaf's, and has dealt with it. No layer of the members may take a leaf for a peer.
+// takeFromLeaf reports whether the datagram that is open is a leaf's, and has dealt with it.
+// No layer of the members may take a leaf for a peer.
 func (g *Gateway) takeFromLeaf(from *session.Sender) bool {
 	if !wire.FromLeaf(g.port.Unread()) {
 		return false
@@ -252,7 +258,8 @@ func (l *leaves) hearMember(from wire.Pointer, message wire.Message) bool {
 	return true
 }
 
-// takes is shown each answer of the search among members, and reports whether it was made for a request that may concern leaves.
+// takes is shown each answer of the search among members, and reports whether it was made for a
+// request that may concern leaves.
 func (l *leaves) takes(answer *search.Answer) bool {
 	if l == nil {
 		return false
@@ -263,12 +270,15 @@ func (l *leaves) takes(answer *search.Answer) bool {
 	}
 	denies := answer.Outcome == search.NotFound || answer.Outcome == search.Complete
 	if denies && l.blindUntil.Held() && answer.Began <= l.blindUntil.Get() {
-		*answer = search.Answer{Tag: answer.Tag, Reason: search.ReasonRepairing, Members: answer.Members, Details: answer.Details}
+		*answer = search.Answer{
+			Tag: answer.Tag, Reason: search.ReasonRepairing, Members: answer.Members, Details: answer.Details,
+		}
 	}
 	return false
 }
 
-// answerAll moves on the requests about leaves and the searches among members, each of which may wait for the other. It returns when it is next needed.
+// answerAll moves on the requests about leaves and the searches among members, each of which may wait for the other.
+// It returns when it is next needed.
 func (g *Gateway) answerAll() base.Time {
 	l := g.leaves
 	if l == nil {

@@ -21,7 +21,8 @@ const (
 type enlisting struct {
 	// waiting are the leaves that were heard since the last sweep, and are not listed.
 	waiting []skipplus.ID
-	// stages are the list as it was at each sweep since spread was, the oldest first. They share nearly all their memory.
+	// stages are the list as it was at each sweep since spread was, the oldest first.
+	// They share nearly all their memory.
 	stages []stage
 	// spread is the list as it was long enough ago, and hosts are those of it.
 	spread    leaflist.Saved

@@ -72,7 +72,8 @@ func (h *Host) OnErrand(from *session.Sender, m *wire.Errand) {
 	if m.IsRange {
 		limit := min(max(int(m.Limit), 1), errandLimit)
 		h.Range(search.RangeRequest{
-			Tag: tag, Range: m.Range, Limit: limit, Timeout: timeout, Detailed: m.Detailed, Streamed: m.Streamed, MaxAge: maxAge,
+			Tag: tag, Range: m.Range, Limit: limit, Timeout: timeout, Detailed: m.Detailed, Streamed: m.Streamed,
+			MaxAge: maxAge,
 		})
 	} else {
 		h.Lookup(search.LookupRequest{Tag: tag, ID: m.Range.From, Timeout: timeout, MaxAge: maxAge})
@@ -96,7 +97,8 @@ func (h *Host) OnAnswer(answer *search.Answer) {
 	}
 }
 
-// reportErrands keeps each leaf from having the other site make the same request, which in a storm would double the load.
+// reportErrands keeps each leaf from having the other site make the same request, which in
+// a storm would double the load.
 func (h *Host) reportErrands() {
 	all := &h.errands
 	for all.reports.Earliest() <= h.Self.Now {

@@ -80,11 +80,13 @@ func (h *Host) fellowUnsure() bool {
 	return false
 }
 
-// greetFellows speaks to each other host. The other site is also told which leaves have lost it, a part at a time if they are many.
+// greetFellows speaks to each other host.
+// The other site is also told which leaves have lost it, a part at a time if they are many.
 func (h *Host) greetFellows(alone []skipplus.ID) {
 	f, l := &h.fellows, &h.listening
 	plain := wire.Fellow{
-		List: h.List.Saved().Sum(), Quiet: wire.SpanOf(h.Self.Now - l.heardAt), Unsure: l.unsure(), Listening: h.listens(),
+		List: h.List.Saved().Sum(), Quiet: wire.SpanOf(h.Self.Now - l.heardAt), Unsure: l.unsure(),
+		Listening: h.listens(),
 	}
 	report := plain
 	slices.Sort(alone)

@@ -1,5 +1,6 @@
 // Package host is the part of a member that serves leaves. It grants leases, calls leaves for those who ask,
-// and says whether the lack of a lease means anything. The rule for not-found is applied by who asks, in package leafsearch.
+// and says whether the lack of a lease means anything.
+// The rule for not-found is applied by who asks, in package leafsearch.
 //
 // Only a keep-alive renews a lease, and only its lapse or a goodbye ends it.
 package host
@@ -155,7 +156,8 @@ func (h *Host) entry() leaflist.Host {
 type Status struct {
 	// Listening: a leaf that has no lease in its site does not run.
 	Listening bool
-	// Leases counts the leaves that have one, and Own those of them that rank this host first. Expected is what Own should be.
+	// Leases counts the leaves that have one, and Own those of them that rank this host first.
+	// Expected is what Own should be.
 	Leases, Own, Expected int
 	Warnings              []base.Warning
 }

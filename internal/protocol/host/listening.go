@@ -114,7 +114,8 @@ func mostlyOverdue(seen *survey) bool {
 	return overdue >= fewLeaves && float64(overdue-heard) > chance
 }
 
-// reviewSilence lets no lease lapse unless other leaves reach the site meanwhile. If none comes by itself, it calls some.
+// reviewSilence lets no lease lapse unless other leaves reach the site meanwhile.
+// If none comes by itself, it calls some.
 func (h *Host) reviewSilence(seen *survey) {
 	l, now := &h.listening, h.Self.Now
 	l.began = min(l.began, now)

@@ -15,13 +15,15 @@ import (
 const (
 	// MaxFollowers may follow one host, with maxUntold ids waiting for all of them together.
 	MaxFollowers, maxUntold = 1 << 15, 1 << 20
-	// Changes gather for newsEvery. News that is not confirmed is repeated after newsGap, and then each time a newsGap later.
+	// Changes gather for newsEvery.
+	// News that is not confirmed is repeated after newsGap, and then each time a newsGap later.
 	newsEvery, newsGap = 100 * time.Millisecond, 500 * time.Millisecond
 	// newsRoom is what a News has for its ids.
 	newsRoom = session.MaxMessageBytes - 48
 )
 
-// news is what watchers are told. One that may have missed something gets a new feed, and then asks about all its leaves.
+// news is what watchers are told.
+// One that may have missed something gets a new feed, and then asks about all its leaves.
 type news struct {
 	followers map[skipplus.ID]*follower
 	// changed are the leaves that no follower has been given yet, in no order.
@@ -44,7 +46,8 @@ type follower struct {
 	dueAt          base.Time
 }
 
-// noteChange is for all that a watcher would tell: a lease that begins or ends, and a new run, address, profile or twin.
+// noteChange is for all that a watcher would tell: a lease that begins or ends, and a new
+// run, address, profile or twin.
 func (h *Host) noteChange(id skipplus.ID) {
 	n := &h.news
 	if len(n.followers) == 0 {
@@ -83,7 +86,8 @@ func (h *Host) OnFollow(from wire.Pointer, m *wire.Follow) {
 	if m.Feed == f.feed && m.Number == f.number {
 		f.flying = nil
 	}
-	if m.Asks || len(f.flying) == 0 && len(f.untold) > 0 {
+	more := len(f.flying) == 0 && len(f.untold) > 0
+	if m.Asks || more {
 		h.sendNews(from.ID, f)
 	}
 }
@@ -98,7 +102,10 @@ func (h *Host) sendNews(id skipplus.ID, f *follower) {
 	if len(f.flying) > 0 {
 		h.news.dueAt = min(h.news.dueAt, f.dueAt)
 	}
-	m := wire.News{Feed: f.feed, Number: f.number, List: h.List.Saved().Sum(), Listening: h.listens(), Range: f.ids, IDs: f.flying}
+	m := wire.News{
+		Feed: f.feed, Number: f.number, List: h.List.Saved().Sum(), Listening: h.listens(), Range: f.ids,
+		IDs: f.flying,
+	}
 	h.Reply(wire.Pointer{ID: id, Address: f.address}, &m)
 }
 
@@ -129,7 +136,9 @@ func (h *Host) spreadNews() {
 		h.sendNews(id, n.followers[id])
 	}
 	if untold > maxUntold {
-		maps.DeleteFunc(n.followers, func(_ skipplus.ID, f *follower) bool { return len(f.untold) > maxUntold/MaxFollowers })
+		maps.DeleteFunc(n.followers, func(_ skipplus.ID, f *follower) bool {
+			return len(f.untold) > maxUntold/MaxFollowers
+		})
 	}
 }
 

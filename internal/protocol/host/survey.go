@@ -8,14 +8,16 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// lastTries is the end of a lease in which its leaf is overdue. Its first try and its second have had their time by then.
+// lastTries is the end of a lease in which its leaf is overdue.
+// Its first try and its second have had their time by then.
 const lastTries = safety.Grace - 2*time.Second
 
 // survey is what one look at all leases shows. It does not depend on the order of the look.
 type survey struct {
 	// leased counts the leaves with a lease, and overdue those whose lease is about to lapse.
 	leased, overdue int
-	// Of this host's own leaves, so many are known, have a lease, are overdue, have just been heard, and are not expected back.
+	// Of this host's own leaves, so many are known, have a lease, are overdue, have just been
+	// heard, and are not expected back.
 	own struct{ known, leased, overdue, heard, gone int }
 	// latest and next are two leaves that may be called to test the link: the one last heard, and the next in turn.
 	latest, next *entry
@@ -32,7 +34,9 @@ func (t *table) survey(now base.Time, witness skipplus.ID) (s survey) {
 			continue
 		}
 		leased, twinned := now < max(e.until, e.former.until), e.hasTwin(now)
-		if e.wasLeased && !leased || e.hadTwin && !twinned {
+		lapsed := e.wasLeased && !leased
+		twinGone := e.hadTwin && !twinned
+		if lapsed || twinGone {
 			s.lapsed = append(s.lapsed, e.id)
 		}
 		e.wasLeased, e.hadTwin = leased, twinned

@@ -38,7 +38,8 @@ type run struct {
 	source  netip.AddrPort
 	terms   wire.Terms
 	profile string
-	// described: the profile has been given. left: it has said goodbye, and power: for lack of that. slow and alone are as in its last Hold.
+	// described: the profile has been given. left: it has said goodbye, and power: for lack of that.
+	// slow and alone are as in its last Hold.
 	described, left, power, slow, alone bool
 	// It was first heard at firstAt, and last at heardAt. It surely ran at ranAt or later. Its lease lasts until then.
 	firstAt, heardAt, ranAt, until base.Time

@@ -1,6 +1,8 @@
-// Package hostid holds the arithmetic of hosts' ids: which leaves a host serves, in which site, and in which order a leaf ranks its hosts.
+// Package hostid holds the arithmetic of hosts' ids: which leaves a host serves, in which site, and
+// in which order a leaf ranks its hosts.
 //
-// A host's id is fffffffe PPPP LL NN. It serves the ids that share the first LL bits, from 0 to 16, of PPPP. The lowest bit of NN is its site.
+// A host's id is fffffffe PPPP LL NN. It serves the ids that share the first LL bits, from 0 to 16, of PPPP.
+// The lowest bit of NN is its site.
 package hostid
 
 import (

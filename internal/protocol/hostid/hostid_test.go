@@ -17,7 +17,8 @@ func TestAHostsIDSaysWhomItServes(t *testing.T) {
 		}
 	}
 	const quarter = 0xfffffffe_c000_02_00
-	if !Serves(quarter, 0xc0<<56) || !Serves(quarter, 0xf0<<56) || Serves(quarter, 0xc0<<56-1) || !Serves(Reserved.From, 0xc0<<56) {
+	if !Serves(quarter, 0xc0<<56) || !Serves(quarter, 0xf0<<56) || Serves(quarter, 0xc0<<56-1) ||
+		!Serves(Reserved.From, 0xc0<<56) {
 		t.Error("a host serves the wrong ids")
 	}
 }
@@ -33,7 +34,8 @@ func TestRanksShareLeavesEvenlyAndANewHostMovesOnlyItsOwn(t *testing.T) {
 		before, after := Rank(leaf, hosts[:10]), Rank(leaf, hosts)
 		own[after.In(0)[0]]++
 		others := slices.DeleteFunc(slices.Clone(after.In(0)), func(id skipplus.ID) bool { return id == added })
-		if len(after.In(0)) != PerSite || !slices.Equal(others, before.In(0)[:len(others)]) || !slices.Equal(after.In(1), before.In(1)) {
+		if len(after.In(0)) != PerSite || !slices.Equal(others, before.In(0)[:len(others)]) ||
+			!slices.Equal(after.In(1), before.In(1)) {
 			t.Fatalf("leaf %v had %v, and has %v", leaf, before.All(), after.All())
 		}
 	}

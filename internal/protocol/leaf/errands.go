@@ -14,7 +14,8 @@ import (
 
 const (
 	maxErrands = 32
-	// An errand is repeated after errandGap and a round trip, and then each time twice as late, up to longestErrandGap.
+	// An errand is repeated after errandGap and a round trip, and then each time twice as
+	// late, up to longestErrandGap.
 	errandGap, longestErrandGap = wire.PartialWithin + 100*time.Millisecond, 2 * time.Second
 )
 
@@ -42,9 +43,13 @@ func (l *Leaf) Lookup(now base.Time, request search.LookupRequest) {
 	l.begin(now, request.Tag, request.Timeout, request.MaxAge, wire.Errand{Range: skipplus.Only(request.ID)})
 }
 
-// Range starts a range request. A stream names only the living ahead of its verdict. The answer may be given before it returns.
+// Range starts a range request. A stream names only the living ahead of its verdict.
+// The answer may be given before it returns.
 func (l *Leaf) Range(now base.Time, request search.RangeRequest) {
-	m := wire.Errand{IsRange: true, Detailed: request.Detailed, Range: request.Range, Limit: uint16(min(request.Limit, search.MaxLimit))}
+	m := wire.Errand{
+		IsRange: true, Detailed: request.Detailed, Range: request.Range,
+		Limit: uint16(min(request.Limit, search.MaxLimit)),
+	}
 	m.Streamed = request.Streamed
 	l.begin(now, request.Tag, request.Timeout, request.MaxAge, m)
 }
@@ -99,7 +104,8 @@ func (l *Leaf) send(e *errand) {
 	if !e.underWay {
 		s = l.other(s)
 	}
-	if s.state != held && l.other(s).state == held || s.state == empty {
+	onlyOtherHolds := s.state != held && l.other(s).state == held
+	if onlyOtherHolds || s.state == empty {
 		s = l.other(s)
 	}
 	holder := l.hosts.find(s.holder)

@@ -84,7 +84,8 @@ func (l *Leaf) learnHosts(pointers []wire.Pointer) {
 	}
 }
 
-// knock tries the seeds while no site answers, at first quickly. Any host says who this leaf's are. It returns when it is next needed.
+// knock tries the seeds while no site answers, at first quickly. Any host says who this leaf's are.
+// It returns when it is next needed.
 func (l *Leaf) knock() base.Time {
 	now := l.self.Now
 	if slices.ContainsFunc(l.sites[:], func(s site) bool { return s.state == held || s.state == trying }) {

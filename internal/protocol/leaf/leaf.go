@@ -1,4 +1,5 @@
-// Package leaf is the whole core of a gateway that can only call out, or pays for each byte. It has no table, and routes and
+// Package leaf is the whole core of a gateway that can only call out, or pays for each byte.
+// It has no table, and routes and
 // witnesses for nobody. It keeps a lease at one host in each of two sites, answers their calls, and asks through them.
 //
 // It is a deterministic state machine, and is driven like a [gateway.Gateway]: one method at a time,
@@ -27,7 +28,8 @@ type Config struct {
 	// Seeds are addresses of hosts. Hosts is what Leaf.Hosts returned in an earlier run.
 	Seeds []netip.AddrPort
 	Hosts []wire.Pointer
-	// Advertise, if valid, is the address that answers give. Otherwise that is the machine's own, unless a NAT hides it.
+	// Advertise, if valid, is the address that answers give.
+	// Otherwise that is the machine's own, unless a NAT hides it.
 	Advertise netip.AddrPort
 	Machine   Machine
 	Settings
@@ -106,7 +108,9 @@ func New(now base.Time, config Config, driver Driver) *Leaf {
 // forget goes back to what the leaf knew at its start.
 func (l *Leaf) forget() {
 	now, random := l.self.Now, &l.self.Random
-	l.memory = memory{phase: now + base.Time(random.Int64N(int64(l.config.Keepalive))), turn: uint8(random.Uint32()), seedAt: now}
+	l.memory = memory{
+		phase: now + base.Time(random.Int64N(int64(l.config.Keepalive))), turn: uint8(random.Uint32()), seedAt: now,
+	}
 	for i := range l.sites {
 		l.sites[i].number = i
 	}
@@ -183,7 +187,8 @@ func (l *Leaf) Advance(now base.Time) base.Time {
 	return max(min(next, l.port.flush()), now+time.Millisecond)
 }
 
-// reviewJoin acknowledges the leaf once the members know of it, one site holds it, and the other does too or has had its time.
+// reviewJoin acknowledges the leaf once the members know of it, one site holds it, and the
+// other does too or has had its time.
 func (l *Leaf) reviewJoin() {
 	waits := slices.ContainsFunc(l.sites[:], func(s site) bool { return s.state == trying && !s.tested })
 	if !l.self.Joined && l.listed && l.isHeld() && !waits {

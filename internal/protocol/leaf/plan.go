@@ -21,7 +21,8 @@ const (
 	// These are the sizes of the brief datagrams, and what a full header adds, without those of IP and UDP.
 	holdBytes, ringBytes, fullHeaderBytes = 23, 26, 16
 	ipv4Bytes, ipv6Bytes                  = 28, 48
-	// retryShare is kept for tries that are repeated, and spareBytes for joins, goodbyes and the calls that hosts save up.
+	// retryShare is kept for tries that are repeated, and spareBytes for joins, goodbyes and
+	// the calls that hosts save up.
 	retryShare, spareBytes = 0.06, 100_000
 	// forgetsAfter is how soon a NAT may forget. Each keep-alive then needs a full header.
 	forgetsAfter = 30 * time.Second
@@ -49,7 +50,8 @@ func NewPlan(monthlyMB float64, keepalive time.Duration, ipv6 bool) (Plan, error
 	whole := monthlyMB * megabyte
 	if !(whole >= reserved) {
 		least := math.Ceil(10*reserved/megabyte) / 10
-		return Plan{}, fmt.Errorf("keep-alives every %v need %.1f MB a month, which is over %v: allow more, or send them less often", keepalive, least, monthlyMB)
+		return Plan{}, fmt.Errorf("keep-alives every %v need %.1f MB a month, which is over %v: allow more, or "+
+			"send them less often", keepalive, least, monthlyMB)
 	}
 	callBytes := 2*(ringBytes+headers) + fullHeaderBytes
 	calls := max((whole-reserved)/callBytes/hostid.Sites, 1)

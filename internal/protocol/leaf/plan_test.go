@@ -19,7 +19,8 @@ func TestAPlanReservesKeepalivesFirst(t *testing.T) {
 
 func TestAPlanThatKeepalivesDoNotFitIsAnError(t *testing.T) {
 	for _, monthlyMB := range []float64{22, 0, -1, math.NaN()} {
-		if _, err := NewPlan(monthlyMB, DefaultKeepalive, false); err == nil || !strings.Contains(err.Error(), "need 22.6 MB") {
+		_, err := NewPlan(monthlyMB, DefaultKeepalive, false)
+		if err == nil || !strings.Contains(err.Error(), "need 22.6 MB") {
 			t.Errorf("%v MB: %v", monthlyMB, err)
 		}
 	}

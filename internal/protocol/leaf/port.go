@@ -57,7 +57,8 @@ func (p *port) reboot() {
 func (p *port) roundBytes() int { return base.DefaultRoundBytes * p.self.Budget / base.DefaultBudget }
 
 // open returns no message for a datagram that has none to read.
-func (p *port) open(source netip.AddrPort, datagram []byte, lastHeader func(netip.AddrPort) (wire.Header, bool)) (wire.Header, wire.Message) {
+func (p *port) open(source netip.AddrPort, datagram []byte,
+	lastHeader func(netip.AddrPort) (wire.Header, bool)) (wire.Header, wire.Message) {
 	counters := &p.self.Counters
 	p.count(source, datagram)
 	counters.ReceivedDatagrams++

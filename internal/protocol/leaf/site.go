@@ -15,13 +15,16 @@ import (
 )
 
 const (
-	// Tries are tryGap apart, and half that from hurryAfter on. From the wideTry, counting from 0, each goes to all hosts of the site.
+	// Tries are tryGap apart, and half that from hurryAfter on.
+	// From the wideTry, counting from 0, each goes to all hosts of the site.
 	tryGap, hurryAfter, wideTry = time.Second, 5 * time.Second, 2
 	// quickSlowTries go to the holder as a site is lost, in case only its answers were.
 	quickSlowTries = 3
-	// Slow tries may go on for days, so only one in describeEvery has the profile. It is prime, so each host has its turn.
+	// Slow tries may go on for days, so only one in describeEvery has the profile.
+	// It is prime, so each host has its turn.
 	describeEvery = 7
-	// A leaf that no site holds tries every strandedGap, which is three times before L4 wants it back. After a long time it slows down.
+	// A leaf that no site holds tries every strandedGap, which is three times before L4 wants it back.
+	// After a long time it slows down.
 	strandedGap, strandedSlowing = 9 * time.Second, 100
 	// unlistedGap is the time between renewals while the members are being told of this leaf.
 	unlistedGap = 4 * time.Second
@@ -151,7 +154,8 @@ func (s *site) gapAfter(now base.Time) base.Time {
 	return tryGap / 2
 }
 
-// try sends the least that is likely to do at first: no terms that the holder has, and a brief header unless the NAT keeps forgetting.
+// try sends the least that is likely to do at first: no terms that the holder has, and a brief
+// header unless the NAT keeps forgetting.
 func (l *Leaf) try(s *site) {
 	holder, ranked := l.hosts.find(s.holder), l.ranked(s)
 	hold := wire.Hold{Turn: s.turn, Alone: l.other(s).state == lost}

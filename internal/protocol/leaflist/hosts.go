@@ -79,7 +79,9 @@ func (h *Hosts) All() []Host { return h.all }
 
 // Find returns the host with an id.
 func (h *Hosts) Find(id skipplus.ID) (Host, bool) {
-	i, found := slices.BinarySearchFunc(h.all, id, func(host Host, id skipplus.ID) int { return cmp.Compare(host.ID, id) })
+	i, found := slices.BinarySearchFunc(h.all, id, func(host Host, id skipplus.ID) int {
+		return cmp.Compare(host.ID, id)
+	})
 	if !found {
 		return Host{}, false
 	}

@@ -1,7 +1,9 @@
-// Package leaflist keeps every member's copy of who the hosts are and which ids are leaves. It says nothing of who runs.
+// Package leaflist keeps every member's copy of who the hosts are and which ids are leaves.
+// It says nothing of who runs.
 //
 // A request needs the hosts only for the leaves that are listed, so a feeder that has none does not depend on them.
-// That holds only for a list that is current. Hosts write the entries, and acknowledge no leaf before its entry has spread.
+// That holds only for a list that is current.
+// Hosts write the entries, and acknowledge no leaf before its entry has spread.
 package leaflist
 
 import (
@@ -27,7 +29,8 @@ const (
 	compareEvery = time.Second
 )
 
-// Saved is what outlasts a restart. It never changes, so another goroutine may read it. Its zero value is that of an empty disk.
+// Saved is what outlasts a restart. It never changes, so another goroutine may read it.
+// Its zero value is that of an empty disk.
 type Saved struct{ Hosts, Leaves register.Table }
 
 // Has reports whether an id is a leaf's.

@@ -39,7 +39,8 @@ func (l *List) Current() bool {
 	return settled && !l.AmidOlder()
 }
 
-// Whole reports whether the list has caught up since the start and since the last stall. It may have fallen behind again.
+// Whole reports whether the list has caught up since the start and since the last stall.
+// It may have fallen behind again.
 func (l *List) Whole() bool { return l.trust.Get().whole }
 
 // AmidOlder reports whether some neighbor runs a release that knows no leaves.
@@ -73,7 +74,8 @@ func (l *List) OnListing(from netip.AddrPort, m *wire.Listing, fresh bool) {
 	l.trust.Set(a)
 }
 
-// Found trusts an empty list. The caller knows that the fleet has had no host until just now, so no leaf can have been acknowledged.
+// Found trusts an empty list.
+// The caller knows that the fleet has had no host until just now, so no leaf can have been acknowledged.
 func (l *List) Found() {
 	now := l.parts.Self.Now
 	l.trust.Set(agreement{first: now, last: now, vouched: true, calmFrom: now, whole: true})

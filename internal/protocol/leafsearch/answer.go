@@ -16,7 +16,10 @@ func (r *request) ready() bool {
 	if !r.isRange && r.foundOne() {
 		return true
 	}
-	if members == nil || !r.fixed && members.Outcome != search.Retry {
+	if members == nil {
+		return false
+	}
+	if !r.fixed && members.Outcome != search.Retry {
 		return false
 	}
 	end := r.end()
@@ -34,7 +37,8 @@ func (r *request) ready() bool {
 
 func (r *request) foundOne() bool {
 	asMember := r.members.answer != nil && r.members.answer.Outcome == search.Found
-	return asMember || len(r.questions) == 1 && r.questions[0].verdict == found
+	asLeaf := len(r.questions) == 1 && r.questions[0].verdict == found
+	return asMember || asLeaf
 }
 
 // end returns the last id that both the members' page and the leaves' have.
@@ -105,7 +109,8 @@ func (q *question) list(answer *search.Answer, detailed bool) {
 	}
 }
 
-// listGateways gives an answer the members and leaves that were found, in order and up to the limit. It returns where its page ends.
+// listGateways gives an answer the members and leaves that were found, in order and up to the limit.
+// It returns where its page ends.
 func (r *request) listGateways(answer, members *search.Answer) (end skipplus.ID) {
 	answer.Members, answer.Details, end = nil, nil, r.end()
 	nextMember := 0
@@ -144,9 +149,12 @@ func detailOf(answer *search.Answer, i int) wire.Detail {
 	return wire.Detail{}
 }
 
-// listAbsent accounts for the leaves up to an id that were not found. If one is not denied either, the answer becomes Retry.
+// listAbsent accounts for the leaves up to an id that were not found.
+// If one is not denied either, the answer becomes Retry.
 func (r *request) listAbsent(answer *search.Answer, end skipplus.ID) {
-	answer.Silent = slices.DeleteFunc(answer.Silent, func(p wire.Pointer) bool { return p.ID > end || r.find(p.ID) != nil })
+	answer.Silent = slices.DeleteFunc(answer.Silent, func(p wire.Pointer) bool {
+		return p.ID > end || r.find(p.ID) != nil
+	})
 	var reason search.Reason
 	var unconfirmed []wire.Awaited
 	if !r.fixed {
@@ -160,7 +168,8 @@ func (r *request) listAbsent(answer *search.Answer, end skipplus.ID) {
 			answer.Silent = append(answer.Silent, wire.Pointer{ID: q.id})
 			answer.Partitioned = answer.Partitioned || q.verdict == marked
 		default:
-			unconfirmed, reason = append(unconfirmed, wire.Awaited{ID: q.id, Wait: wire.ForLeaf}), cmp.Or(reason, r.reasonFor(q))
+			unconfirmed = append(unconfirmed, wire.Awaited{ID: q.id, Wait: wire.ForLeaf})
+			reason = cmp.Or(reason, r.reasonFor(q))
 		}
 	}
 	slices.SortFunc(answer.Silent, base.ComparePointers)

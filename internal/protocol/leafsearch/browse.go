@@ -60,7 +60,8 @@ func (ss *Searches) whomToBrowse(r *request) []leaflist.Host {
 	return hosts
 }
 
-// doesWithoutHosts reports whether all hosts are off or out of reach. None can then have added to this gateway's part of the network.
+// doesWithoutHosts reports whether all hosts are off or out of reach.
+// None can then have added to this gateway's part of the network.
 func (ss *Searches) doesWithoutHosts(r *request) bool {
 	now, patience := ss.Self.Now, ss.patience()
 	if !ss.List.Whole() || ss.List.Fetching() || now < r.members.answeredAt+patience {

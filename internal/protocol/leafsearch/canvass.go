@@ -31,7 +31,8 @@ type question struct {
 	words   words
 	// began is when a host was first asked, and unsureFrom since when the verdict has been that.
 	began, unsureFrom base.Time
-	// lease is the word that has found it, or has told of its goodbye. heard is the least time for which any host has not heard it.
+	// lease is the word that has found it, or has told of its goodbye.
+	// heard is the least time for which any host has not heard it.
 	lease wire.Lease
 	heard base.Time
 	// told is the last that a stream has said of it.
@@ -169,7 +170,9 @@ func (ss *Searches) ask(r *request, due []asking) {
 	slices.SortStableFunc(due, func(a, b asking) int { return cmp.Compare(a.host, b.host) })
 	for len(due) > 0 {
 		host, _ := ss.List.Hosts().Find(due[0].host)
-		m := wire.Ask{Ticket: ss.ticket(r), WithinMs: uint32(within), Detailed: r.asked.Detailed, Watched: r.report != nil}
+		m := wire.Ask{
+			Ticket: ss.ticket(r), WithinMs: uint32(within), Detailed: r.asked.Detailed, Watched: r.report != nil,
+		}
 		m.IDs, _ = wire.FittingIDs(func(yield func(skipplus.ID) bool) {
 			for _, a := range due {
 				if a.host != host.ID || !yield(a.id) {
@@ -213,7 +216,8 @@ func (ss *Searches) OnTell(from wire.Pointer, m *wire.Tell) {
 	}
 	for _, lease := range m.Leases {
 		q := r.find(lease.ID)
-		if q != nil && (sameHosts || !lease.Sure) {
+		usable := sameHosts || !lease.Sure
+		if q != nil && usable {
 			q.hear(from.ID, lease, askedAt)
 		}
 	}

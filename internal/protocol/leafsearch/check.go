@@ -23,10 +23,13 @@ type Finding struct {
 	Lease wire.Lease
 }
 
-// Check asks about leaves for a watch. They must be in order. It asks no member, and has no leaf called that keeps its lease on time.
+// Check asks about leaves for a watch. They must be in order.
+// It asks no member, and has no leaf called that keeps its lease on time.
 // Each leaf is reported once, from a later Advance. Report must not start another check.
 func (ss *Searches) Check(ids []skipplus.ID, report func(Finding)) {
-	r := &request{asked: search.RangeRequest{Tag: TagBit, Timeout: checkTimeout, Detailed: true}, isRange: true, report: report}
+	r := &request{
+		asked: search.RangeRequest{Tag: TagBit, Timeout: checkTimeout, Detailed: true}, isRange: true, report: report,
+	}
 	r.fixed, r.questions = true, make([]question, len(ids))
 	for i, id := range ids {
 		r.questions[i] = question{id: id, began: base.Never}
@@ -47,7 +50,10 @@ func (ss *Searches) stepCheck(r *request) base.Time {
 			q.told = q.verdict
 			down := q.verdict == marked || q.verdict == absent
 			leased := q.verdict == held || q.verdict == metered
-			r.report(Finding{ID: q.id, Up: q.verdict == found, Down: down, Held: leased, Marked: q.verdict == marked, Lease: q.lease})
+			r.report(Finding{
+				ID: q.id, Up: q.verdict == found, Down: down, Held: leased, Marked: q.verdict == marked,
+				Lease: q.lease,
+			})
 		default:
 			open = true
 		}

@@ -24,7 +24,8 @@ type request struct {
 	report func(Finding)
 
 	browsing browsing
-	// Once it is fixed, page is the part of the range that is answered for, and questions has each of its leaves, in order.
+	// Once it is fixed, page is the part of the range that is answered for, and questions has
+	// each of its leaves, in order.
 	fixed     bool
 	page      skipplus.Range
 	questions []question
@@ -47,16 +48,23 @@ type members struct {
 
 // find returns nil for an id that is not asked about.
 func (r *request) find(id skipplus.ID) *question {
-	i, ok := slices.BinarySearchFunc(r.questions, id, func(q question, id skipplus.ID) int { return cmp.Compare(q.id, id) })
+	i, ok := slices.BinarySearchFunc(r.questions, id, func(q question, id skipplus.ID) int {
+		return cmp.Compare(q.id, id)
+	})
 	if !ok {
 		return nil
 	}
 	return &r.questions[i]
 }
 
-// askMembers starts that search when it is needed. The lookup of a leaf needs it only once a host has failed to find that.
+// askMembers starts that search when it is needed.
+// The lookup of a leaf needs it only once a host has failed to find that.
 func (ss *Searches) askMembers(r *request) {
-	if r.members.asked || !r.isRange && len(r.questions) == 1 && ss.expectsLeaf(&r.questions[0]) {
+	if r.members.asked {
+		return
+	}
+	isOneLeaf := !r.isRange && len(r.questions) == 1 && ss.expectsLeaf(&r.questions[0])
+	if isOneLeaf {
 		return
 	}
 	r.members.asked = true
@@ -70,7 +78,9 @@ func (ss *Searches) askMembers(r *request) {
 	if r.isRange {
 		ss.Members.Range(asked)
 	} else {
-		ss.Members.Lookup(search.LookupRequest{Tag: asked.Tag, ID: r.page.From, Timeout: asked.Timeout, Trace: r.trace})
+		ss.Members.Lookup(search.LookupRequest{
+			Tag: asked.Tag, ID: r.page.From, Timeout: asked.Timeout, Trace: r.trace,
+		})
 	}
 }
 
@@ -157,7 +167,10 @@ func (m *members) listUntold(news *search.Answer, detailed bool) {
 
 // deny reports whether the members have answered for an id, and lack it.
 func (m *members) deny(id skipplus.ID) bool {
-	if m.answeredAt == base.Never || m.answer.More && id >= m.answer.Next {
+	if m.answeredAt == base.Never {
+		return false
+	}
+	if m.answer.More && id >= m.answer.Next {
 		return false
 	}
 	return m.place(id) < 0
@@ -168,7 +181,9 @@ func (m *members) place(id skipplus.ID) int {
 	if m.answer == nil {
 		return -1
 	}
-	i, ok := slices.BinarySearchFunc(m.answer.Members, id, func(p wire.Pointer, id skipplus.ID) int { return cmp.Compare(p.ID, id) })
+	i, ok := slices.BinarySearchFunc(m.answer.Members, id, func(p wire.Pointer, id skipplus.ID) int {
+		return cmp.Compare(p.ID, id)
+	})
 	if !ok {
 		return -1
 	}

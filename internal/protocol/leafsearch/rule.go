@@ -61,7 +61,8 @@ func (all words) leased(w *word) bool {
 	return w.state >= wire.Calling && !slices.ContainsFunc(all, cancels)
 }
 
-// judge is the rule for not-found. A leaf is absent if each of its hosts that is still waited for has lately said that it has no lease.
+// judge is the rule for not-found.
+// A leaf is absent if each of its hosts that is still waited for has lately said that it has no lease.
 // That is only sure if all hosts of one site have said so, and are sure.
 func (all words) judge(now base.Time, hosts *hostid.Ranking, waitedFor func(host skipplus.ID) bool) verdict {
 	var calling, refusing, awaited, sure bool

@@ -23,7 +23,9 @@ func TestTheRuleForNotFound(t *testing.T) {
 		"goodbye": {saidAt: now, state: wire.GaveUp, boot: 1, sure: true},
 	}
 	// The first two hosts are one site, and the last two the other.
-	hosts := []skipplus.ID{hostid.Reserved.From, hostid.Reserved.From + 2, hostid.Reserved.From + 1, hostid.Reserved.From + 3}
+	hosts := []skipplus.ID{
+		hostid.Reserved.From, hostid.Reserved.From + 2, hostid.Reserved.From + 1, hostid.Reserved.From + 3,
+	}
 	ranking := hostid.Rank(7, hosts)
 	for story, want := range map[string]verdict{
 		"sure sure unsure unsure":      absent,

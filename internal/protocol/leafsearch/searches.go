@@ -71,7 +71,9 @@ func (ss *Searches) Concerns(ids skipplus.Range) bool {
 
 // Lookup starts a lookup. The answer may be given before it returns.
 func (ss *Searches) Lookup(asked search.LookupRequest) {
-	as := search.RangeRequest{Tag: asked.Tag, Range: skipplus.Only(asked.ID), Limit: 1, Timeout: asked.Timeout, MaxAge: asked.MaxAge}
+	as := search.RangeRequest{
+		Tag: asked.Tag, Range: skipplus.Only(asked.ID), Limit: 1, Timeout: asked.Timeout, MaxAge: asked.MaxAge,
+	}
 	as.Detailed = true
 	ss.start(&request{asked: as, trace: asked.Trace})
 }

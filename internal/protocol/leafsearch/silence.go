@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// silentAfter is how long a host must leave questions unanswered before it is done without, if no other host misses it.
+	// silentAfter is how long a host must leave questions unanswered before it is done
+	// without, if no other host misses it.
 	silentAfter = 6 * time.Second
-	// remembered is how long a silence counts as unbroken while nothing is asked, and how long word that a host is missing holds.
+	// remembered is how long a silence counts as unbroken while nothing is asked, and how long
+	// word that a host is missing holds.
 	remembered = 15 * time.Second
 )
 

@@ -25,7 +25,8 @@ type client struct {
 	emit   func(watch.Event)
 	// since is when it was opened. It hears of a leaf once a later check has found that.
 	since base.Time
-	// members is their last Synced or Stale, and told the last that the client has had. Either has the kind Up before the first.
+	// members is their last Synced or Stale, and told the last that the client has had.
+	// Either has the kind Up before the first.
 	members, told watch.Event
 	// The leaves are whole if they can be vouched for, and else doubt may say why not. With marked, some denial is.
 	whole, marked bool

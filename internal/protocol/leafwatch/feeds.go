@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// A host is asked again after renewEvery, and each tryEvery while it does not answer. After silentAfter of that, it is done without.
+	// A host is asked again after renewEvery, and each tryEvery while it does not answer.
+	// After silentAfter of that, it is done without.
 	renewEvery, tryEvery, silentAfter = 16 * time.Second, time.Second, 4 * time.Second
 	// silentTryEvery is the pace from then on.
 	silentTryEvery = 5 * time.Second
@@ -66,7 +67,8 @@ func (fs *feeds) forgetAnswers() {
 	}
 }
 
-// followHosts asks each that is due, and reports whether all that serve a watched leaf have answered or are done without.
+// followHosts asks each that is due, and reports whether all that serve a watched leaf
+// have answered or are done without.
 // While the list is not current it follows every host, since any may have a leaf that the list lacks.
 func (f *Follower) followHosts() (followed bool) {
 	if f.feeds.ids != f.leaves.hull {
@@ -76,7 +78,8 @@ func (f *Follower) followHosts() (followed bool) {
 	followed = true
 	for _, host := range f.List.Hosts().All() {
 		needed := slices.Contains(f.leaves.hosts, host.ID)
-		if len(f.clients.all) == 0 || !needed && f.List.Current() {
+		spared := !needed && f.List.Current()
+		if len(f.clients.all) == 0 || spared {
 			continue
 		}
 		d := feed{host: host.ID, heardAt: base.LongAgo, askedFrom: base.Never}
@@ -84,7 +87,8 @@ func (f *Follower) followHosts() (followed bool) {
 			d = *known
 		}
 		f.tend(&d, host.Pointer)
-		next, followed = append(next, d), followed && (!needed || d.answers() || d.silent)
+		settled := !needed || d.answers() || d.silent
+		next, followed = append(next, d), followed && settled
 	}
 	f.feeds.all = next
 	return followed

@@ -32,7 +32,8 @@ type Parts struct {
 	Searches *leafsearch.Searches
 	// Send queues a message for a host, which may be this very gateway.
 	Send func(to wire.Pointer, message wire.Message) bool
-	// InTouch reports whether this gateway has joined and hears others. IsMember reports whether the members' watcher has an id as up.
+	// InTouch reports whether this gateway has joined and hears others.
+	// IsMember reports whether the members' watcher has an id as up.
 	InTouch  func() bool
 	IsMember func(skipplus.ID) bool
 }

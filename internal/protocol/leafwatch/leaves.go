@@ -25,7 +25,8 @@ const (
 type leaves struct {
 	// all is in order.
 	all []*leaf
-	// watched is the union of the clients' ranges, and hull the one range that holds it. With recount, they are to be worked out again.
+	// watched is the union of the clients' ranges, and hull the one range that holds it.
+	// With recount, they are to be worked out again.
 	watched watch.Ranges
 	hull    skipplus.Range
 	recount bool
@@ -115,7 +116,8 @@ func (f *Follower) followList() {
 	}
 }
 
-// recount forgets the leaves that nobody watches, and has those of a new client checked, since they may have just died.
+// recount forgets the leaves that nobody watches, and has those of a new client checked,
+// since they may have just died.
 func (f *Follower) recount() {
 	ls := &f.leaves
 	ls.watched, ls.hull = watch.Ranges{}, skipplus.Range{}
@@ -160,7 +162,8 @@ func (f *Follower) take(found leafsearch.Finding, began base.Time) {
 	}
 	l.checking = false
 	// Hosts also seem silent to a gateway that hears nobody.
-	believed := !found.Marked || f.outAt < began && f.InTouch()
+	inTouch := f.outAt < began && f.InTouch()
+	believed := !found.Marked || inTouch
 	switch {
 	case found.Up:
 		f.tellUp(l, &found.Lease, began)
@@ -203,7 +206,8 @@ func (f *Follower) tellUp(l *leaf, lease *wire.Lease, began base.Time) {
 	changed := !l.up || l.suspect || !same
 	for _, c := range f.clients.all {
 		isNew := c.since > l.checkedAt
-		if c.since <= began && c.ranges.Contains(l.id) && (changed || isNew) {
+		news := changed || isNew
+		if c.since <= began && c.ranges.Contains(l.id) && news {
 			c.emit(up)
 		}
 	}

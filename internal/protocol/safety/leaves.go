@@ -2,14 +2,16 @@ package safety
 
 import "time"
 
-// The waits that the denial of a leaf rests on. A call that goes unanswered proves nothing, since a NAT may have forgotten a running leaf.
+// The waits that the denial of a leaf rests on.
+// A call that goes unanswered proves nothing, since a NAT may have forgotten a running leaf.
 const (
 	// LeafFade is the longest that a running leaf's link may pass nothing.
 	LeafFade = 5 * time.Second
 	// WordLasts is how long a host's word that it has no lease counts, from when it was asked for.
 	// A leaf may change hosts between two words, so this comes out of its grace.
 	WordLasts = 5 * time.Second
-	// Grace is how long a lease outlasts the keep-alive that is due. It holds a fade, a round trip, and tries to spare.
+	// Grace is how long a lease outlasts the keep-alive that is due.
+	// It holds a fade, a round trip, and tries to spare.
 	Grace = LeafFade + LongestRoundTrip + WordLasts + 2*time.Second
 
 	// SlowTryEvery is the time between the tries of a leaf that has lost a site.
@@ -23,9 +25,11 @@ const (
 	// HostQuiet is how long a site may hear no leaf, while one is overdue, before it takes its own link for failed.
 	HostQuiet = 5 * time.Second
 
-	// ListAgrees is how long a list of leaves counts as current after a neighbor has shown the same. That is two probes and a retry.
+	// ListAgrees is how long a list of leaves counts as current after a neighbor has shown the same.
+	// That is two probes and a retry.
 	ListAgrees = 5 * time.Second
-	// ListGossip is how long a new entry of that list takes to reach the largest fleet, with a fetch where gossip has missed.
+	// ListGossip is how long a new entry of that list takes to reach the largest fleet, with a
+	// fetch where gossip has missed.
 	ListGossip = 10 * time.Second
 	// ListSpreads is how long it may take to be in every copy that counts as current.
 	ListSpreads = ListGossip + ListAgrees

@@ -39,7 +39,9 @@ func (a *Answer) ForLeaf(room int) wire.Outcome {
 		if i < len(details) {
 			g.Detail = details[i]
 		}
-		g.Marks = wire.AddressMarks{Relayed: slices.Contains(a.Relayed, g.ID), Translated: slices.Contains(a.Translated, g.ID)}
+		g.Marks = wire.AddressMarks{
+			Relayed: slices.Contains(a.Relayed, g.ID), Translated: slices.Contains(a.Translated, g.ID),
+		}
 		if at := slices.IndexFunc(a.Leaves, func(leaf Leaf) bool { return leaf.ID == g.ID }); at >= 0 {
 			g.HeardMs = uint32(max(a.Leaves[at].Heard/time.Millisecond, 1))
 		}

@@ -82,7 +82,8 @@ func (g *Gateway) fields(c *codec, before skipplus.ID) {
 	}
 }
 
-// Fill gives an outcome as many of the first gateways as fit in room bytes, and at least one. If any is left out, the page ends before it.
+// Fill gives an outcome as many of the first gateways as fit in room bytes, and at least one.
+// If any is left out, the page ends before it.
 func (m *Outcome) Fill(gateways []Gateway, room int) {
 	var c codec
 	var before skipplus.ID

@@ -139,11 +139,13 @@ type Lease struct {
 	State LeaseState
 	// Sure, with NoLease or GaveUp, says that the leaf would have a lease in this site if it ran.
 	Sure bool
-	// Power, with GaveUp, says that that was for lack of power. Senior, with Running, says that the run began long ago.
+	// Power, with GaveUp, says that that was for lack of power.
+	// Senior, with Running, says that the run began long ago.
 	Power, Senior bool
 	// HeardMs is how long ago the host last heard it, or zero if it never has.
 	HeardMs uint32
-	// Boot names the run that has the lease or has given it up. It is zero with NoLease, if two runs are being called, and with Running unless it was asked for.
+	// Boot names the run that has the lease or has given it up.
+	// It is zero with NoLease, if two runs are being called, and with Running unless it was asked for.
 	Boot uint64
 	// The rest is sent only with Running. Address is not valid if the leaf is behind NAT.
 	Address netip.AddrPort

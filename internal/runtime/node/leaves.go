@@ -56,7 +56,8 @@ func (c Config) applyLeaves(core *gateway.Config) error {
 		return c.applyLeaf(core, keepalive)
 	case !hostid.Valid(c.ID):
 		first := hostid.Reserved.From
-		return invalid.Errorf("%s is not a host's id: %s and %s are two sites that serve every leaf", c.ID, first, first+1)
+		return invalid.Errorf("%s is not a host's id: %s and %s are two sites that serve every leaf", c.ID, first,
+			first+1)
 	}
 	core.Host = &gateway.HostConfig{Keepalive: keepalive}
 	return nil
@@ -112,7 +113,8 @@ func (n *Node) noticeLeafList() {
 	n.record(recorder.LeavesChanged{Hosts: n.coreConfig.Host != nil})
 }
 
-// recallLeafList has the disk's turn. That of a folder in doubt is dropped: a bench's hosts would stay listed for good.
+// recallLeafList has the disk's turn.
+// That of a folder in doubt is dropped: a bench's hosts would stay listed for good.
 func (n *Node) recallLeafList() gateway.LeafList {
 	list, err := n.disk.saver.LoadLeafList()
 	if err != nil {

@@ -45,10 +45,14 @@ func TestALeafOnRealSockets(t *testing.T) {
 	member := nodetest.Start(t, memberConfig)
 	var hosts []*node.Node
 	for site := range skipplus.ID(hostid.Sites) {
-		config := node.Config{ID: hostid.Reserved.From + site, Seeds: nodetest.Seeds(member), Leaves: node.Leaves{Host: true}}
+		config := node.Config{
+			ID: hostid.Reserved.From + site, Seeds: nodetest.Seeds(member), Leaves: node.Leaves{Host: true},
+		}
 		hosts = append(hosts, nodetest.Start(t, config))
 	}
-	config := node.Config{ID: leafID, Seeds: nodetest.Seeds(hosts[0]), DataDir: t.TempDir(), Leaves: node.Leaves{Leaf: true}}
+	config := node.Config{
+		ID: leafID, Seeds: nodetest.Seeds(hosts[0]), DataDir: t.TempDir(), Leaves: node.Leaves{Leaf: true},
+	}
 	leaf := nodetest.Start(t, config)
 	awaitReady(t, leaf)
 	nodetest.AwaitFound(t, member, leaf)
@@ -68,7 +72,8 @@ func TestALeafOnRealSockets(t *testing.T) {
 
 	// With every host off, a member knows from its disk which ids it cannot be sure of.
 	must(t, errors.Join(member.Close(), hosts[1].Close()))
-	for _, name := range []string{"peers", "fleet", "roster"} { // so that it and a newcomer take themselves for the whole fleet
+	// so that it and a newcomer take themselves for the whole fleet
+	for _, name := range []string{"peers", "fleet", "roster"} {
 		must(t, os.RemoveAll(filepath.Join(memberConfig.DataDir, name)))
 	}
 	member = nodetest.Start(t, memberConfig)

@@ -36,9 +36,11 @@ func addressText(address netip.AddrPort) string {
 
 func printLeaf(table io.Writer, leaf *fernmoor.LeafStatus) {
 	const megabyte = 1e6
-	fmt.Fprintf(table, "leaf\ta keep-alive every %s; %.2f MB used in this run\n", durationOf(leaf.KeepaliveMs), float64(leaf.UsedBytes)/megabyte)
+	fmt.Fprintf(table, "leaf\ta keep-alive every %s; %.2f MB used in this run\n", durationOf(leaf.KeepaliveMs),
+		float64(leaf.UsedBytes)/megabyte)
 	if leaf.MonthlyBytes > 0 {
-		fmt.Fprintf(table, "plan\t%.1f MB a month: %.1f for keep-alives, and the rest for a call from each site every %s\n",
+		fmt.Fprintf(table, "plan\t%.1f MB a month: %.1f for keep-alives, and the rest for a call from each "+
+			"site every %s\n",
 			float64(leaf.MonthlyBytes)/megabyte, float64(leaf.ReservedBytes)/megabyte, durationOf(leaf.CallEveryMs))
 	}
 	for _, host := range leaf.Hosts {

@@ -50,7 +50,9 @@ func (l *leafPlan) site(site int) []skipplus.ID {
 
 // someHosts returns one, a site, any, or all.
 func (l *leafPlan) someHosts() []skipplus.ID {
-	return pick(l.random, [][]skipplus.ID{l.someOf(l.hosts, 1), l.site(l.random.IntN(hostid.Sites)), l.shareOf(l.hosts, 0.5), l.hosts})
+	return pick(l.random, [][]skipplus.ID{
+		l.someOf(l.hosts, 1), l.site(l.random.IntN(hostid.Sites)), l.shareOf(l.hosts, 0.5), l.hosts,
+	})
 }
 
 // shareOf returns at least one.
@@ -72,7 +74,9 @@ func (l *leafPlan) strike(f scenario.Fault) { l.scenario.Faults = append(l.scena
 
 func (l *leafPlan) restart(ids []skipplus.ID) {
 	how := pick(l.random, []scenario.Fault{{}, {}, {Clean: true}, {LastGasp: true}})
-	disk := pick(l.random, []scenario.Disk{scenario.DiskKept, scenario.DiskKept, scenario.DiskEmpty, scenario.DiskStale})
+	disk := pick(l.random, []scenario.Disk{
+		scenario.DiskKept, scenario.DiskKept, scenario.DiskEmpty, scenario.DiskStale,
+	})
 	for _, id := range l.claim(ids) {
 		l.strike(scenario.Fault{At: l.now, Op: scenario.OpStop, ID: id, Clean: how.Clean, LastGasp: how.LastGasp})
 		l.start(id, l.until, disk)
@@ -124,7 +128,9 @@ func (l *leafPlan) scramble() {
 
 func (l *leafPlan) fade() {
 	l.until = l.now + longestLeafFade
-	l.onGroup(scenario.Fault{Op: scenario.OpDegrade, Extra: scenario.Link{Loss: 1}}, l.shareOf(l.leaves, 0.3), scenario.OpUndegrade)
+	l.onGroup(scenario.Fault{
+		Op: scenario.OpDegrade, Extra: scenario.Link{Loss: 1},
+	}, l.shareOf(l.leaves, 0.3), scenario.OpUndegrade)
 }
 
 // block stops one way between two groups, or more often both.

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// Faults begin within leafFaultsWithin. A clean run then goes on until the marks must have ended, and a little longer.
+	// Faults begin within leafFaultsWithin.
+	// A clean run then goes on until the marks must have ended, and a little longer.
 	leafFaultsWithin, marksEndWithin = 4 * time.Minute, 270 * time.Second
 	// leafTail is for all other runs. It outlasts a lease.
 	leafTail = 70 * time.Second
@@ -34,7 +35,8 @@ type leafPlan struct {
 	members, hosts, leaves []skipplus.ID
 	feeders                []skipplus.Range
 	slots                  map[skipplus.ID]scenario.Slot
-	// busyUntil keeps two faults from stopping and starting one gateway in turn. It is never for one that has yet to start.
+	// busyUntil keeps two faults from stopping and starting one gateway in turn.
+	// It is never for one that has yet to start.
 	busyUntil map[skipplus.ID]time.Duration
 	// The fault being drawn lasts from now to until.
 	now, until time.Duration
@@ -54,7 +56,9 @@ func (p *plan) planLeaves() {
 	}
 	slices.Sort(starts)
 	for _, l.now = range starts {
-		lasts := pick(p.random, []time.Duration{time.Second, 4 * time.Second, 12 * time.Second, 40 * time.Second, 150 * time.Second})
+		lasts := pick(p.random, []time.Duration{
+			time.Second, 4 * time.Second, 12 * time.Second, 40 * time.Second, 150 * time.Second,
+		})
 		l.until = l.now + p.between(lasts, 2*lasts)
 		pick(p.random, faults)()
 		p.quietAt = max(p.quietAt, l.until)
@@ -77,9 +81,11 @@ func (p *plan) planLeaves() {
 func (l *leafPlan) planSettings() {
 	keepalive := pick(l.random, []time.Duration{25, 25, 25, 25, 25, 10, 60, 120}) * time.Second
 	l.scenario.Leaves = scenario.Leaves{
-		Keepalive:  keepalive,
-		NATTimeout: pick(l.random, []time.Duration{keepalive + 5*time.Second, keepalive + 5*time.Second, 30 * time.Second, 12 * time.Second}),
-		MaxAge:     pick(l.random, []time.Duration{0, 0, keepalive + 5*time.Second}),
+		Keepalive: keepalive,
+		NATTimeout: pick(l.random, []time.Duration{
+			keepalive + 5*time.Second, keepalive + 5*time.Second, 30 * time.Second, 12 * time.Second,
+		}),
+		MaxAge: pick(l.random, []time.Duration{0, 0, keepalive + 5*time.Second}),
 	}
 	if l.oneIn(10) {
 		l.scenario.Leaves.MonthlyMB = 100
@@ -92,7 +98,9 @@ func (l *leafPlan) planSettings() {
 func (l *leafPlan) planGateways() {
 	perSite := pick(l.random, []int{1, 1, 1, 2, 2, 4})
 	for i := range skipplus.ID(hostid.Sites * perSite) {
-		l.hosts = append(l.hosts, l.add(scenario.Gateway{ID: hostid.Reserved.From + i, Link: "host", Up: true, RoundDatagrams: 256, Role: scenario.Host}))
+		l.hosts = append(l.hosts, l.add(scenario.Gateway{
+			ID: hostid.Reserved.From + i, Link: "host", Up: true, RoundDatagrams: 256, Role: scenario.Host,
+		}))
 	}
 	members, leaves := 3*len(l.hosts)+l.random.IntN(8), perSite*pick(l.random, []int{1, 3, 8, 20, 20, 40, 70})
 	links := []string{"field"}
@@ -102,7 +110,8 @@ func (l *leafPlan) planGateways() {
 	for feeder := skipplus.ID(0); len(l.members) < members || len(l.leaves) < leaves; {
 		feeder += skipplus.ID(1+l.random.IntN(1<<20)) << (64 - feederBits)
 		l.feeders = append(l.feeders, skipplus.Prefix(feeder, feederBits))
-		leafShare, role := pick(l.random, []float64{0, 0.7, 1, 1}), pick(l.random, []scenario.Role{scenario.NAT, scenario.NAT, scenario.APN})
+		leafShare, role := pick(l.random, []float64{0, 0.7, 1, 1}),
+			pick(l.random, []scenario.Role{scenario.NAT, scenario.NAT, scenario.APN})
 		for place := range skipplus.ID(2 + l.random.IntN(16)) {
 			g := scenario.Gateway{ID: feeder + 2*place, Link: "field", Up: true}
 			if isLeaf := l.random.Float64() < leafShare; isLeaf && len(l.leaves) < leaves {
@@ -130,7 +139,8 @@ func (l *leafPlan) newSlot(id skipplus.ID) scenario.Slot {
 	return l.slots[id]
 }
 
-// planAsks scans all leaves now and then, which catches any denial, and asks about feeders and single gateways in between.
+// planAsks scans all leaves now and then, which catches any denial, and asks about feeders
+// and single gateways in between.
 // A scan has hosts hear their leaves, so some runs have few.
 func (l *leafPlan) planAsks() {
 	members, length := l.someOf(l.members, 4), l.scenario.Length

@@ -11,13 +11,15 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// manyPerHost is how many keep-alives in 25 s let a host tell the loss of three quarters of its leaves before a lease lapses.
+// manyPerHost is how many keep-alives in 25 s let a host tell the loss of three quarters of
+// its leaves before a lease lapses.
 const manyPerHost = 64
 
 // judgeLeaves is L1 for each leaf that an attempt lists, and L2 for each that it denies.
 func (j *leafJudge) judgeLeaves(r *record.Request, a *record.Attempt, f *finding) {
 	for i, p := range a.Gateways {
-		if !r.Range.Contains(p.ID) || i > 0 && p.ID <= a.Gateways[i-1].ID {
+		outOfOrder := i > 0 && p.ID <= a.Gateways[i-1].ID
+		if !r.Range.Contains(p.ID) || outOfOrder {
 			j.wrongf("L1", r, a, f, "listed %s twice, out of order or outside its range", p.ID)
 		}
 		j.judgeFoundLeaf(r, a, f, p)
@@ -86,7 +88,8 @@ func (j *leafJudge) judgeDeniedLeaf(r *record.Request, a *record.Attempt, f *fin
 		return
 	}
 	f.denied = true
-	j.wrongf(promise, r, a, f, "denied the leaf %s, which was %s (marked: %t)", j.ids[leaf], j.standing(leaf, a.Sent, f), a.Partitioned)
+	j.wrongf(promise, r, a, f, "denied the leaf %s, which was %s (marked: %t)", j.ids[leaf],
+		j.standing(leaf, a.Sent, f), a.Partitioned)
 }
 
 // excuseUnmarked has the cases that L2 leaves out. journal/leaves.md proves that no protocol could mark them.
@@ -120,7 +123,8 @@ func (j *leafJudge) onBadLink(host int32, during span) bool {
 	})
 }
 
-// lostSite returns the cuts that have kept a leaf from a host of a site, and that the host could not tell from a storm.
+// lostSite returns the cuts that have kept a leaf from a host of a site, and that the
+// host could not tell from a storm.
 // A site that has no host is lost for good.
 func (j *leafJudge) lostSite(leaf int32, site int, during span) (cuts []*leafCut) {
 	if len(j.hosts[site]) == 0 {
@@ -129,7 +133,8 @@ func (j *leafJudge) lostSite(leaf int32, site int, during span) (cuts []*leafCut
 	many := time.Duration(j.perHost())*scenario.DefaultKeepalive >= manyPerHost*j.settings.Keepalive
 	for i, k := range j.truth.cuts {
 		for _, host := range j.hosts[site] {
-			told := k.parted[host] == len(j.leaves) || many && 4*k.parted[host] >= 3*len(j.leaves)
+			most := many && 4*k.parted[host] >= 3*len(j.leaves)
+			told := k.parted[host] == len(j.leaves) || most
 			if !told && k.touches(during) && k.parts(host, leaf) {
 				cuts = append(cuts, &j.truth.cuts[i])
 			}
@@ -138,7 +143,8 @@ func (j *leafJudge) lostSite(leaf int32, site int, during span) (cuts []*leafCut
 	return cuts
 }
 
-// toldOfLoss reports whether the other site could tell a site that a leaf has lost it, and that site has kept its memory since.
+// toldOfLoss reports whether the other site could tell a site that a leaf has lost it, and
+// that site has kept its memory since.
 func (j *leafJudge) toldOfLoss(leaf int32, site int, k *leafCut, during span) bool {
 	if len(j.hosts[site]) == 0 {
 		return true
@@ -149,12 +155,14 @@ func (j *leafJudge) toldOfLoss(leaf int32, site int, k *leafCut, during span) bo
 	return told && j.serves(site, span{telling.from, during.to})
 }
 
-// mayLackLeaf reports whether an origin may never have learned of a leaf, or has had junk in its place. That is P8's time after a heal or garbage.
+// mayLackLeaf reports whether an origin may never have learned of a leaf, or has had junk in its place.
+// That is P8's time after a heal or garbage.
 func (j *leafJudge) mayLackLeaf(origin, leaf int32, during span) bool {
 	recent := lately(during, 1)
 	isNew := j.lives[leaf].boots[0].from != longAgo || j.scenario.Cold
 	apart := slices.ContainsFunc(j.members.partitions, func(k *cut) bool { return k.touches(recent) })
 	return slices.ContainsFunc(j.standIns(origin, during), func(member int32) bool {
-		return j.members.holdsGarbage(member, during, 1) || isNew && apart
+		unheard := isNew && apart
+		return j.members.holdsGarbage(member, during, 1) || unheard
 	})
 }

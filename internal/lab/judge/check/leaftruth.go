@@ -28,12 +28,15 @@ const (
 
 // leafTruth is what befell leaves, hosts and the ways between them. Its slices are by place.
 type leafTruth struct {
-	// beyond holds the times at which a gateway's own link, or a pause, was worse than L2 covers. rough holds those at which it was not good.
+	// beyond holds the times at which a gateway's own link, or a pause, was worse than L2 covers.
+	// rough holds those at which it was not good.
 	beyond, rough []spans
-	// moved holds the moments at which its address changed or its NAT forgot it, and junk those at which it was scrambled.
+	// moved holds the moments at which its address changed or its NAT forgot it, and junk
+	// those at which it was scrambled.
 	moved, junk []spans
 	cuts        []leafCut
-	// thin holds the times at which over a quarter of the leaves were off or on rough links, and forgotten those at which any NAT was reset.
+	// thin holds the times at which over a quarter of the leaves were off or on rough links, and
+	// forgotten those at which any NAT was reset.
 	thin, forgotten spans
 	// upset holds the times at which the members may have cause for a mark of their own.
 	upset spans
@@ -48,7 +51,8 @@ type leafCut struct {
 
 func (j *leafJudge) findTruth() {
 	t, size := &j.truth, len(j.ids)
-	t.beyond, t.rough, t.moved, t.junk = make([]spans, size), make([]spans, size), make([]spans, size), make([]spans, size)
+	t.beyond, t.rough, t.moved, t.junk = make([]spans, size), make([]spans, size), make([]spans, size),
+		make([]spans, size)
 	j.report.Leaves = &report.Leaves{Count: len(j.leaves), Hosts: len(j.allHosts())}
 	for place, role := range j.roles {
 		if role != scenario.Member {
@@ -85,7 +89,8 @@ func linkTroubles(paths []scenario.Path, pauses spans) (beyond, rough spans) {
 			held.to = paths[i+1].Since
 		}
 		lossy := path.Loss() > goodLoss
-		if !lossy && path.RoundTrip() <= scenario.AssumedRoundTrip || held.from == held.to {
+		good := !lossy && path.RoundTrip() <= scenario.AssumedRoundTrip
+		if good || held.from == held.to {
 			continue
 		}
 		rough = append(rough, held)
@@ -132,7 +137,8 @@ func (j *leafJudge) findMoves() {
 	}
 }
 
-// overAQuarter returns the times at which that many of some gateways were off or in trouble. Those that have yet to start do not count.
+// overAQuarter returns the times at which that many of some gateways were off or in trouble.
+// Those that have yet to start do not count.
 func (j *leafJudge) overAQuarter(gateways []int32, troubles []spans) (times spans) {
 	type change struct {
 		at time.Duration

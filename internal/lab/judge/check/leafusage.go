@@ -42,20 +42,25 @@ func (j *leafJudge) judgeUsage() {
 		}
 		plan := j.settings.MonthlyMB/perMonth + float64(savedBytes*len(j.allHosts())) + 2*keepaliveBytes
 		if j.settings.MonthlyMB > 0 && !j.originates[leaf] && bytes > plan {
-			j.violatef("L5", report.Flood, j.end, "the leaf %s used %.1f MB a month, over its plan of %v", u.Gateway, bytes*perMonth, j.settings.MonthlyMB)
+			j.violatef("L5", report.Flood, j.end, "the leaf %s used %.1f MB a month, over its plan of %v", u.Gateway,
+				bytes*perMonth, j.settings.MonthlyMB)
 		}
 	}
 	if used > allowed+2*keepaliveBytes*math.Sqrt(idle) {
-		j.violatef("L5", report.Flood, j.end, "%.0f idle leaves used %.2f MB a month each, over %.2f", idle, used*perMonth/idle, allowed*perMonth/idle)
+		j.violatef("L5", report.Flood, j.end, "%.0f idle leaves used %.2f MB a month each, over %.2f", idle,
+			used*perMonth/idle, allowed*perMonth/idle)
 	}
 }
 
-// undisturbed reports whether a leaf has had good links and both sites, and no other leaf's death has had hosts call it.
+// undisturbed reports whether a leaf has had good links and both sites, and no other
+// leaf's death has had hosts call it.
 func (j *leafJudge) undisturbed(leaf int32, whole span) bool {
 	t := &j.truth
-	own := j.lives[leaf].findable(whole) && !t.rough[leaf].touch(whole) && !t.moved[leaf].touch(whole) && !t.junk[leaf].touch(whole)
+	own := j.lives[leaf].findable(whole) && !t.rough[leaf].touch(whole) && !t.moved[leaf].touch(whole) &&
+		!t.junk[leaf].touch(whole)
 	dense := time.Duration(j.perHost())*scenario.DefaultKeepalive >= densePerHost*j.settings.Keepalive
-	return own && j.bothServe(whole, leaf) && (dense || len(j.faults) == 0)
+	uncalled := dense || len(j.faults) == 0
+	return own && j.bothServe(whole, leaf) && uncalled
 }
 
 func (j *leafJudge) idleMB(leaf int32, u record.Usage) float64 {

@@ -10,7 +10,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// A host needs so many keep-alives in 25 s to tell a death from the loss of its link: fewPerHost if it can call other leaves, and else densePerHost.
+// A host needs so many keep-alives in 25 s to tell a death from the loss of its link: fewPerHost if it can
+// call other leaves, and else densePerHost.
 const fewPerHost, densePerHost = 16, 100
 
 // mayAsk reports whether nothing that names an origin lets it be refused.
@@ -80,7 +81,8 @@ func (j *leafJudge) judgeWait(r *record.Request, f *finding) {
 	during, gaveUp := span{r.At, last.Answered}.widened(f.clockError), last.Outcome <= record.Retry
 	first, end := j.within(r.Range)
 	late := !r.IsRange && last.Outcome != record.Found && last.Answered-r.At > promptAnswer
-	if !gaveUp && !late || end-first > record.PageLimit {
+	prompt := !gaveUp && !late
+	if prompt || end-first > record.PageLimit {
 		return
 	}
 	promise, owedAt := "L4", longAgo
@@ -95,9 +97,11 @@ func (j *leafJudge) judgeWait(r *record.Request, f *finding) {
 	if excuse == "" && owedAt > r.At && !overdue {
 		excuse = report.RefusedForLeaf
 	}
+	failed := gaveUp || overdue
 	switch {
-	case excuse == "" && (gaveUp || overdue):
-		j.requestBrokef(r.Request, promise, report.Refusal, last.Answered, "sent at %v, had no definite answer for %v, though a site was in order",
+	case excuse == "" && failed:
+		j.requestBrokef(r.Request, promise, report.Refusal, last.Answered,
+			"sent at %v, had no definite answer for %v, though a site was in order",
 			r.At, (last.Answered - r.At).Round(time.Millisecond))
 	case gaveUp && j.lives[f.origin].awake.cover(during):
 		j.report.Excuses[excuse]++
@@ -122,7 +126,8 @@ func (j *leafJudge) excuseWait(r *record.Request, origin int32, during span) rep
 	return ""
 }
 
-// judgeMark is L4's second part. The members' own marks are not judged. An answer that denies no leaf has no other cause for one.
+// judgeMark is L4's second part. The members' own marks are not judged.
+// An answer that denies no leaf has no other cause for one.
 func (j *leafJudge) judgeMark(r *record.Request, a *record.Attempt, f *finding) {
 	if !a.Partitioned {
 		return
@@ -142,7 +147,8 @@ func (j *leafJudge) judgeMark(r *record.Request, a *record.Attempt, f *finding) 
 			return
 		}
 	}
-	j.requestBrokef(r.Request, "L4", report.Mark, a.Answered, "sent at %v, was marked, though a site had long been in order or it denied no leaf", a.Sent)
+	j.requestBrokef(r.Request, "L4", report.Mark, a.Answered,
+		"sent at %v, was marked, though a site had long been in order or it denied no leaf", a.Sent)
 }
 
 // surelyListensFor reports whether a site has had all that it needs to be sure that a leaf does not run.

@@ -14,7 +14,8 @@ import (
 const (
 	// longestCheck is how long before a down the check behind it may have begun.
 	longestCheck = 10 * time.Second
-	// newsTakes is how long a synced list may lag the hosts. It holds a host's silence, or the time for which a list may be in doubt.
+	// newsTakes is how long a synced list may lag the hosts.
+	// It holds a host's silence, or the time for which a list may be in doubt.
 	newsTakes = 35 * time.Second
 )
 
@@ -77,8 +78,10 @@ func (w *leafWatch) take(e record.Watched) {
 	case !w.isLeaf(e.Peer.ID):
 	case e.News == record.Up:
 		w.up[leaf] = true
-		if since := instant(e.At).since(w.settings.Keepalive + deniedAfterKeepalive); !w.lives[leaf].mayHaveRun(since) && !w.hostStalled(since) {
-			w.breakf("L1", report.Wrong, e.At, "said up of the leaf %s, which had not run since %v", e.Peer.ID, since.from)
+		since := instant(e.At).since(w.settings.Keepalive + deniedAfterKeepalive)
+		if !w.lives[leaf].mayHaveRun(since) && !w.hostStalled(since) {
+			w.breakf("L1", report.Wrong, e.At, "said up of the leaf %s, which had not run since %v", e.Peer.ID,
+				since.from)
 		}
 	case !w.up[leaf]:
 		w.breakf("L1", report.Wrong, e.At, "said %v of the leaf %s, which was not up", e.News, e.Peer.ID)
@@ -121,16 +124,20 @@ func (w *leafWatch) judgeList(at time.Duration) {
 func (w *leafWatch) judgeListed(leaf int32, recent span) {
 	switch {
 	case w.up[leaf]:
-		w.flawed = w.deniableAt(leaf, recent) < recent.to-newsTakes && w.mayAsk(w.origin, recent) && !w.hostStalled(recent.since(w.settings.Keepalive+slowDeniedAfterKeepalive))
+		w.flawed = w.deniableAt(leaf, recent) < recent.to-newsTakes && w.mayAsk(w.origin, recent) &&
+			!w.hostStalled(recent.since(w.settings.Keepalive+slowDeniedAfterKeepalive))
 		if w.flawed {
-			w.breakf("L3", report.Late, recent.to, "was synced with the leaf %s, which had long been dead", w.ids[leaf])
+			w.breakf("L3", report.Late, recent.to, "was synced with the leaf %s, which had long been dead",
+				w.ids[leaf])
 		}
 	case !w.lives[leaf].findable(recent):
 	case !w.marked && w.excuseUnmarked(w.origin, leaf, recent) == "":
 		w.flawed = true
-		w.breakf("L2", report.Denial, recent.to, "was synced with no mark, and without the leaf %s, which ran", w.ids[leaf])
+		w.breakf("L2", report.Denial, recent.to, "was synced with no mark, and without the leaf %s, which ran",
+			w.ids[leaf])
 	case w.mayAsk(w.origin, recent) && w.callable(w.origin, leaf, recent):
 		w.flawed = true
-		w.breakf("L4", report.Denial, recent.to, "was synced without the leaf %s, though a site was in order", w.ids[leaf])
+		w.breakf("L4", report.Denial, recent.to, "was synced without the leaf %s, though a site was in order",
+			w.ids[leaf])
 	}
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // leafJudge judges L1 to L5. Leaves are no part of any overlay, so the checker of P1 to P9 sees the run without them.
-// This one has a checker of its own for the lives and cuts of the whole fleet, and shows the other each answer less its leaves.
+// This one has a checker of its own for the lives and cuts of the whole fleet, and shows the
+// other each answer less its leaves.
 type leafJudge struct {
 	// The embedded judge has all gateways. It shares its report and figures with members, which has no leaves.
 	*requestJudge
@@ -25,7 +26,8 @@ type leafJudge struct {
 	usages []record.Usage
 	// watched is what the client at each gateway was told.
 	watched map[skipplus.ID][]record.Watched
-	// originates marks the gateways that have made a request that concerns leaves, and asked those too and the leaves in one.
+	// originates marks the gateways that have made a request that concerns leaves, and asked
+	// those too and the leaves in one.
 	originates, asked []bool
 }
 
@@ -37,8 +39,10 @@ func newLeafJudge(s *scenario.Scenario, members *requestJudge) (*leafJudge, erro
 	c := newChecker(s, members.parts)
 	c.report, c.listed, c.seconds, c.see = members.report, members.listed, members.seconds, members.see
 	j := &leafJudge{
-		requestJudge: &requestJudge{checker: c, byTag: members.byTag}, members: members, settings: s.Leaves.WithDefaults(),
-		watched: map[skipplus.ID][]record.Watched{}, roles: make([]scenario.Role, len(c.ids)), originates: make([]bool, len(c.ids)), asked: make([]bool, len(c.ids)),
+		requestJudge: &requestJudge{checker: c, byTag: members.byTag}, members: members,
+		settings: s.Leaves.WithDefaults(),
+		watched:  map[skipplus.ID][]record.Watched{}, roles: make([]scenario.Role, len(c.ids)),
+		originates: make([]bool, len(c.ids)), asked: make([]bool, len(c.ids)),
 	}
 	for _, g := range s.Fleet {
 		j.roles[c.places[g.ID]] = g.Role
@@ -119,7 +123,8 @@ func (j *leafJudge) leavesIn(ids skipplus.Range) []int32 {
 
 func (j *leafJudge) allHosts() []int32 { return slices.Concat(j.hosts[0], j.hosts[1]) }
 
-// takes judges a request if a leaf has made it or lies in its range, and reports whether it has. Of any other it judges only the marks.
+// takes judges a request if a leaf has made it or lies in its range, and reports whether it has.
+// Of any other it judges only the marks.
 func (j *leafJudge) takes(part *record.Part, r *record.Request) bool {
 	if j == nil {
 		return false
@@ -163,7 +168,8 @@ func (j *leafJudge) standIns(origin int32, during span) (places []int32) {
 	return places
 }
 
-// judgeMembers holds the rest of an answer to P1 and P8. An answer through a host is taken to be that of one who would be excused, if any.
+// judgeMembers holds the rest of an answer to P1 and P8.
+// An answer through a host is taken to be that of one who would be excused, if any.
 func (j *leafJudge) judgeMembers(r *record.Request, a *record.Attempt, f *finding) {
 	standIns := j.standIns(f.origin, f.during(a))
 	foundLeaf := a.Outcome == record.Found && j.isLeaf(r.Range.From)
@@ -174,7 +180,9 @@ func (j *leafJudge) judgeMembers(r *record.Request, a *record.Attempt, f *findin
 	rest, attempt := *r, *a
 	attempt.Gateways = slices.DeleteFunc(slices.Clone(a.Gateways), isLeaf)
 	attempt.Silent = slices.DeleteFunc(slices.Clone(a.Silent), isLeaf)
-	attempt.Lines = slices.DeleteFunc(slices.Clone(a.Lines), func(line record.Line) bool { return isLeaf(line.Gateway) })
+	attempt.Lines = slices.DeleteFunc(slices.Clone(a.Lines), func(line record.Line) bool {
+		return isLeaf(line.Gateway)
+	})
 	// It may have been held up by its leaves, which says nothing of the members' repair.
 	defer copy(j.members.lastRefusedRange, slices.Clone(j.members.lastRefusedRange))
 
@@ -196,7 +204,9 @@ func (j *leafJudge) judgeMembers(r *record.Request, a *record.Attempt, f *findin
 // wouldBreak reports whether an answer would break a promise, and notes nothing.
 func (j *requestJudge) wouldBreak(r *record.Request, a *record.Attempt, f finding) bool {
 	trial, c := *j, *j.checker
-	c.report, c.listed = &report.Report{ViolationCounts: map[string]int{}, ViolationKinds: map[report.Kind]int{}}, map[string][]report.Violation{}
+	c.report, c.listed = &report.Report{
+		ViolationCounts: map[string]int{}, ViolationKinds: map[report.Kind]int{},
+	}, map[string][]report.Violation{}
 	trial.checker = &c
 	trial.judgeAnswer(r, a, &f)
 	return f.wrong

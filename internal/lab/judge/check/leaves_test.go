@@ -42,7 +42,8 @@ func (h *history) settleMembers(at time.Duration, lostSites ...int) {
 	for i, neighbors := range oracle.Fleet(skipplus.DefaultNetwork, ids) {
 		table := record.Table{At: at, Gateway: ids[i]}
 		for _, neighbor := range neighbors {
-			table.Neighbors = append(table.Neighbors, scenario.Pointer{ID: ids[neighbor], Slot: members[neighbor].Slot})
+			table.Neighbors = append(table.Neighbors,
+				scenario.Pointer{ID: ids[neighbor], Slot: members[neighbor].Slot})
 		}
 		h.add(table)
 	}
@@ -115,11 +116,17 @@ func TestARunningLeafIsDeniedUnmarkedOnlyWhereNoProtocolCouldTell(t *testing.T) 
 	runLeafStories(t, []story{
 		{"for no cause", "L2", denyAfter(func(*history) {})},
 		{"left out of a range", "L2", func(h *history) {
-			h.ask(scenario.Request{At: sec, Origin: id(0), IsRange: true, Range: skipplus.Range{From: id(15), To: id(leaf)}}, roundTrip, h.complete(15, firstLeaf))
+			h.ask(scenario.Request{
+				At: sec, Origin: id(0), IsRange: true, Range: skipplus.Range{From: id(15), To: id(leaf)},
+			}, roundTrip, h.complete(15, firstLeaf))
 		}},
 		{"a member, through a host", "P4", func(h *history) { h.lookup(200*sec, leaf, 5, notFound) }},
 		{"with all hosts off", "L2", denyAfter(func(h *history) { h.loseSites(100*sec, 0, 1) })},
-		{"in an outage of the whole carrier", "L2", denyAfter(func(h *history) { h.blockLeaves(100*sec, "hosts", span(firstLeaf, leavesEnd)...) })},
+		{
+			"in an outage of the whole carrier", "L2", denyAfter(func(h *history) {
+				h.blockLeaves(100*sec, "hosts", span(firstLeaf, leavesEnd)...)
+			}),
+		},
 		{"in its own outage", "", denyAfter(func(h *history) { h.blockLeaves(100*sec, "hosts", leaf) })},
 		{"after a fade of 5 s", "L2", denyAfter(func(h *history) { h.fade(190*sec, 5*sec, leaf) })},
 		{"after a longer one", "", denyAfter(func(h *history) { h.fade(190*sec, 6*sec, leaf) })},
@@ -147,7 +154,9 @@ func TestADeadLeafIsDeniedInTime(t *testing.T) {
 		{"after its last gasp", "L3", refusedAfter(true, ms)},
 		{"its feeder, for good", "L3", func(h *history) {
 			h.on(10*sec, scenario.OpStop, leaf)
-			h.ask(scenario.Request{At: 56 * sec, Origin: id(0), IsRange: true, Range: skipplus.Range{From: id(15), To: id(20)}}, roundTrip, retry)
+			h.ask(scenario.Request{
+				At: 56 * sec, Origin: id(0), IsRange: true, Range: skipplus.Range{From: id(15), To: id(20)},
+			}, roundTrip, retry)
 		}},
 	})
 }
@@ -203,7 +212,10 @@ func TestAWatchIsHeldToThePromisesForLeaves(t *testing.T) {
 		return func(h *history) {
 			h.Watches = map[skipplus.ID][]skipplus.Range{id(0): {skipplus.Only(id(leaf))}}
 			say := func(at time.Duration, news record.News, marked bool) {
-				h.add(record.Watched{At: at, Gateway: id(0), News: news, Partitioned: marked, Peer: scenario.Pointer{ID: id(leaf), Slot: hidden}})
+				h.add(record.Watched{
+					At: at, Gateway: id(0), News: news, Partitioned: marked,
+					Peer: scenario.Pointer{ID: id(leaf), Slot: hidden},
+				})
 			}
 			say(0, record.Up, false)
 			say(0, record.Synced, false)
@@ -230,6 +242,10 @@ func TestAWatchIsHeldToThePromisesForLeaves(t *testing.T) {
 			say(50*sec, record.Silent, false)
 			say(51*sec, record.Up, false)
 		})},
-		{"down with the mark, for good", "L4", watchOf(func(_ *history, say sayer) { say(50*sec, record.Silent, true) })},
+		{
+			"down with the mark, for good", "L4", watchOf(func(_ *history, say sayer) {
+				say(50*sec, record.Silent, true)
+			}),
+		},
 	})
 }

@@ -4,7 +4,8 @@ package report
 type Leaves struct {
 	Count int `json:"count"`
 	Hosts int `json:"hosts"`
-	// MonthlyMB is the mean use of a leaf in 30 days at this run's rate, both ways and with headers. MostMonthlyMB is the highest.
+	// MonthlyMB is the mean use of a leaf in 30 days at this run's rate, both ways and with headers.
+	// MostMonthlyMB is the highest.
 	MonthlyMB     float64 `json:"monthly_mb"`
 	MostMonthlyMB float64 `json:"most_monthly_mb"`
 	// Marked counts the answers that had the mark.

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// Of six feeders, one has only members and one has both kinds. Of the leaves, one feeder in apnOneIn is on a private APN.
+	// Of six feeders, one has only members and one has both kinds.
+	// Of the leaves, one feeder in apnOneIn is on a private APN.
 	feederKinds, apnOneIn = 6, 4
 	// leaseLength outlasts the lease of a leaf that has died.
 	leaseLength = time.Minute
@@ -61,7 +62,8 @@ func idleLeaves(b *builder) {
 	b.Length, b.Phases = length, []scenario.Phase{{Name: "idle", To: length}}
 }
 
-// leafStorm takes three in ten of every feeder in half of the fleet, so that many feeders are damaged and have survivors.
+// leafStorm takes three in ten of every feeder in half of the fleet, so that many feeders
+// are damaged and have survivors.
 func leafStorm(b *builder) {
 	const share, spread = 0.3, 5 * time.Second
 	b.calm()
@@ -73,13 +75,16 @@ func leafStorm(b *builder) {
 	}
 	b.phase("storm", leaseLength, func(from, _ time.Duration) {
 		for _, gateway := range dead {
-			b.Faults = append(b.Faults, scenario.Fault{At: from + b.within(spread), Op: scenario.OpStop, ID: b.fleet[gateway].ID})
+			b.Faults = append(b.Faults, scenario.Fault{
+				At: from + b.within(spread), Op: scenario.OpStop, ID: b.fleet[gateway].ID,
+			})
 		}
 	})
 	b.phase("return", repairLength, func(from, _ time.Duration) {
 		for _, gateway := range dead {
 			b.Faults = append(b.Faults, scenario.Fault{
-				At: from + b.within(spread), Op: scenario.OpStart, ID: b.fleet[gateway].ID, Slot: b.fleet[gateway].Slot,
+				At: from + b.within(spread), Op: scenario.OpStart, ID: b.fleet[gateway].ID,
+				Slot:  b.fleet[gateway].Slot,
 				Seeds: []scenario.Slot{b.fleet[b.hubs[0]].Slot}, Disk: scenario.DiskKept, Clock: scenario.ClockRight,
 			})
 		}

@@ -34,7 +34,8 @@ const (
 	GroupSite1  = "site1"
 )
 
-// The settings that hold where a scenario gives none. They are stated apart from the gateway's own, so that the checker notices if those drift.
+// The settings that hold where a scenario gives none.
+// They are stated apart from the gateway's own, so that the checker notices if those drift.
 const (
 	DefaultKeepalive  = 25 * time.Second
 	DefaultNATTimeout = 30 * time.Second
@@ -74,10 +75,12 @@ type leavesJSON struct {
 func (f *fields) leaves(in leavesJSON) Leaves {
 	l := Leaves{
 		Keepalive: f.millis("leaves.keepalive_ms", in.KeepaliveMS), MaxAge: f.millis("leaves.max_age_ms", in.MaxAgeMS),
-		NATTimeout: f.millis("leaves.nat_timeout_ms", in.NATTimeoutMS), MonthlyMB: f.upTo("leaves.monthly_mb", in.MonthlyMB, math.MaxInt32),
+		NATTimeout: f.millis("leaves.nat_timeout_ms", in.NATTimeoutMS),
+		MonthlyMB:  f.upTo("leaves.monthly_mb", in.MonthlyMB, math.MaxInt32),
 	}
 	if keepalive := l.WithDefaults().Keepalive; keepalive < minKeepalive || keepalive > maxKeepalive {
-		f.failf("leaves.keepalive_ms", "%v is not from %v to %v", in.KeepaliveMS, Millis(minKeepalive), Millis(maxKeepalive))
+		f.failf("leaves.keepalive_ms", "%v is not from %v to %v", in.KeepaliveMS, Millis(minKeepalive),
+			Millis(maxKeepalive))
 	}
 	return l
 }

@@ -26,7 +26,8 @@ func TestLosingAHostAndThenItsSiteMarksNothing(t *testing.T) {
 					f.RunFor(5 * time.Second)
 				}
 			}
-			if warnings := f.hosts[1].HostStatus().Warnings; !slices.Contains(warnings, base.Warning{Code: base.WarnHostMissing, Peer: f.hosts[0].Address()}) {
+			warnings := f.hosts[1].HostStatus().Warnings
+			if !slices.Contains(warnings, base.Warning{Code: base.WarnHostMissing, Peer: f.hosts[0].Address()}) {
 				t.Errorf("the other site warns of %v", warnings)
 			}
 		})
@@ -60,7 +61,9 @@ func TestWithEveryHostOffOnlyFeedersWithLeavesAreMarked(t *testing.T) {
 }
 
 func TestACarriersOutageIsMarkedHoweverFewTheLeavesAndThoughHostsLoseTheirDisks(t *testing.T) {
-	for name, shape := range map[string]leafShape{"one": {1, 1, nil}, "three": {1, 3, nil}, "few each": {4, 6, nil}, "many": {2, 60, nil}} {
+	for name, shape := range map[string]leafShape{
+		"one": {1, 1, nil}, "three": {1, 3, nil}, "few each": {4, 6, nil}, "many": {2, 60, nil},
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newLeafFleet(t, shape)
 			mend := f.sever(f.leaves, f.hosts)
@@ -151,7 +154,8 @@ func TestTheFirstHostsAndLeavesHoldNoMemberUpAndAreKnownToAllOnceAcknowledged(t 
 	f.start(f.leaves...)
 	for _, call := range f.finish(calls) {
 		if call.Answer.Outcome != search.Complete || call.Answer.Partitioned {
-			t.Fatalf("at %v the members got %v (%s), marked %t", call.Began, call.Answer.Outcome, call.Answer.Reason, call.Answer.Partitioned)
+			t.Fatalf("at %v the members got %v (%s), marked %t", call.Began, call.Answer.Outcome, call.Answer.Reason,
+				call.Answer.Partitioned)
 		}
 	}
 	for _, n := range f.leaves {
@@ -174,7 +178,8 @@ func TestAMemberThatWasAwayDoesNotDenyANewLeaf(t *testing.T) {
 			f.start(newcomer)
 			f.mustJoin(newcomer)
 			comeBack()
-			calls := f.finish(f.schedule(20*time.Second, 20, []*Node{origin}, *RangeCall(skipplus.Only(newcomer.ID()))))
+			calls := f.finish(f.schedule(20*time.Second, 20, []*Node{origin},
+				*RangeCall(skipplus.Only(newcomer.ID()))))
 			f.mustNeverDeny([]*Node{newcomer}, calls)
 			if last := calls[len(calls)-1].Answer; !lists(last, newcomer) {
 				t.Errorf("in the end: %+v", last)

@@ -115,7 +115,9 @@ func GiveLeafLists(members, leaves []*Node) {
 	var hosts []leaflist.Host
 	for _, n := range members {
 		if n.Config.Host != nil {
-			hosts = append(hosts, leaflist.Host{Pointer: n.Pointer(), ForLeaves: cmp.Or(n.Config.Host.Address, n.address)})
+			hosts = append(hosts, leaflist.Host{
+				Pointer: n.Pointer(), ForLeaves: cmp.Or(n.Config.Host.Address, n.address),
+			})
 		}
 	}
 	ids := make([]skipplus.ID, len(leaves))

@@ -120,7 +120,8 @@ func (f *leafFleet) mustList(ids skipplus.Range, marked bool, want []*Node) {
 	}
 	if answer.Outcome != search.Complete || answer.Partitioned != marked || !same {
 		f.t.Fatalf("at %v, want %d gateways and the mark %t, got %d: %v (%s), marked %t, unconfirmed %v",
-			f.Now(), len(want), marked, len(answer.Members), answer.Outcome, answer.Reason, answer.Partitioned, answer.Unconfirmed)
+			f.Now(), len(want), marked, len(answer.Members), answer.Outcome, answer.Reason, answer.Partitioned,
+			answer.Unconfirmed)
 	}
 }
 

@@ -86,11 +86,13 @@ func TestADeadLeafIsUnconfirmedUntilItsLeaseLapsesAndThenDenied(t *testing.T) {
 		}
 	}
 	answer := f.members[0].await(call)
-	if answer.Reason != search.ReasonLeafSilent || !slices.Equal(answer.Unconfirmed, []wire.Awaited{{ID: dead.ID(), Wait: wire.ForLeaf}}) {
+	if answer.Reason != search.ReasonLeafSilent ||
+		!slices.Equal(answer.Unconfirmed, []wire.Awaited{{ID: dead.ID(), Wait: wire.ForLeaf}}) {
 		t.Errorf("its feeder got %v (%s), with %v unconfirmed", answer.Outcome, answer.Reason, answer.Unconfirmed)
 	}
 	if survivors := 2 + len(f.leaves) - 1; len(answer.Members) != survivors || streamed != survivors {
-		t.Errorf("of %d survivors, %d were streamed in a second and %d listed", survivors, streamed, len(answer.Members))
+		t.Errorf("of %d survivors, %d were streamed in a second and %d listed", survivors, streamed,
+			len(answer.Members))
 	}
 	f.RunTo(diedAt + leaseLasts)
 	f.mustList(allLeaves, false, except(f.leaves, dead))
@@ -128,7 +130,8 @@ func TestOnlyMaxAgeFindsALeafThatDoesNotAnswer(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4})
 	dead := f.leaves[0]
 	dead.PowerCut()
-	if answer := f.members[0].await(&Call{Range: skipplus.Only(dead.ID()), MaxAge: 30 * time.Second}); answer.Outcome != search.Found {
+	answer := f.members[0].await(&Call{Range: skipplus.Only(dead.ID()), MaxAge: 30 * time.Second})
+	if answer.Outcome != search.Found {
 		t.Errorf("with a max age: %+v", answer)
 	}
 	if answer := f.members[0].Lookup(dead.ID()); answer.Outcome != search.Retry {
@@ -185,7 +188,8 @@ func TestAPlanCapsCallsAndNeverKeepalives(t *testing.T) {
 	if outcomes["found"] == 0 || outcomes["retry"+search.ReasonMetered] == 0 || outcomes["not_found"] > 0 {
 		t.Errorf("its lookups got %v", outcomes)
 	}
-	if answer := f.members[0].await(&Call{Range: skipplus.Only(metered[0].ID()), MaxAge: 30 * time.Second}); answer.Outcome != search.Found {
+	answer := f.members[0].await(&Call{Range: skipplus.Only(metered[0].ID()), MaxAge: 30 * time.Second})
+	if answer.Outcome != search.Found {
 		t.Errorf("with a max age: %+v", answer)
 	}
 }

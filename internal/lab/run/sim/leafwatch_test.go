@@ -109,7 +109,9 @@ func TestAWatcherThatIsCutOffTellsNoLeafDown(t *testing.T) {
 	log.expect(2*time.Minute, "stale")
 	heal()
 	f.RunFor(time.Minute)
-	log.words = slices.DeleteFunc(log.words, func(word string) bool { return word == "stale" || word == "synced marked" })
+	log.words = slices.DeleteFunc(log.words, func(word string) bool {
+		return word == "stale" || word == "synced marked"
+	})
 	log.expect(0, "down 0 left", "synced")
 }
 

@@ -55,6 +55,9 @@ func (p *Player) upgradeOrigins() error {
 	if released == nil || !p.scenario.HasLeaves() {
 		return nil
 	}
+	for watcher := range p.scenario.Watches {
+		p.nodes[watcher].upgraded = true
+	}
 	for request, err := range p.scenario.Requests() {
 		if err != nil {
 			return err
