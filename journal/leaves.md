@@ -1,7 +1,7 @@
 # Leaves
 
 A *leaf* is a gateway that can only call out, or pays for each byte. It has no table, and keeps a *lease* at one *host* in each of two *sites*. Hosts are ordinary members.
-The core and the simulator have leaves. The agent cannot run one yet, so the manual does not describe them.
+[The manual](../docs/leaves.md) says how to run them. This page has the design, and [what is left](#what-is-left).
 
 ## The promises
 
@@ -25,6 +25,7 @@ K is the time between keep-alives, 25 s by default.
 | `leafwatch` | The leaves in a watch |
 
 `gateway/leaves.go` wires them. A gateway builds those layers only at the first sign of a host, so a fleet without one sends the same bytes as before.
+`gateway.Role` is what a driver calls of a member and of a leaf alike. On a leaf, the node keeps an idle member beside it, for the code that reads a table.
 Records of `mixed` and `storm`, and the logs of chaos runs, were compared byte for byte.
 
 ## The rule
@@ -32,7 +33,7 @@ Records of `mixed` and `storm`, and the logs of chaos runs, were compared byte f
 A call that goes unanswered proves nothing, since a NAT may have forgotten a running leaf. Only leases count.
 
 1. A leaf renews each K at both sites. A renewal is tried for 15 s, and from the third try on at all hosts of the site. A lease lasts K + 15 s.
-2. A leaf that has lost a site tries it every 25 s, and such a lease lasts K + 215 s. It tells the other site, which passes that on.
+2. A leaf that has lost a site tries it every 25 s, and such a lease lasts K + 215 s. It has told the other site by then, which passes that on.
 3. A host *listens* after K + 215 s in which it was joined, had no stall, lost no lease, was not deaf, and its site had the same hosts.
 4. It is *deaf* while its site hears no leaf though one is overdue or called, or while most of its own leaves are missing.
 5. The origin denies a leaf once each host that it still waits for has said, within 5 s, that it has no lease, and the members have denied the id too.
@@ -88,7 +89,11 @@ The variant with a restart of site 0 is no limit, since a disk would part its ru
 | Junk in a host put ids on the list for good | Only an id with a sound lease is written |
 | Tries every 25 s missed L4's 30 s after an outage | A leaf with no site tries every 9 s |
 | One leaf that could send and not receive kept every watch of it stale, for lack of its profile | Each seventh slow try has the profile |
+| A site let a lease lapse a second before it heard that the leaf had lost it | The leaf tells the other site after 10 s of failed tries, not 15 |
+| A host with an empty disk vouched for its own watch's empty list | A host gives no news until its list has caught up |
 | By review: a host restarted as a plain member with the other site off. The rest of its site was sure at once, and its leaves had yet to move | A change of a site's hosts begins the wait again, and a request forgets older words |
+| By testing: a request that timed out lost the members' reason and their part of the page | Their search ends a millisecond sooner |
+| On real agents: the client refused a stream's line that had no address | It accepts one that is `translated` |
 | By measuring: a feeder's last member was streamed only with the verdict on its dead leaves | Survivors' p99 fell from 2.99 s to 1.01 s |
 
 The checker was wrong twice. It forbade the mark on a page that a host had cut short for a leaf, and it looked only at the first of several cuts between a leaf and a site.
@@ -108,17 +113,54 @@ Field links, 1% loss, bytes both ways with IPv4 and UDP headers.
 
 Under field load with `max_age` zero, a leaf uses 600 to 775 MB a month, for calls and for its own requests. A plan caps only the calls.
 
+## Hosts under load
+
+`leaves-outages` has field load with `max_age` zero, through a storm, the loss of a site, and a carrier's outage. At 16,000 gateways it has 13,060 leaves and 4 hosts. Four requests in five come from leaves, so hosts make them.
+
+| Build | Hosts' budget | Result at 16,000 |
+|---|---|---|
+| First | 2,048 | No wrong answer or unmarked denial, but 60,559 forbidden refusals, in the storm and after the carrier's return |
+| Now | 4,096 | No wrong answer or unmarked denial. One of 1,970,506 requests was denied late (L3, after 3.3 s). 3,222 answers had a mark that L4 forbids |
+
+Those marks all came from 14 to 21 s, just after 15% of the members died, and also on ids that are no leaf's. So they are the hosts' own marks as members, whose count of the fleet dipped. It was not traced further.
+The first build, on an earlier census, had none. A false mark at a host reaches all the leaves that ask through it.
+
+The refusals were studied at an eighth of the size: 2,000 gateways, 4 hosts with a budget of 256, and only the storm. Calm load took 46% of the budgets, or 7 datagrams a request.
+A request about a dead leaf lasts until its timeout, and cost far more. Four changes, measured only together, cut the forbidden refusals from 4,144 to 792, and the median for survivors from 2.95 s to 0.59 s:
+
+- A host tells a leaf within 450 ms that its request is under way. Before, the leaf had the other site make it too.
+- A host gathers a stream's survivors for 200 ms.
+- A host that has no lease is not asked again each 2 s while another has one.
+- A leaf that has missed 12 rings is rung each 3 s.
+
+That did not suffice, so the budget was doubled too. A host still has no rule for overload: delay makes origins ask more hosts, which adds load.
+By proportion, 100,000 gateways with 16 hosts need a budget of over 6,000. That size has not been run.
+
+## On real agents
+
+One run had 3 members, 2 hosts and 24 leaves behind nftables NAT with random ports and timeouts of 30 s, with no loss.
+The leaves joined 24 s after the first hosts. A stop was denied in 0.03 s, and a kill in 19 s. A new center listed both as dark. A carrier's outage of 55 s gave only `retry` and marked lists.
+The field link's counters showed 24.3 MB a month for each leaf, over 200 s while the hosts were not yet listening. Why that is above the simulator's 21.2 was not traced.
+
 ## What is left
 
-- The agent: settings, the data folder, the API's fields, and every way in.
-- Certificates. A leaf has no neighbor to get the group key or revocations from, so its holder must give both. The simulator refuses that pairing.
-- Retiring. The list's entries have versions, so they can be withdrawn, and only a host's own is. A dead host that is still listed keeps its site from being sure.
-- Dark leaves. The list is the set that an outage list should expect, and nothing uses it for that yet.
-- A host whose socket overflows loses keep-alives, and should begin its wait again.
-- Quicker verdicts on a private APN, and the warning of a member that should be a leaf.
+In the order of what a utility would miss:
+
+1. **Certificates.** A leaf has no neighbor to get the group key or revocations from, so its holder must give it a key. The agent and the simulator refuse that pairing.
+2. **Load.** Run 100,000 gateways. Trace the hosts' false marks. Let requests at one origin share their questions, and let an overloaded host refuse new errands.
+3. **A phase of `make verify`, and the lab's real runner,** which refuses leaves. So do `fernlab up` and the demo. Nothing has been measured beside MQTT.
+4. **Retiring leaves.** An entry can be withdrawn, but that could race with a returning leaf's acknowledgement, so only hosts' are. Retired leaves still count as expected at a host.
+5. **The status of leaves** in `status ID` and the health survey, metrics of hosts and plans, a field that says `leaf`, and a default `max_age` for DNS.
+6. **The disk.** A member saves the list with its peers, which may be an hour later; only hosts save at once. So after a blackout of the whole fleet, with every host still off, a new leaf may be denied unmarked. The whole file is written each time.
+   `host.Saved` is not stored, which only costs marks. A folder in doubt drops its list.
+7. **Settings.** A host's own address for leaves is in the core and has no flag. A new member with a host's id is not refused, nor a leaf with a running member's id. Hosts do not report members that should be leaves.
+8. **Quicker verdicts on a private APN,** and C1's aim.
 
 Leads, none seen in a run:
 
 - A member that is paused through the whole start of the fleet's first host, or that joins among neighbors that have yet to fetch the list, answers before it knows of leaves. A chain of 100 such joins at 15% loss did not show it.
+- A host whose socket overflows loses keep-alives, and goes on listening.
 - A replayed Hold of an earlier run counts as a sign of life for `max_age`, and two of them displace the true lease until its next renewal.
-- The checker takes all hosts for one region.
+- While no site is sure and a watched leaf is down, the whole watch is marked, so a center's metric of dark gateways is absent.
+- Each agent counts a leaf's outages by itself, so their ids may differ between agents.
+- The checker takes all hosts for one region. It allows IPv6 two fifths more bytes than L5 does.

@@ -71,7 +71,11 @@ func (h *Host) mendNews() {
 }
 
 // OnFollow takes in a watcher's wish, and its word of what it has had.
+// News vouches for the watcher's list, so there is none until this host's has caught up.
 func (h *Host) OnFollow(from wire.Pointer, m *wire.Follow) {
+	if !h.List.Whole() {
+		return
+	}
 	h.mendNews()
 	n, now := &h.news, h.Self.Now
 	f := n.followers[from.ID]

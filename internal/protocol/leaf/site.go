@@ -18,6 +18,8 @@ const (
 	// Tries are tryGap apart, and half that from hurryAfter on.
 	// From the wideTry, counting from 0, each goes to all hosts of the site.
 	tryGap, hurryAfter, wideTry = time.Second, 5 * time.Second, 2
+	// The other site is told of a renewal that has failed for warnAfter, so that word gets round before the lease lapses.
+	warnAfter = safety.Grace - 5*time.Second
 	// quickSlowTries go to the holder as a site is lost, in case only its answers were.
 	quickSlowTries = 3
 	// Slow tries may go on for days, so only one in describeEvery has the profile.
@@ -56,6 +58,8 @@ type site struct {
 	tries int
 	// dueAt is when the next try or renewal is.
 	dueAt base.Time
+	// failing: that has gone on for warnAfter, or the site is lost.
+	failing bool
 	// tested: some renewal of this run has ended, one way or the other.
 	tested bool
 	// told are the terms that the holder has confirmed, and telling those of the renewal under way.
@@ -104,6 +108,11 @@ func (l *Leaf) review(s *site) {
 		l.renew(s)
 	case s.state == trying && now-s.since >= safety.Grace && s.tries > wideTry:
 		l.lose(s)
+	case s.state == trying && now-s.since >= warnAfter && !s.failing:
+		s.failing = true
+		if other := l.other(s); other.state == held {
+			l.renew(other)
+		}
 	}
 }
 
@@ -113,19 +122,19 @@ func (l *Leaf) renew(s *site) {
 	s.state, s.turn, s.since, s.tries, s.dueAt = trying, l.turn, l.self.Now, 0, l.self.Now
 }
 
-// lose goes on slowly. The other site is told at once, so that this one learns what its lapse is worth.
+// lose goes on slowly.
 func (l *Leaf) lose(s *site) {
 	s.state, s.tries, s.dueAt, s.told, s.tested = lost, 0, l.self.Now, wire.Terms{}, true
 	for _, id := range l.ranked(s) {
 		l.hosts.find(id).source = netip.AddrPort{}
 	}
-	switch other := l.other(s); other.state {
-	case held:
+	switch other := l.other(s); {
+	case other.state == held && !s.failing:
 		l.renew(other)
-	case lost:
+	case other.state == lost:
 		other.dueAt = min(other.dueAt, l.self.Now+strandedGap)
-	default:
 	}
+	s.failing = true
 }
 
 // tend sends what a site is due, and returns when it is next needed.
@@ -158,7 +167,7 @@ func (s *site) gapAfter(now base.Time) base.Time {
 // header unless the NAT keeps forgetting.
 func (l *Leaf) try(s *site) {
 	holder, ranked := l.hosts.find(s.holder), l.ranked(s)
-	hold := wire.Hold{Turn: s.turn, Alone: l.other(s).state == lost}
+	hold := wire.Hold{Turn: s.turn, Alone: l.other(s).failing}
 	full := hold
 	full.Described = true
 	s.telling = l.terms(holder.address())
@@ -241,6 +250,7 @@ func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
 		s.roundTrip = 0
 	}
 	s.state, s.holder, s.told, s.tested, s.better = held, holder, s.telling, true, m.Better
+	s.failing = false
 	s.dueAt = s.since + period - ((s.since-l.phase)%period+period)%period
 	if !l.listed {
 		s.dueAt = min(s.dueAt, now+unlistedGap)

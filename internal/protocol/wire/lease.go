@@ -19,7 +19,7 @@ func FromLeaf(payload []byte) bool {
 type Hold struct {
 	// Turn names the renewal that this is a try of.
 	Turn uint8
-	// Slow: the leaf has lost this site, and will try again only slowly. Alone: it has lost the other site.
+	// Slow: the leaf has lost this site, and will try again only slowly. Alone: it has lost the other site, or is about to.
 	Slow, Alone bool
 	// Goodbye: it is stopping. Power: that is for lack of power.
 	Goodbye, Power bool

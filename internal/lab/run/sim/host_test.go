@@ -278,3 +278,21 @@ func TestASiteIsSureAgainOnceItsDeadHostIsRetired(t *testing.T) {
 	f.RunFor(listensAfter)
 	f.mustList(allLeaves, false, f.leaves[1:])
 }
+
+func TestASiteLearnsThatALeafHasLostItBeforeTheLeaseLapses(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	origin, cut := f.members[:1], f.leaves[:8]
+	f.sever(origin, f.site(1))
+	f.sever(cut, f.site(0))
+	var calls []*Call
+	for _, n := range cut {
+		model := *RangeCall(skipplus.Only(n.ID()))
+		model.MaxAge = time.Hour
+		calls = append(calls, f.schedule(time.Minute, 2, origin, model)...)
+	}
+	for _, call := range f.finish(calls) {
+		if answer := call.Answer; answer.Outcome == search.Complete && len(answer.Members) == 0 && !answer.Partitioned {
+			t.Fatalf("at %v, %v was denied without the mark", call.Ended, call.Range.From)
+		}
+	}
+}

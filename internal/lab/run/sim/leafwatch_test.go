@@ -3,11 +3,14 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 // leafLog is what a watch has been told, as words.
@@ -145,4 +148,31 @@ func TestALeafThatHearsNoHostDoesNotKeepAWatchStale(t *testing.T) {
 	f.start(f.hosts...)
 	f.RunFor(listensAfter)
 	f.watchAt(f.members[0], firstThreeLeaves).expect(5*time.Second, "up 0", "up 1", "up 2", "up 4", "synced")
+}
+
+func TestAWatchAtAHostWithAnEmptyDiskWaitsForTheList(t *testing.T) {
+	const listed = 30_000 // so that the list takes a while to fetch
+	f := unstartedLeafFleet(t, leafShape{hostsPerSite: 1})
+	ids := make([]skipplus.ID, listed)
+	for i := range ids {
+		ids[i] = firstLeaf + skipplus.ID(i)<<40
+	}
+	for _, n := range slices.Concat(f.members, f.hosts) {
+		n.disk.leaves.list = leaflist.Listing(nil, ids)
+	}
+	f.must(f.warmUp(slices.Concat(f.members, f.hosts)))
+	f.RunFor(time.Minute)
+	origin := f.hosts[0]
+	origin.PowerCut()
+	origin.SetDisk(nil)
+	f.Degrade([]*Node{origin}, link.Profile{KbitS: 64})
+	f.start(origin)
+	log := f.watchAt(origin, skipplus.Only(ids[listed-1]))
+	synced := func(word string) bool { return strings.HasPrefix(word, "synced") }
+	if !f.RunUntil(3*time.Minute, func() bool { return slices.ContainsFunc(log.words, synced) }) {
+		t.Fatalf("the watch was told %q", log.words)
+	}
+	if !origin.LeafList().Has(ids[listed-1]) {
+		t.Errorf("it was told %q before its gateway knew of the leaf", log.words)
+	}
 }
