@@ -260,7 +260,7 @@ A model that had written none of them read every line that a test, checker or ge
 | Test | Change | Verdict |
 |---|---|---|
 | Tests of code for running beside 0.5.0 and 0.6.0, and seven of its mutations | Deleted with that code. The detector's fixture no longer runs as 0.5.0, which moved three goldens, one limit from 12.5 to 12.6 s, and two large fleets' waits | Outdated by the order. Those waits depended on `BesideOlder` in b19cef47 |
-| Three mutations, of the mark and the watch | Their code was rewritten, so they no longer applied | **Lost, and restored.** Each was run, and is caught |
+| Five mutations, of the mark, the watch, the join and a veto | Their code was rewritten, so they no longer applied | **Lost, and restored.** Each was run, and is caught |
 | The checker's deadline | It allows a late answer its origin's wait for a turn | Wider, but by P1's own words and the run's true state. A case 10 ms outside fails |
 | The history's size | 200 MB in place of 100, with longer addresses | Outdated by the order. So is the outside script `history-of-long-names-passes-100-mb.py`. A copy, `history-of-long-names-passes-200-mb.py`, has `200 * 10**6` for `100 * 2**20` and no other change. It passes with 166 MB, and its control with 44 |
 | Decisions at one disk, or with no link | Fleets got data folders, and a lone center demands exit 3 | Outdated by the order. The marked test of r009 became a plain one |
@@ -276,3 +276,9 @@ A model that had written none of them read every line that a test, checker or ge
 | An old copy of the authority, the stolen revoker, the forged flood, the stream of revocations, long profiles, two ties, the mark after a heal, k08's seeds, the slow tie | Marks became plain demands | Stricter. The mark after a heal fails on 1 other seed of 10, its page says |
 | The leaves' checker, which is new | It allows a leaf behind a forgetful NAT a fifth more than L5's bytes, and one on IPv6 two fifths more | **An excuse for a missed figure,** 2.12 MB against 2. [The page](../leaves.md) says so |
 | Pinned bytes, the rollback's and packages' release, the status page's words, new fields | They follow the formats | Equal |
+| Late verdicts on a slow machine | Its `Always` became `Sometimes`, once they showed on only 5 shifts of 7 | Its bounds had stayed. The mark is now that rate, a third, and can fail |
+| `runRarely`, in the tests of slow machines | It tells the core how long its oldest datagram has waited | **An easier model,** but a truer one: agents on Linux have read that from the kernel since before b19cef47. Without it, 4 of 160 lagging ways still deny, by its author's count. No test has an agent that lacks those stamps |
+| The search of the recorder, which is new | It first excused `order_unknown` after a center's power cut in a partition, and now after any other gateway's start in one | **Looser** than its first form, and wider than its comment, since a clean restart counts too. It never excuses a hidden outage, or a listing without that reason |
+| A cut's first seconds | This reader's own new test retires at 6 s, not 5 | The first form was wrong: on 1 shift of 12 it had no verdict, and so retired nothing. It is still `Always`. The recorder's author checked that |
+| The lab's hosts | Their budget went from 2,048 to 4,096 | It follows the agent's default |
+| Forgotten replays | The mark became a plain demand, and another's replayed word has a new one | Stricter |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -96,15 +97,11 @@ func TestMostVerdictsOnASlowMachineFallWithinAClientsPatience(t *testing.T) {
 	f.askPatiently(nodes[:100], slow)
 	f.RunFor(record.Patience)
 	late := edgesTo(slow, f.Up())
-	f.RunFor(record.Patience)
-	var shown error
-	if left := edgesTo(slow, f.Up()); late > all/10 || left > 0 {
-		shown = fmt.Errorf("of %d verdicts, %d were late, and %d took twice as long", all, late, left)
-	}
-	knownbug.Sometimes(t, "k24-mass-rejoin-at-full-size", shown)
-	f.RunFor(record.Patience)
-	if left := edgesTo(slow, f.Up()); late > all/3 || left > 0 {
-		t.Errorf("of %d verdicts, %d were late and %d took over 30 s, which is more than that bug explains", all, late, left)
+	rate := knownbug.Rate{Most: all / 3, Of: all}
+	knownbug.AtMost(t, "k24-mass-rejoin-at-full-size", rate, slices.Repeat([]error{errors.New("a verdict was late")}, late))
+	f.RunFor(2 * record.Patience)
+	if left := edgesTo(slow, f.Up()); left > 0 {
+		t.Errorf("of %d verdicts, %d took over 30 s", all, left)
 	}
 }
 
