@@ -96,7 +96,7 @@ It learns those while the trials run, so that adds a round trip only where the v
 
 A gateway that remembers a fleet of over 1,024 knocks on its seeds only after 1.5 s. In a crowd that has found the fleet, each knocks at its own time within 20 s more.
 
-Beside a recent death or another joiner, views may not show them all, so it waits as long as a Recent tenure does. That takes 5 s more if an eighth of its neighbors need relays.
+Beside a recent death or another joiner, views may not show them all, so it waits as long as a Recent tenure does. So does one that returns to a fleet of up to 256, until the seeds that it does not remember have answered. That takes 5 s more if an eighth of its neighbors need relays.
 
 A new fleet is [founded](founding.md) by its lowest gateway, once all have reported that they are at rest. A silent seed delays that by 15 s, and a stuck gateway or steady arrivals by about 20 s.
 A joiner that is short of CPU begins with only four neighbors at a time, so that thousands can start on one core.

@@ -1,6 +1,6 @@
 # A pair that a restart merges with a fleet is denied for a moment
 
-Status: open. Until word of its first datagram has spread, the fleet denies the pair. The proof below did not survive its check. The later denials are fixed.
+Status: open. Until word of its first datagram has spread, the fleet denies the pair. The proof below did not survive its check. The later denials are fixed, and so are those of the one that restarts.
 
 **Found by** the fault search, once a model had put back an input that its generator had dropped: `--mode clean --shapes merges --vary none`, seeds 104 and 227, 2 runs of 150.
 
@@ -12,7 +12,9 @@ With three or more the checker excuses that as a merge. It does not for one that
 **The evidence.** With lookups from 1 ms after the start, the case has ten denials. The first comes after 95 ms, and the pair's first datagram takes 220. With the pair never started, the fleet gives the same ten answers at the same milliseconds.
 There they are right, and owed. Wide seeds 71000240 and 71000476 shrink to this shape, and so does 39001054, whose denials are of requests sent within 0.8 s of the start. So do 91000182, 91000225, 91000234, 310002417 and 320001228. Seeds 74000159, 400000141, 410000018, 410000281 and 453002079 shrink to it too, with requests from within 0.15 s of the start. The checker still counts them.
 
-**Not tried.** Waiting for the seed before acknowledging. That would hold up every restart whose seed is dead, and do nothing for the one that did not restart.
+**The one that restarts** is no longer acknowledged quickly while a seed that it does not remember has yet to answer, in a fleet of up to 256. It waits as a joiner among doubts does, for about 3 s.
+With the seed 0.3 to 1 s away, it had been denied after its acknowledgement in 6 fleets of 6. Now it is in none of 24. A restart in such a fleet takes those 3 s if one of its seeds is dead, and never was its neighbor.
+That does nothing for the other of the pair. For that one the restart is a merge, which the checker excuses only for two or more. We left the checker as it is.
 
 **A second reader,** another model, confirmed it. In the five from 91000182, the request was sent within 0.2 s of the start.
 The one way out would be a mark or a retry, but nothing in the fleet differs from a calm one, whose answers P4 owes. The pair's members could refuse for themselves, yet they are not the ones who deny.
@@ -65,4 +67,4 @@ In three, the tie had stopped just before it was acknowledged, and named no flee
 **Checked by a second reader, a model.** The runs part once that datagram has spread, which is within 3 s, while the promises let the answer wait for 10. So the denial is the price of quick answers, as the hold above shows, and no limit.
 One way out would cost calm answers nothing. A gateway that restarts with a seed which it has never heard could put off its acknowledgement for a few seconds, until that seed has answered. For the other of the pair it is then an ordinary merge, which has a heal's 30 s.
 
-**Test.** `TestOneLostDatagramHidesNoMerge` and `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` pass. `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.
+**Test.** `TestARestartWithAFarSeedInAnotherFleetIsNotDeniedOnceAcknowledged`, `TestOneLostDatagramHidesNoMerge` and `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` pass. `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.

@@ -6,18 +6,28 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 )
 
-// greetsTwice is the largest fleet whose members repeat their first greeting of a seed. In a larger one, thousands may call it at once.
-const greetsTwice = 256
+// smallFleet is the largest whose members expect each seed to answer them. In a larger one, thousands may call it at once.
+const smallFleet = 256
 
-// greetAgain follows a knock. If that was a member's first on a seed that it does not remember, the seed may be of another fleet.
-// That one denies this fleet until the greeting has come, so it is not left to one datagram.
-func (ks *Knocks) greetAgain(k *candidate, share pacer.Share) {
-	first := k.lostAt == 0 && !k.alive && k.wait == firstKnock
-	if !first || ks.Novice() || ks.self.Listed > greetsTwice || k.Address == ks.port.Address() {
-		return
+// mayBeStranger reports whether a seed that has yet to answer may be of another fleet than the small one that this gateway remembers.
+// That fleet denies this one until it has been greeted.
+func (ks *Knocks) mayBeStranger(seed *candidate) bool {
+	if ks.Novice() || ks.self.Listed > smallFleet || !ks.counts(seed) || ks.hasAnswered(seed) {
+		return false
 	}
-	remembered := slices.ContainsFunc(ks.candidates.active, func(c *candidate) bool { return c.Address == k.Address })
-	if !remembered && ks.pacer.Admits(share) {
+	there := func(k *candidate) bool { return k.Address == seed.Address }
+	return !slices.ContainsFunc(ks.candidates.active, there) && !slices.ContainsFunc(ks.candidates.lost, there)
+}
+
+// AwaitsStranger reports whether there is such a seed.
+func (ks *Knocks) AwaitsStranger() bool {
+	return slices.ContainsFunc(ks.candidates.seeds, ks.mayBeStranger)
+}
+
+// greetAgain follows a knock. The first greeting of such a seed is not left to one datagram.
+func (ks *Knocks) greetAgain(k *candidate, share pacer.Share) {
+	first := k.lostAt == 0 && k.wait == firstKnock
+	if first && ks.mayBeStranger(k) && ks.pacer.Admits(share) {
 		ks.port.Begin()
 		ks.hooks.Greet(0, true)
 		ks.pacer.Send(k.Address, share)

@@ -144,6 +144,7 @@ func (j *Join) acknowledge(spread base.Time) {
 	}
 	// A neighbor that has made room for this gateway names whom it displaced only in its referrals.
 	sure := w.vouched && j.Tenure.Place.Consented() && !j.Contacts.Wanting() && now >= w.sureAt && j.Tenure.UnsureFor(j.Self.ID) == 0
+	sure = sure && !j.Contacts.Knocks.AwaitsStranger()
 	anchored, waited := j.Table.Anchored(), j.waitsFrom()+wait <= now
 	switch {
 	case anchored && sure:
