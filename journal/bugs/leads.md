@@ -26,7 +26,7 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - Two tests pass only by their seeds. `TestACrowdWithALargeLimitSparesAFeedersNarrowMember` has up to 2 retries in 2,400 on 2 seeds of 10. The crowd of `TestASteadyLoadIsAnsweredBehindADeepQueue` has one in 60 on 4 seeds of 40.
 - A crash 12 s after a wall had healed took 11 to 13 s to be denied.
 - One dual-stack restart of 32 held its feeder for 14 s.
-- Opening 90 watches a second, of 200 ids, kept another watch stale for 60 s.
+- Opening 90 watches a second, of 200 ids, kept another watch stale for 60 s. With one range, and searches that take no time, 100 a second left it synced. Many different ranges were not tried.
 - The agent's SERVFAIL takes 5.9 s through dnsmasq.
 - `TestASpellOfPoorLink...` fails on 1 other seed of 60, untraced. `TestGatewaysThatRunOnlyEveryFade...` fails on 3 of 50, where a healthy neighbor warns of a lossy link. `only-a-slow-neighbor-is-left` has a refusal in 1 replay of 200.
 
@@ -36,6 +36,7 @@ Not yet tried: clock steps past the true time, wrong clocks across reboots, the 
 
 - With certificates, `walls` 100294 and 100324 each denied once. As 0.6.0 generates those seeds, neither denied in 40 more replays.
 - A gateway whose source address changed once marked answers for seconds. Among 24 real agents on 0.6.1, we replaced one's address, changed its route's source, and rewrote its datagrams. None of 726 denials was marked. `TestAGatewayWhoseAddressChangesMarksNoAnswer` moves one in eight simulated fleets.
+- A watch of the whole fleet was thrice `stale` 100 s after a partial heal. Since [a watch waits for no heal that drags on](n-watch-across-a-tie-never-syncs.md#a-watcher-inside-the-district), we healed eight simulated cuts by one pair or one bridge. The watches on both sides were whole within 30 s, and stayed so for 80 more. Real agents were not tried.
 - A range once listed a gateway that a script took for frozen. Among 12 real agents, we froze one 30 times while ranges were under way, and asked again once all its threads had stopped. None of 660 answers listed it.
 
 ## Tests that pass by their seeds
@@ -51,7 +52,6 @@ Models that tested the builds from a172c572 to 849c6f53 left these. None has a s
 
 | Lead | Seen |
 |---|---|
-| A watch of the whole fleet is `stale` 100 s after a partial heal | Three times |
 | With seven tied sites, 19% of requests are refused. The cap of eight ways is a suspect | Once |
 
 ## Found last
