@@ -20,9 +20,9 @@ type story struct {
 }
 
 // play returns what the center lists in the end.
-func (s story) play(t *testing.T, seed uint64) (death ledger.Death, dark bool) {
+func (s story) play(t *testing.T) (death ledger.Death, dark bool) {
 	const site = 3
-	p := newPlay(t, seed)
+	p := newPlay(t, 0)
 	p.RunFor(10 * time.Minute) // until saves are rare
 	center, g, side := p.centers[1], p.targets[0], p.Agents[:fleetSize-site]
 	if s.inSite {
@@ -78,7 +78,7 @@ func TestARetirementBeyondACutHidesNoRunThatEndsInABlackout(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			death, dark := c.play(t, 0)
+			death, dark := c.play(t)
 			if dark != c.dark || death.Unordered != c.unordered {
 				t.Errorf("it is dark: %t, for want of an order: %t", dark, death.Unordered)
 			}
@@ -91,7 +91,7 @@ func TestARunInASiteThatLosesPowerBetweenTwoSavesIsListed(t *testing.T) {
 	t.Parallel()
 	doubts := 0
 	for at := 2 * time.Minute; at < 2*time.Minute+12*time.Second; at += 2 * time.Second {
-		death, dark := story{inSite: true, retired: at, blackout: at + time.Second}.play(t, 0)
+		death, dark := story{inSite: true, retired: at, blackout: at + time.Second}.play(t)
 		if !dark {
 			t.Errorf("retired after %v, it stays so", at)
 		}
@@ -108,7 +108,7 @@ func TestARunInASiteThatLosesPowerBetweenTwoSavesIsListed(t *testing.T) {
 func TestARunWhoseWitnessesAreAllDestroyedIsOnNoDisk(t *testing.T) {
 	t.Parallel()
 	var shown error
-	if _, dark := (story{inSite: true, destroyed: true, retired: time.Minute, blackout: 2 * time.Minute}).play(t, 0); !dark {
+	if _, dark := (story{inSite: true, destroyed: true, retired: time.Minute, blackout: 2 * time.Minute}).play(t); !dark {
 		shown = errors.New("it has run after its retirement, and stays retired")
 	}
 	knownbug.Always(t, "r001-run-that-no-disk-has", shown)
@@ -118,7 +118,7 @@ func TestARunWhoseWitnessesAreAllDestroyedIsOnNoDisk(t *testing.T) {
 func TestARunInASiteThatLosesPowerInACutsFirstSecondsIsListed(t *testing.T) {
 	t.Parallel()
 	var shown error
-	if _, dark := (story{inSite: true, retired: 6 * time.Second, blackout: 7 * time.Second}).play(t, 0); !dark {
+	if _, dark := (story{inSite: true, retired: 6 * time.Second, blackout: 7 * time.Second}).play(t); !dark {
 		shown = errors.New("it has run after its retirement, and stays retired")
 	}
 	knownbug.Always(t, "n-retired-in-a-cuts-first-seconds", shown)
