@@ -57,3 +57,19 @@ func TestAFullLinkCallsAgainBeforeItDenies(t *testing.T) {
 		t.Errorf("with room on its link it got %+v", a.answers)
 	}
 }
+
+// A junk query draws a word with a junk ticket, which repeats the address in that query.
+func TestAWordThatNobodyAskedForProvesOnlyItsSource(t *testing.T) {
+	id := stranger()
+	a := lookingUp(t, id)
+	a.hear(600, wire.Report{Finding: wire.Pending, Range: skipplus.Only(id), Silent: repairtest.Peers(id)})
+	a.searches.Advance()
+	word := wordOf(id, skipplus.Only(id))
+	word.Ticket.Search, word.Living[0].Address = a.ticket.Search+1, coretest.Peer(id+1).Address
+	a.receive(id, &word)
+	a.hearDenied(id)
+	a.f.run(timeout)
+	if len(a.answers) != 1 || !slices.Equal(a.answers[0].Silent, repairtest.Peers(id)) {
+		t.Errorf("got %+v", a.answers)
+	}
+}
