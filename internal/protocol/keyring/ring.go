@@ -186,7 +186,8 @@ func (k *Keyring) Opened(from *session.Sender) {
 	if r.next.ID != 0 && secret == r.next.Secret && !from.Via.IsValid() {
 		k.exchange.ahead.Put(from.Address, r.next.ID, maxStrangers)
 	}
-	for _, each := range [...]*lent{&k.loan.current, &k.loan.next} {
+	for i := range k.loan.keys {
+		each := &k.loan.keys[i]
 		if each.ID != 0 && secret == each.Secret && !from.Via.IsValid() {
 			k.exchange.ahead.Put(from.Address, each.ID, maxStrangers)
 		}

@@ -40,7 +40,8 @@ func (k *Keyring) followSet(before set) {
 		s.beganAt = now
 	}
 	if s.farBehind || k.set.count > before.count+bulk {
-		s.beganAt, k.loan.until = now, now+lingerFor
+		s.beganAt = now
+		k.loan.extend(now)
 	}
 	if s.had = append(s.had[max(len(s.had)+1-maxHad, 0):], before.digest); k.set.count <= before.count {
 		s.had = nil
@@ -56,7 +57,7 @@ func (k *Keyring) followSet(before set) {
 // noteProgress also counts revocations that have only been signed anew. Those that change the set may come after thousands of them.
 func (k *Keyring) noteProgress() {
 	if k.stream.grewAt = k.Self.Now; k.stream.farBehind {
-		k.loan.until = k.Self.Now + lingerFor
+		k.loan.extend(k.Self.Now)
 	}
 }
 

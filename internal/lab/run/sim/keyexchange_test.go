@@ -214,6 +214,25 @@ func TestStrangersCannotKeepTheNextKeyFromAGateway(t *testing.T) {
 	}
 }
 
+// mustKeepKeysInCommon runs for a period. Two gateways in a row may lack a common key only for the time of a greeting.
+func (f fleet) mustKeepKeysInCommon(nodes []*Node, period time.Duration) {
+	f.t.Helper()
+	const longestApart = 4 * time.Second
+	apart := make([]time.Duration, len(nodes))
+	for range period / time.Second {
+		f.RunFor(time.Second)
+		for i, n := range nodes[1:] {
+			apart[i] += time.Second
+			if slices.ContainsFunc(keysOf(n), func(key wire.Key) bool { return slices.Contains(keysOf(nodes[i]), key) }) {
+				apart[i] = 0
+			}
+			if apart[i] > longestApart {
+				f.t.Fatalf("at %v, %v and %v have had no key in common for %v", f.Now(), nodes[i].ID(), n.ID(), apart[i])
+			}
+		}
+	}
+}
+
 // The fleet sealed with a key that they could not get before they had fetched all.
 func TestGatewaysStayInWhileTheyFetchManyRevocations(t *testing.T) {
 	t.Parallel()
@@ -233,6 +252,7 @@ func TestGatewaysStayInWhileTheyFetchManyRevocations(t *testing.T) {
 			f.RunFor(time.Minute)
 			calls := f.load(nodes, 4*time.Minute)
 			f.revokeOthers(nodes[0], 3000)
+			f.mustKeepKeysInCommon(nodes, 4*time.Minute)
 			f.mustNeverGet(search.NotFound, f.finish(calls))
 			f.mustAll(nodes, f.Now(), 15*time.Minute, "it has one key", func(n *Node) bool { return slices.Equal(keysOf(n), keysOf(nodes[0])[:1]) })
 		})
