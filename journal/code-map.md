@@ -36,7 +36,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `merge` | Word of another fleet that has just been met |
 | `join` | Acknowledgement, the founding of a fleet, and word of silent seeds |
 | `tenure` | The rule for not-found, and the place that it starts from |
-| `veto` | Vetoes by name, on gateways that some hear and others do not; ties, and their inquests |
+| `veto` | What keeps a gateway behind a block from being denied. Each job is a type: `Leases` (vetoes by name), `Maydays`, `Bridge` and `Crossings` (the two ends of a testimony), `Signs` and `Holds`, `Holes`, `Detours` and `Ties`, `Inquests`, `Arrivals` and `Thrift`. All rest on `Load` |
 | `roster` | The fleet's ids: bulletins, gossip, pulls, and the outward build of a new fleet's |
 | `register` | Tables that every gateway has a copy of: the retirements, and for other packages the revocations and leaves |
 | `proof` | Signatures on what leaves the port, and messages that wait for one |

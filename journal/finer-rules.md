@@ -47,7 +47,7 @@ If the lost one has been heard since it was first missed, and still answers no d
 - Where loss, lag or a narrow link could explain the silence, the proof needs two words, 1.5 s apart. Any direct datagram ends it, if its sender says that its narrow link is full.
 - A veto is renewed about once a second, and lapses after 5 s. Renewals go on for up to 10 s without new testimony if the bridge is weak. If they stop, others that lost the same gateways plead in turn. A veto ends at once wherever its gateway answers.
 - A gateway whose neighbors are nearly all silent asks the rest to spread a veto on its own id. So does one that lags, once it hears only three. A way that lags or is swamped sends such a veto ahead of its queue, and one that lags also lodges for a neighbor from its first accusation until its own next turn.
-- If the bridge sees many on both sides, or there is proof for two, the veto also covers those who were lost around them at the same time, up to the next gateway that answers. For a gateway that is cut off, lasting word from across the cut covers all that it has lost.
+- If there is proof for two, or in a loss's first 3 s the bridge sees many on both sides, the veto also covers those who were lost around them at the same time, up to the next gateway that answers. For a gateway that is cut off, lasting word from across the cut covers all that it has lost.
 - A bridge between two sides takes no denial itself without an inquest, since each side may have given the other up.
 - A neighbor that is new or has restarted is handed the vetoes that stand.
 - A trial that waits for a slow witness is a veto too, for the neighbors that gain the suspect's range. One that follows later word of the suspect is a veto for all neighbors.
@@ -58,7 +58,7 @@ Vetoes rest on complaints, which end once repair has settled. A *tie* rests on w
 
 - A *detour*: a neighbor answers through a relay, while six rounds of direct tries fail, and one of its own neighbors never answers either. It counts for nothing if two thirds of those answer and others here reach the rest, or if two thirds of this side reach it.
 - A gateway that is cut off keeps getting word of one that it has lost, for over a second.
-- A bridge that sees a wall goes on hearing two lost gateways for 5 s.
+- A bridge that sees a wall goes on hearing two lost gateways for 5 s, which few neighbors hold. Once a tie stands, any way's word of one keeps it.
 
 A single blocked gateway has the first two as well, so they count only where they meet a second gateway's. The word then spreads among bridges and those who lost a neighbor in that event, and rides on their Syncs. It holds for 5 s at first, and later for 15 s, less what a relay has kept it beyond 3 s.
 
@@ -75,12 +75,12 @@ Until there can be proof, several losses at once are *held*. Each waits for at m
 |---|---|
 | A lost gateway had a slow neighbor | 1.5 s and two of its round trips |
 | A gateway with a round trip of half a second or more is silent too | Four of those, up to 7.5 s in all. From 1.5 s on, those who miss it plead with those who still hold it |
-| Word from across, or a relay that serves two separate pairs, through a second relay | 5 s |
-| Word over a slow link, a bridge that testifies to a wall, or a detour that is being proved | While that goes on |
+| Word from across, pleas of two gateways about two others, or a relay that serves two separate pairs through a second relay | 5 s |
+| Word that keeps coming of one that answers another, but no direct try, or a detour that is being proved | While that goes on |
 | A side that is cut off has a distant neighbor | Six of its round trips, up to 15 s |
-| Further losses beside a tie | 15 s |
+| Further losses beside a tie | Until the deadline |
 
-Only *news* takes a hold past the deadline, to 27 s at most, and only for losses within 3 s of its start. News is word of two of those, or of one that is slow. A side that is cut off needs none, and a gateway whose own link has faded has none.
+Only *news* takes a hold past the deadline, to 27 s at most, and only for losses within 3 s of its start. News is word of two of those that few neighbors hold, or of one that is slow or whose own neighbors do not answer. A side that is cut off, beside a distant gateway, needs none, and a gateway whose own link has faded has none.
 One gateway's hold goes two hops, and spreads from where it meets another's, or a gateway that has word from across. Holds ride on Syncs, and a narrow gateway that misses most keeps them 3 s longer.
 
 A gateway that finds its place after the block began is an *arrival*, which the far side has not lost. It sends a veto on its own id to the ways every 1.5 s, and they lodge it on every side. In a fleet of over 1,024, one on the large side does so for a minute only.

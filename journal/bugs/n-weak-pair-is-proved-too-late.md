@@ -32,14 +32,19 @@ Two more causes were traced and mended.
 
 At a round trip of 2.85 s, 3 fleets of 24 denied. The tie's word reached the large side after 17 to 20 s, and no wait lasted over 15 s. It now lasts up to 27 s, while two of the lost have been heard of well after they fell silent. None of 40 fleets then denied. The dead near such a block wait as long.
 
-## What is left
-Three seeds of the fault search, replayed six times each with those fixes. No further fix was tried.
-
-| Seed | Replays that deny | What one trace shows |
+## Traced since
+| Seed | Cause | Fix |
 |---|---|---|
-| 77410038025 | 6 | The first testimony comes 6 s into the block, as the denials begin |
-| 77410048001 | 5, up to 53 s into the block | The tie is proved after 6 s, but its word lapses at half the fleet about 30 s in |
-| 77410038045 | 1 | Not traced |
+| 77410038025 | Word of the far end came 3.7 s into the block, and denials at 5.5 s. The far end is blocked one way only, so that word is what a deaf feeder sends too | None. [Holding on such word](../holds.md#holds-that-also-mend-denials) mends it, but holds every deaf feeder |
+| 77410048001, up to 53 s into the block | The pair's queue kept relayed repair for 25 s, so no detour had an answer, and the tie lapsed. The near end still testified, but only to the far end, and a tie took two | One keeps a tie that stands |
+| A healthy pair under load, among 400 | The relay saw two pairs only 0.1 s before the verdicts | Two pleas count too |
+
+## What is left
+The first seconds of a block. That is no limit: in each trace, word that tells the block from a power cut came within 10 s. To wait for it always would make every storm take 8.3 s.
+
+- A district on links of 64 kbit/s that is blocked one way denies in 2 shifts of 14, as it did before the holds had a deadline. The outer side has word of one gateway only, and its proof comes just after 8.3 s.
+- Seed 77410038025 denies in every replay, from 5.5 s on, and at times for over 15 s.
+- `ties` seed 8200108, with `--vary links`, denies in about 1 replay of 3. It is not traced.
 
 ## Test
 `TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins` and `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied`. The first two seeds are marked in `TestTheHardestCasesKeepThePromises`, as `weak-tie-*`.

@@ -45,17 +45,10 @@ func TestAnothersTrialThatWaitsForASlowWitnessHoldsUpTheHole(t *testing.T) {
 }
 
 func TestABridgesVetoCoversTheHoleThatItReachesInto(t *testing.T) {
-	t.Run("a wall's", func(t *testing.T) { testHole(t, wire.Veto{Bridged: true, Walled: true}) })
-	t.Run("one from beyond", func(t *testing.T) { testHole(t, wire.Veto{Beyond: true}) })
-}
-
-func testHole(t *testing.T, model wire.Veto) {
 	const answering = own + 1
 	r := tenured(t, lower, near, edge)
 	word := func() *wire.Veto {
-		m := model
-		m.Lasts, m.Named = wire.SpanOf(safety.VetoLasts), []wire.Named{{ID: near}}
-		return &m
+		return &wire.Veto{Beyond: true, Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: near}}}
 	}
 	r.Lose(near, overlay.Silent)
 	r.Lose(edge, overlay.Silent)

@@ -13,7 +13,7 @@ func TestAWayLodgesTheVetoOfAnArrivalThatItHoldsThroughARelay(t *testing.T) {
 	for _, relayed := range []bool{true, false} {
 		r := newRig()
 		if relayed {
-			r.Stack.Port.LearnPath(coretest.Peer(right[0]), coretest.Peer(right[1]).Address)
+			r.Port.LearnPath(coretest.Peer(right[0]), coretest.Peer(right[1]).Address)
 		}
 		r.OnVeto(repairtest.From(right[1]), &wire.Veto{Arrived: true, Hops: 1, Lasts: wire.SpanOf(safety.ArrivalLasts), Named: []wire.Named{{ID: right[0]}}}, nil)
 		if named := r.pass(step, idle); len(named) > 0 != relayed || r.Names(right[0]) {

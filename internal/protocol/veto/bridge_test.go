@@ -43,7 +43,7 @@ func TestOnlyAWeakGatewayTestifiesUnasked(t *testing.T) {
 		r, heard, dead := newRig(), right[0], right[1]
 		sent := r.testifies(safety.Verdict, func() {
 			if weak {
-				r.Stack.Pacer.NoteFlood()
+				r.Pacer.NoteFlood()
 			}
 			r.OnAccused(heard, coretest.Peer(stranger))
 			r.OnAccused(dead, coretest.Peer(left[0]))
@@ -60,10 +60,10 @@ func TestOnlyAWeakBridgeTestifiesToThoseThatItMissesItself(t *testing.T) {
 		r, unheard := newRig(), right[3]
 		r.wait(time.Minute)
 		r.miss(unheard)
-		r.Stack.Table.PresumeDead(r.Neighbor(unheard))
+		r.Table.PresumeDead(r.Neighbor(unheard))
 		asked := func() {
 			if weak {
-				r.Stack.Pacer.NoteFlood()
+				r.Pacer.NoteFlood()
 			}
 			r.plea(stranger, right[0], false)
 		}
@@ -94,13 +94,13 @@ func TestAQuickBridgeDoubtsDenialsOnlyBetweenTwoSides(t *testing.T) {
 
 func TestASwampedBridgeLetsItsQueueDrainAndThenTellsBothSides(t *testing.T) {
 	r := newRig()
-	r.Stack.Pacer.NoteFlood()
+	r.Pacer.NoteFlood()
 	r.review()
 	r.plea(stranger, right[0], true)
-	if sent := r.testifies(step, r.Stack.Pacer.NoteFlood); len(sent) > 0 || !r.Bridging() {
+	if sent := r.testifies(step, r.Pacer.NoteFlood); len(sent) > 0 || !r.Bridging() {
 		t.Errorf("it sent %d at once, bridging %v", len(sent), r.Bridging())
 	}
-	if told := repairtest.Receivers(r.testifies(step, r.Stack.Pacer.NoteFlood)); !slices.Contains(told, stranger) || !slices.Contains(told, right[0]) {
+	if told := repairtest.Receivers(r.testifies(step, r.Pacer.NoteFlood)); !slices.Contains(told, stranger) || !slices.Contains(told, right[0]) {
 		t.Errorf("it then told %d", told)
 	}
 }
@@ -108,7 +108,7 @@ func TestASwampedBridgeLetsItsQueueDrainAndThenTellsBothSides(t *testing.T) {
 func TestThoseWhoPleadAreToldBeforeACrowdOfAccusers(t *testing.T) {
 	r, accuser := newRig(), skipplus.ID(1000)
 	sent := r.testifies(2*safety.VetoLasts, func() {
-		r.Stack.Pacer.NoteFlood()
+		r.Pacer.NoteFlood()
 		r.HeardFrom(repairtest.From(right[0]))
 		r.plea(stranger, right[0], false)
 		for range 5 {
@@ -143,7 +143,7 @@ func TestADenialIsContradictedOnlyByAViewThatItsSenderMayNotSee(t *testing.T) {
 func TestASwampedBridgeTestifiesToOneThatItHasGivenUpAndStillHears(t *testing.T) {
 	r, heard, dead := bereft(right[2:]...), right[2], right[3]
 	sent := r.testifies(safety.LongestVeto, func() {
-		r.Stack.Pacer.NoteFlood()
+		r.Pacer.NoteFlood()
 		r.plea(stranger, right[0], true)
 		r.HeardFrom(repairtest.From(heard))
 	})
@@ -155,10 +155,10 @@ func TestASwampedBridgeTestifiesToOneThatItHasGivenUpAndStillHears(t *testing.T)
 func TestASwampedBridgeAtABlockVouchesForTheUnheardForTwoLeases(t *testing.T) {
 	r, unheard := newRig(), right[3]
 	r.miss(unheard)
-	r.Stack.Table.PresumeDead(r.Neighbor(unheard))
+	r.Table.PresumeDead(r.Neighbor(unheard))
 	vouchesAfter := func(period time.Duration) bool {
 		sent := r.testifies(period, func() {
-			r.Stack.Pacer.NoteFlood()
+			r.Pacer.NoteFlood()
 			r.plea(stranger, right[0], true)
 		})
 		return lists(sent[len(sent)-1].Message, unheard)
@@ -171,10 +171,10 @@ func TestASwampedBridgeAtABlockVouchesForTheUnheardForTwoLeases(t *testing.T) {
 func TestAnothersProofStopsAFullLinksDenialsOnlyWhileItIsRenewed(t *testing.T) {
 	r := newRig()
 	r.told(stranger, 0, wire.Veto{Bridged: true})
-	if r.pass(safety.VetoLasts-step, r.Stack.Pacer.NoteFlood); !r.MayBeBridge() {
+	if r.pass(safety.VetoLasts-step, r.Pacer.NoteFlood); !r.MayBeBridge() {
 		t.Error("it trusts its last calls at a block")
 	}
-	if r.pass(2*step, r.Stack.Pacer.NoteFlood); r.MayBeBridge() {
+	if r.pass(2*step, r.Pacer.NoteFlood); r.MayBeBridge() {
 		t.Error("one veto outlasts its lease")
 	}
 }

@@ -59,7 +59,7 @@ func TestTestimonyIsLodgedOnlyOnProofOfABlock(t *testing.T) {
 			r.testimony(wire.Testimony{}, 0, lost)
 			r.OnTestimony(repairtest.From(lost), &wire.Testimony{})
 		}, false},
-		"this gateway lags": {func(r *rig) { r.Stack.Self.Lag = step; r.testimony(wire.Testimony{}, 0, lost) }, false},
+		"this gateway lags": {func(r *rig) { r.Self.Lag = step; r.testimony(wire.Testimony{}, 0, lost) }, false},
 	} {
 		r := bereft(lost)
 		c.hear(r)
@@ -80,7 +80,7 @@ func TestAPoorLinkIsTakenForABlockOnlyOnceThatHasLasted(t *testing.T) {
 	if named := r.pass(safety.VetoEvery-step, heard); slices.Contains(named, stranger) {
 		t.Errorf("it named %d at once", named)
 	}
-	if named := r.pass(safety.VetoEvery, heard); !slices.Contains(named, stranger) || r.Covers(right[0]+1, r.Stack.Self.Now, base.LongAgo) {
+	if named := r.pass(safety.VetoEvery, heard); !slices.Contains(named, stranger) || r.Covers(right[0]+1, r.Self.Now, base.LongAgo) {
 		t.Errorf("it should name them all, and open no hole; it named %d", named)
 	}
 }
@@ -89,7 +89,7 @@ func TestAHoleOpensAroundTwoBlockedGatewaysAndNotAroundOne(t *testing.T) {
 	for count, want := range map[int]bool{1: false, 2: true} {
 		r := bereft(right[:count]...)
 		r.testimony(wire.Testimony{}, 0, right[:count]...)
-		if r.pass(3*step, idle); r.Covers(right[0]+1, r.Stack.Self.Now, base.LongAgo) != want {
+		if r.pass(3*step, idle); r.Covers(right[0]+1, r.Self.Now, base.LongAgo) != want {
 			t.Errorf("around %d, a hole: %v", count, !want)
 		}
 	}
@@ -144,7 +144,7 @@ func TestWordFromAcrossACutCoversAllThatWereLost(t *testing.T) {
 		r := bereft(right[0])
 		r.CutOff = func() bool { return cutOff }
 		r.pass(4*step, func() { r.OnWord(coretest.Peer(right[0]), coretest.Peer(bridge).Address, 0) })
-		if now := r.Stack.Self.Now; r.Covers(left[0]+1, now-time.Minute, base.LongAgo) != cutOff || r.Covers(left[0]+1, now, now) {
+		if now := r.Self.Now; r.Covers(left[0]+1, now-time.Minute, base.LongAgo) != cutOff || r.Covers(left[0]+1, now, now) {
 			t.Errorf("cut off %v: it should cover just those that have not answered since", cutOff)
 		}
 	}
@@ -153,7 +153,7 @@ func TestWordFromAcrossACutCoversAllThatWereLost(t *testing.T) {
 func TestAWallsVetoOpensAHoleWhereverANamedGatewayWasLost(t *testing.T) {
 	for _, walled := range []bool{false, true} {
 		r := bereft(right[0])
-		if r.told(right[0], 0, wire.Veto{Bridged: true, Walled: walled}); r.Covers(right[0]+1, r.Stack.Self.Now, base.LongAgo) != walled {
+		if r.told(right[0], 0, wire.Veto{Bridged: true, Walled: walled}); r.Covers(right[0]+1, r.Self.Now, base.LongAgo) != walled {
 			t.Errorf("walled %v, a hole: %v", walled, !walled)
 		}
 	}
@@ -161,7 +161,7 @@ func TestAWallsVetoOpensAHoleWhereverANamedGatewayWasLost(t *testing.T) {
 
 func TestInASmallFleetTestimonyVetoesAWantedGatewayThatWasNeverHeld(t *testing.T) {
 	r := newRig()
-	r.Stack.Self.Listed = 10
+	r.Self.Listed = 10
 	if r.testimony(wire.Testimony{}, 0, right[0]); !r.Names(stranger) || r.Names(right[0]) {
 		t.Errorf("it names %d", slices.Collect(r.All()))
 	}
@@ -172,7 +172,7 @@ func TestAHealOpensNoHole(t *testing.T) {
 	r.CutOff = func() bool { return true }
 	r.testimony(wire.Testimony{}, 0, right[:3]...)
 	r.OnTestimony(repairtest.From(right[0]), &wire.Testimony{})
-	if r.pass(time.Second, idle); r.Covers(right[1]+1, r.Stack.Self.Now, base.LongAgo) {
+	if r.pass(time.Second, idle); r.Covers(right[1]+1, r.Self.Now, base.LongAgo) {
 		t.Error("those that have yet to answer pass for a wall")
 	}
 }
@@ -224,12 +224,12 @@ func TestVetoesAreLodgedWithinAFadeOfTheFirstWordAcrossABlock(t *testing.T) {
 
 func TestInASmallFleetOneTestimonyHoldsNoDeadAndNoStrangerForLong(t *testing.T) {
 	r := bereft(right[0])
-	r.Stack.Self.Listed = 10
+	r.Self.Listed = 10
 	if r.testimony(wire.Testimony{Weak: true}, time.Second, right[:2]...); r.Names(right[0]) || r.Names(right[1]) {
 		t.Errorf("it names %d", slices.Collect(r.All()))
 	}
 	r.Take()
-	if named := r.pass(safety.VetoLasts+step, idle); len(named) > 0 || r.Names(stranger) || r.Covers(right[0], r.Stack.Self.Now, base.LongAgo) {
+	if named := r.pass(safety.VetoLasts+step, idle); len(named) > 0 || r.Names(stranger) || r.Covers(right[0], r.Self.Now, base.LongAgo) {
 		t.Errorf("with no proof it renewed %d, and still names %d", named, slices.Collect(r.All()))
 	}
 }

@@ -21,9 +21,19 @@ func TestAHoleOpensOnlyAroundAGatewayThatWasLostHereForNoKnownReason(t *testing.
 		r.lose(narrow)
 		r.wait(time.Second)
 		r.told(anchor, 0, wire.Veto{Bridged: true, Walled: true})
-		if r.Covers(anchor+1, r.Stack.Self.Now, base.LongAgo) != want {
+		if r.Covers(anchor+1, r.Self.Now, base.LongAgo) != want {
 			t.Errorf("around %d, a hole: %v", anchor, !want)
 		}
+	}
+}
+
+// At the end of a wide fade, a bridge hears several that several others miss. One of those may then die.
+func TestAWallsVetoOpensNoHoleAroundAnOldLoss(t *testing.T) {
+	r := bereft(right[0])
+	r.wait(safety.Verdict)
+	r.told(right[0], 0, wire.Veto{Bridged: true, Walled: true})
+	if r.Covers(right[0]+1, r.Self.Now, base.LongAgo) {
+		t.Error("it covers those around")
 	}
 }
 
@@ -47,7 +57,7 @@ func TestAFullLinkAmongTheDeadIsNoBridge(t *testing.T) {
 		r.speak(right[i])
 	}
 	named := r.pass(safety.Verdict, func() {
-		r.Stack.Pacer.NoteFlood()
+		r.Pacer.NoteFlood()
 		for i := range 3 {
 			r.OnAccused(right[i], coretest.Peer(left[i]))
 			r.OnAccused(right[i], coretest.Peer(stranger))
@@ -63,7 +73,7 @@ func TestComplaintsThatAnOutageLeftOverShowNoWall(t *testing.T) {
 		r := newRig()
 		r.wait(time.Minute)
 		for _, id := range returned {
-			r.Neighbor(id).HeldSince = r.Stack.Self.Now
+			r.Neighbor(id).HeldSince = r.Self.Now
 		}
 		sent := r.testifies(safety.Verdict, func() {
 			for i := range 3 {
@@ -93,18 +103,18 @@ func TestVetoesAreRenewedWhileABlockLastsAndNotAfter(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatManyNeighborsStillHoldKeepsNoHoleOpen(t *testing.T) {
+func TestGatewaysThatManyNeighborsStillHoldProveNoTie(t *testing.T) {
 	for holders, want := range map[int]bool{1: true, len(left): false} {
-		r, lost := bereft(right[0]), right[0]
-		r.wait(safety.VetoLasts)
-		for i, id := range slices.Concat(left, right[1:]) {
-			if r.speak(id, lost); i < holders {
+		r, lost := bereft(right[:2]...), right[:2]
+		for i, id := range slices.Concat(left, right[2:]) {
+			r.speak(id, lost...)
+			if i < holders {
 				r.speak(id)
 			}
 		}
-		r.told(lost, 0, wire.Veto{Bridged: true, Walled: true})
-		if r.Covers(lost+1, r.Stack.Self.Now, base.LongAgo) != want {
-			t.Errorf("with %d holders, a hole: %v", holders, !want)
+		r.pass(2*safety.VetoLasts, func() { r.testimony(wire.Testimony{Walled: true}, 0, lost...) })
+		if r.Tied() != want {
+			t.Errorf("with %d holders, a tie: %v", holders, !want)
 		}
 	}
 }

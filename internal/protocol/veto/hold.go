@@ -31,10 +31,14 @@ func (h hold) extended() bool { return h.takes() > safety.HoldDeadline+leastGrac
 
 // allows is how long after its own first missed try a loss waits. Only those of the hold's own moment wait past the deadline.
 func (h hold) allows(missedAt base.Time) base.Time {
-	if h.extended() && (missedAt-h.began).Abs() < safety.SameBlock {
-		return h.takes()
+	if (missedAt - h.began).Abs() >= safety.SameBlock {
+		return min(h.takes(), safety.HoldDeadline)
 	}
-	return min(h.takes(), safety.HoldDeadline)
+	allowed := max(h.takes(), h.until-missedAt) // the witness may have missed its first a little later
+	if h.extended() {
+		return allowed
+	}
+	return min(allowed, safety.HoldDeadline)
 }
 
 // covers reports whether another hold adds nothing to this one, given so much slack in its length and in its end.
@@ -73,8 +77,9 @@ func (all *holdList) audit(now base.Time) {
 	})...)
 }
 
-// holding is what is known here of holds.
-type holding struct {
+// Holds are those that are known here.
+type Holds struct {
+	*Leases
 	// standing are those that have come or begun here. Some were passed on, and some offered on the word of one witness.
 	standing, passed, offered holdList
 	// witnesses are the last gateways to have told of one, and when each word ends. extenders have told of an extended one.
@@ -82,104 +87,92 @@ type holding struct {
 }
 
 // keeps reports whether a loss still waits, if it is given some more time.
-func (w *holding) keeps(missedAt, more, now base.Time) bool {
-	return slices.ContainsFunc(w.standing, func(h hold) bool {
+func (v *Holds) keeps(missedAt, more, now base.Time) bool {
+	return slices.ContainsFunc(v.standing, func(h hold) bool {
 		return now <= h.until+retellAfter && now-missedAt <= h.allows(missedAt)+more
 	})
 }
 
 // witness notes a gateway's word, and reports whether another's word of the same kind stands beside it.
-func (w *holding) witness(id skipplus.ID, h hold, now base.Time) bool {
-	alike := &w.witnesses
+func (v *Holds) witness(id skipplus.ID, h hold, now base.Time) bool {
+	alike := &v.witnesses
 	if h.extended() {
-		alike = &w.extenders
+		alike = &v.extenders
 	}
 	alike.Keep(now, now+safety.LongestVeto)
 	alike.Renew(id, h.until, twoWitnesses)
 	return len(*alike) >= twoWitnesses
 }
 
-func (w *holding) audit(now base.Time) {
-	w.standing.audit(now)
-	w.passed.audit(now)
-	w.offered.audit(now)
-	w.witnesses.Keep(now, now+safety.LongestVeto)
-	w.extenders.Keep(now, now+safety.LongestVeto)
+func (v *Holds) auditHolds(now base.Time) {
+	v.standing.audit(now)
+	v.passed.audit(now)
+	v.offered.audit(now)
+	v.witnesses.Keep(now, now+safety.LongestVeto)
+	v.extenders.Keep(now, now+safety.LongestVeto)
 }
 
 // Held reports whether a lost neighbor waits for word that may still be on its way across a block.
-func (v *Vetoes) Held(id skipplus.ID) bool {
-	if len(v.holding.standing) == 0 {
+func (v *Holds) Held(id skipplus.ID) bool {
+	if len(v.standing) == 0 {
 		return false
 	}
 	l := v.find(id)
 	if l == nil {
 		return false
 	}
-	if v.holding.keeps(l.missedAt, 0, v.Self.Now) {
+	if v.keeps(l.missedAt, 0, v.Self.Now) {
 		return true
 	}
 	// Each renewal comes late over a narrow link, and on the small side few can bring it.
-	if !v.Pacer.Slowed() || !v.holding.keeps(l.missedAt, retellAfter, v.Self.Now) {
+	if !v.Pacer.Slowed() || !v.keeps(l.missedAt, retellAfter, v.Self.Now) {
 		return false
 	}
 	return v.MissesMost() || v.CutOff()
 }
 
-// beginHold has the losses that began at one time held until another, or until their deadline.
-func (v *Vetoes) beginHold(began, until base.Time) {
-	now, longest := v.Self.Now, safety.HoldDeadline
-	if until > began+longest && v.hasNews(began) {
-		longest = safety.LongestProof
-	}
-	until = min(until, began+longest, now+safety.LongestVeto)
-	if until > began+safety.Verdict && until > now {
-		v.takeLoneHold(hold{began, until}, v.Self.ID, v.Self.ID)
-	}
-}
-
 // onHold takes in another gateway's word. Beyond its first hops, only those whom it concerns pass it on.
-func (v *Vetoes) onHold(m *wire.Tie, from skipplus.ID, lost func(func(Loss) bool) bool) {
+func (v *Holds) onHold(m *wire.Tie, from skipplus.ID, hearsAcross bool, concerns func(began base.Time) bool) {
 	if m.Lasts == 0 {
 		return
 	}
-	w, now := &v.holding, v.Self.Now
+	now := v.Self.Now
 	until := now + min(m.Lasts.Duration(), safety.LongestVeto)
 	h := hold{max(now-m.Age(), until-safety.LongestProof), until}
 	if m.Hops >= loneHops {
-		if !h.extended() && v.hearsAcross() {
-			w.witness(v.Self.ID, h, now)
+		if hearsAcross && !h.extended() {
+			v.witness(v.Self.ID, h, now)
 		}
 		v.takeLoneHold(h, m.Way.ID, from)
 		return
 	}
-	w.standing.add(h, now)
-	w.witness(from, h, now)
+	v.standing.add(h, now)
+	v.witness(from, h, now)
 	if m.Hops >= maxHops {
 		return
 	}
-	if m.Hops <= nearHops || len(v.complaints) > 0 || lost(func(l Loss) bool { return l.At > h.began }) {
-		v.tellHold(h, h.word(m.Hops+1, now), from, &w.passed)
+	if m.Hops <= nearHops || concerns(h.began) {
+		v.tellHold(h, h.word(m.Hops+1, now), from, &v.passed)
 	}
 }
 
 // takeLoneHold keeps the hold of a single witness. That goes two hops, and spreads only from where it meets another's.
 // So one false alarm cannot hold a fleet.
-func (v *Vetoes) takeLoneHold(h hold, witness, from skipplus.ID) {
-	w, now := &v.holding, v.Self.Now
-	w.standing.add(h, now)
+func (v *Holds) takeLoneHold(h hold, witness, from skipplus.ID) {
+	now := v.Self.Now
+	v.standing.add(h, now)
 	switch {
-	case w.witness(witness, h, now):
-		v.tellHold(h, h.word(nearHops, now), from, &w.passed)
+	case v.witness(witness, h, now):
+		v.tellHold(h, h.word(nearHops, now), from, &v.passed)
 	case witness == from:
 		word := h.word(loneHops, now)
 		word.Way.ID = witness
-		v.tellHold(h, word, from, &w.offered)
+		v.tellHold(h, word, from, &v.offered)
 	}
 }
 
 // tellHold tells the neighbors, unless they have been told as much.
-func (v *Vetoes) tellHold(h hold, word wire.Tie, from skipplus.ID, told *holdList) {
+func (v *Holds) tellHold(h hold, word wire.Tie, from skipplus.ID, told *holdList) {
 	now := v.Self.Now
 	told.audit(now)
 	known := slices.ContainsFunc(*told, func(old hold) bool { return old.covers(h, leastGrace, retellAfter) })
@@ -196,8 +189,8 @@ func (h hold) word(hops uint8, now base.Time) wire.Tie {
 }
 
 // repeatHolds adds those that were passed on to the Sync that is under way.
-func (v *Vetoes) repeatHolds() {
-	for _, h := range v.holding.passed {
+func (v *Holds) repeatHolds() {
+	for _, h := range v.passed {
 		if h.until-v.Self.Now > leastGrace && h.began <= v.Self.Now {
 			word := h.word(nearHops+1, v.Self.Now)
 			word.Lasts-- // rounded down, or it would grow as it goes round

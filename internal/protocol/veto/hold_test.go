@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -23,10 +24,23 @@ func (r *rig) hearHold(from skipplus.ID, hops uint8, age, lasts time.Duration) [
 	return repairtest.Only[*wire.Tie](r.Take())
 }
 
+// forgetInViews has all neighbors drop some gateways from their views.
+func (r *rig) forgetInViews(lost ...skipplus.ID) {
+	for _, n := range r.Table.Neighbors {
+		r.speak(n.ID, lost...)
+	}
+}
+
+// hearOfAnswer has the bridge say that a gateway answers it.
+func (r *rig) hearOfAnswer(id skipplus.ID) {
+	r.OnWord(coretest.Peer(id), coretest.Peer(bridge).Address, 0)
+	r.OnAnswerElsewhere(id)
+}
+
 // heldFor returns for how long a loss stays held.
 func (r *rig) heldFor(id skipplus.ID, each func(silence time.Duration)) (silence time.Duration) {
 	for each(0); r.Held(id) && silence < time.Minute; each(silence) {
-		r.Stack.Self.Now += step
+		r.Self.Now += step
 		silence += step
 	}
 	return silence
@@ -63,12 +77,13 @@ func TestAHoldPassesItsDeadlineOnlyOnNewsOfTwo(t *testing.T) {
 	for heard, want := range map[int]time.Duration{1: safety.HoldDeadline, 2: safety.LongestProof} {
 		r := newRig()
 		for _, id := range right[:3] {
-			r.Neighbor(id).DirectAt = r.Stack.Self.Now
+			r.Neighbor(id).DirectAt = r.Self.Now
 			r.lose(id)
 		}
+		r.forgetInViews(right[:3]...)
 		var longest time.Duration
 		for range 2 * safety.LongestProof / step {
-			r.Stack.Self.Now += step
+			r.Self.Now += step
 			r.testimony(wire.Testimony{Walled: true}, 0, right[0])
 			if heard > 1 {
 				r.testimony(wire.Testimony{}, 0, right[1])
@@ -116,10 +131,60 @@ func TestOneRelayIsASingleWitness(t *testing.T) {
 
 func TestAHoldKeepsItsLengthOverASlowLink(t *testing.T) {
 	r := newRig()
-	r.Neighbor(left[0]).Echoed(r.Stack.Self.Now, safety.LongestRoundTrip)
+	r.Neighbor(left[0]).Echoed(r.Self.Now, safety.LongestRoundTrip)
 	for _, sent := range r.hearHold(left[0], 1, time.Second, safety.VetoLasts)[:1] {
 		if takes := sent.Message.Age() + sent.Message.Lasts.Duration(); takes < time.Second+safety.VetoLasts {
 			t.Errorf("it has shrunk to %v", takes)
 		}
+	}
+}
+
+func TestPleasAboutTwoGatewaysBeginAHold(t *testing.T) {
+	for second, want := range map[skipplus.ID]bool{right[0]: false, right[1]: true} {
+		r := newRig()
+		r.OnPlea(repairtest.From(left[0]), &wire.Plea{Missed: right[:1]})
+		r.OnPlea(repairtest.From(left[1]), &wire.Plea{Missed: []skipplus.ID{second}})
+		if told := repairtest.Only[*wire.Tie](r.Take()); len(told) > 0 != want {
+			t.Errorf("after pleas about %d and %d, it told %d", right[0], second, len(told))
+		}
+	}
+}
+
+func TestLateWordOfOneLossHoldsTheOthers(t *testing.T) {
+	for after, want := range map[time.Duration]bool{0: false, safety.Fade: true} {
+		r := bereft(right[:2]...)
+		r.forgetInViews(right[:2]...)
+		r.wait(after)
+		r.pass(time.Second, func() { r.hearOfAnswer(right[0]) })
+		if r.Held(right[1]) != want {
+			t.Errorf("word came %v later than a fade's might, and the other is held: %v", after, !want)
+		}
+	}
+}
+
+func TestTestimonyOfOneGatewayKeepsATieButBeginsNone(t *testing.T) {
+	for _, tied := range []bool{true, false} {
+		r := newRig()
+		r.Neighbor(right[0]).DirectAt = r.Self.Now
+		r.lose(right[0])
+		r.wait(time.Second)
+		r.forgetInViews(right[0])
+		if tied {
+			word := wire.Tie{Hops: 1, Lasts: wire.SpanOf(safety.LongestVeto), AgeTenths: 20}
+			r.OnTie(repairtest.From(left[0]), &word, nil)
+		}
+		r.pass(3*safety.LongestVeto, func() { r.testimony(wire.Testimony{}, 0, right[0]) })
+		if r.Tied() != tied {
+			t.Errorf("a tie was proved: %v, and stands: %v", tied, !tied)
+		}
+	}
+}
+
+func TestWordOfAGatewayThatManyStillHoldBeginsNoHold(t *testing.T) {
+	r := bereft(right[:2]...)
+	r.wait(safety.Fade)
+	r.pass(time.Second, func() { r.hearOfAnswer(right[0]) })
+	if r.Held(right[1]) {
+		t.Error("the other is held")
 	}
 }

@@ -19,6 +19,14 @@ const (
 	askEvery = 2 * reviewEvery
 )
 
+// Inquests let the dead be denied while a tie stands.
+type Inquests struct {
+	*Ties
+	inquests []inquest
+	// spoken have lately answered one, and get no other.
+	spoken base.Notices
+}
+
 // inquest tells a gateway that has died from one that a tie hides. Each way tries it, and has two others do so that lie on either side of the block.
 // The tries go on while anybody asks, since it may come back on either side.
 type inquest struct {
@@ -34,7 +42,7 @@ type inquest struct {
 	silent base.Notices
 }
 
-func (v *Vetoes) findInquest(id skipplus.ID) *inquest {
+func (v *Inquests) findInquest(id skipplus.ID) *inquest {
 	if i := slices.IndexFunc(v.inquests, func(q inquest) bool { return q.ID == id }); i >= 0 {
 		return &v.inquests[i]
 	}
@@ -42,7 +50,7 @@ func (v *Vetoes) findInquest(id skipplus.ID) *inquest {
 }
 
 // openInquest returns nil if there is no room, or the id is being tried at another address.
-func (v *Vetoes) openInquest(subject wire.Pointer) *inquest {
+func (v *Inquests) openInquest(subject wire.Pointer) *inquest {
 	if v.findInquest(subject.ID) == nil && subject.ID != v.Self.ID && !v.spoken.Has(subject.ID) && v.makeRoomForInquest() {
 		never := base.LongAgo
 		v.inquests = append(v.inquests, inquest{Pointer: subject, askedAt: never, passedAt: never, triedAt: never, endsAt: [2]base.Time{never, never}})
@@ -54,7 +62,7 @@ func (v *Vetoes) openInquest(subject wire.Pointer) *inquest {
 }
 
 // makeRoomForInquest ends one that nobody waits for, if the table is full. It reports whether there is room.
-func (v *Vetoes) makeRoomForInquest() bool {
+func (v *Inquests) makeRoomForInquest() bool {
 	if len(v.inquests) >= maxInquests {
 		idlest := slices.MinFunc(v.inquests, func(a, b inquest) int { return cmp.Compare(a.wantedAt(), b.wantedAt()) })
 		if v.Self.Now-idlest.wantedAt() > 2*askEvery {
@@ -67,7 +75,7 @@ func (v *Vetoes) makeRoomForInquest() bool {
 func (q *inquest) wantedAt() base.Time { return max(q.askedAt, q.passedAt) }
 
 // Inquire asks the ways about a lost gateway. It may be called as often as the answer is wanted.
-func (v *Vetoes) Inquire(subject wire.Pointer) {
+func (v *Inquests) Inquire(subject wire.Pointer) {
 	if q := v.openInquest(subject); q != nil {
 		if v.isWay() {
 			q.askedAt = v.Self.Now
@@ -77,7 +85,7 @@ func (v *Vetoes) Inquire(subject wire.Pointer) {
 }
 
 // RulesOut is Inquire and Unreached for a bridge, which can take neither side's word.
-func (v *Vetoes) RulesOut(subject wire.Pointer) bool {
+func (v *Inquests) RulesOut(subject wire.Pointer) bool {
 	if !v.TiedBefore(v.Self.Now - safety.InquestAfter) {
 		return false
 	}
@@ -85,15 +93,8 @@ func (v *Vetoes) RulesOut(subject wire.Pointer) bool {
 	return v.Unreached(subject.ID)
 }
 
-func (v *Vetoes) isWay() bool { return v.IsWay(v.Self.ID) }
-
-// IsWay reports whether a gateway is known to reach across a tie.
-func (v *Vetoes) IsWay(id skipplus.ID) bool {
-	return slices.ContainsFunc(v.across, func(w way) bool { return w.ID == id })
-}
-
 // Unreached reports whether every other way has just said that a gateway answers on none of its sides.
-func (v *Vetoes) Unreached(id skipplus.ID) bool {
+func (v *Inquests) Unreached(id skipplus.ID) bool {
 	q := v.findInquest(id)
 	if q == nil || len(v.across) == 0 || !v.Tied() {
 		return false
@@ -105,7 +106,7 @@ func (v *Vetoes) Unreached(id skipplus.ID) bool {
 }
 
 // silentWays dates the findings that are new enough.
-func (v *Vetoes) silentWays(q *inquest) (silent []wire.Named) {
+func (v *Inquests) silentWays(q *inquest) (silent []wire.Named) {
 	note := func(id skipplus.ID, at base.Time) {
 		if ago := v.Self.Now - at; ago >= 0 && ago < safety.FindingLasts {
 			silent = append(silent, wire.Named{ID: id, Ago: wire.SpanOf(ago)})
@@ -124,11 +125,11 @@ func (v *Vetoes) silentWays(q *inquest) (silent []wire.Named) {
 	return silent
 }
 
-func (v *Vetoes) triedInVain(q *inquest) bool {
+func (v *Inquests) triedInVain(q *inquest) bool {
 	return q.tries > safety.InquestTries && (v.Self.Now-q.triedAt).Abs() < safety.FindingLasts
 }
 
-func (v *Vetoes) passInquest(q *inquest, hops uint8) {
+func (v *Inquests) passInquest(q *inquest, hops uint8) {
 	if hops >= wayHops || (v.Self.Now-q.passedAt).Abs() < askEvery {
 		return
 	}
@@ -137,7 +138,7 @@ func (v *Vetoes) passInquest(q *inquest, hops uint8) {
 }
 
 // OnInquest takes in a question, or the answer of one whose own tries have all failed.
-func (v *Vetoes) OnInquest(from *session.Sender, m *wire.Inquest) {
+func (v *Inquests) OnInquest(from *session.Sender, m *wire.Inquest) {
 	if m.Runs {
 		v.EndInquest(m.Subject.ID)
 		return
@@ -157,7 +158,7 @@ func (v *Vetoes) OnInquest(from *session.Sender, m *wire.Inquest) {
 	}
 }
 
-func (v *Vetoes) takeFindings(q *inquest, from netip.AddrPort, transit base.Time, silent []wire.Named) {
+func (v *Inquests) takeFindings(q *inquest, from netip.AddrPort, transit base.Time, silent []wire.Named) {
 	if i := slices.Index(v.ends[:], from); i >= 0 {
 		q.endsAt[i] = v.Self.Now - transit
 	}
@@ -169,7 +170,7 @@ func (v *Vetoes) takeFindings(q *inquest, from netip.AddrPort, transit base.Time
 }
 
 // reviewInquests sends the tries that are due. One counts only if this gateway's link works, and has room.
-func (v *Vetoes) reviewInquests() {
+func (v *Inquests) reviewInquests() {
 	now := v.Self.Now
 	v.spoken.Keep(now-safety.VetoLasts, now)
 	v.inquests = slices.DeleteFunc(v.inquests, func(q inquest) bool { return (now - q.wantedAt()).Abs() > 2*safety.LongestVeto })
@@ -192,13 +193,13 @@ func (v *Vetoes) reviewInquests() {
 }
 
 // EndInquest follows any word from a gateway. Those who cannot reach it go on asking, and the tries of each new inquest would fill a way's budget.
-func (v *Vetoes) EndInquest(id skipplus.ID) {
+func (v *Inquests) EndInquest(id skipplus.ID) {
 	if v.findInquest(id) != nil {
 		v.spoken.Renew(id, v.Self.Now, maxLeases)
 		v.dropInquest(id)
 	}
 }
 
-func (v *Vetoes) dropInquest(id skipplus.ID) {
+func (v *Inquests) dropInquest(id skipplus.ID) {
 	v.inquests = slices.DeleteFunc(v.inquests, func(q inquest) bool { return q.ID == id })
 }

@@ -28,7 +28,7 @@ func TestAnInquestNeedsEveryWayButItsSubject(t *testing.T) {
 func TestAGatewayThatHasAnsweredAnInquestIsNotTriedForEachNewQuestion(t *testing.T) {
 	r := newRig()
 	for range safety.VetoLasts / 2 / step {
-		r.Stack.Self.Now += step
+		r.Self.Now += step
 		r.OnInquest(repairtest.From(left[0]), &wire.Inquest{Subject: coretest.Peer(stranger)})
 		r.review()
 		r.HeardFrom(repairtest.From(stranger))

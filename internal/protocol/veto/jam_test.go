@@ -14,7 +14,7 @@ import (
 func TestAFullLinkThatIsHeardDirectlyProvesNoBlock(t *testing.T) {
 	for _, c := range []struct{ full, relayed, proves bool }{{true, false, false}, {true, true, true}, {false, false, true}} {
 		r, lost := newRig(), right[0]
-		r.Stack.Detector.OnSync(r.Neighbor(lost), &wire.Sync{Neighbor: true, Slowed: true, Flooded: c.full})
+		r.Detector.OnSync(r.Neighbor(lost), &wire.Sync{Neighbor: true, Slowed: true, Flooded: c.full})
 		r.miss(lost)
 		r.wait(time.Second)
 		r.testimony(wire.Testimony{Walled: true}, 0, lost)

@@ -16,9 +16,9 @@ import (
 
 // miss has a neighbor miss a try, and be accused.
 func (r *rig) miss(id skipplus.ID) {
-	n, c := r.Neighbor(id), peer.Conditions{Now: r.Stack.Self.Now, Link: new(peer.OwnLink)}
+	n, c := r.Neighbor(id), peer.Conditions{Now: r.Self.Now, Link: new(peer.OwnLink)}
 	trial := c.Trial(&n.Watch)
-	trial.Try(&r.Stack.Self, 0)
+	trial.Try(&r.Self, 0)
 	trial.Doubt(0, nil)
 	trial.Called(0)
 }
@@ -28,7 +28,7 @@ func (r *rig) lose(id skipplus.ID) {
 	n := r.Neighbor(id)
 	r.miss(id)
 	r.PresumedDead(n)
-	r.Stack.Table.Remove(n, overlay.Silent)
+	r.Table.Remove(n, overlay.Silent)
 }
 
 // told has a neighbor pass on a veto, with the flags of a model.
@@ -37,7 +37,7 @@ func (r *rig) told(id skipplus.ID, ago time.Duration, m wire.Veto) {
 	r.OnVeto(repairtest.From(left[0]), &m, func(skipplus.Range) bool { return true })
 }
 
-func (r *rig) wait(period time.Duration) { r.Stack.Self.Now += period }
+func (r *rig) wait(period time.Duration) { r.Self.Now += period }
 
 func TestWordFromBeforeTheSilenceHoldsUpNoDenial(t *testing.T) {
 	r, dead := newRig(), right[0]
@@ -76,7 +76,7 @@ func TestARestartedNeighborIsHandedTheVetoes(t *testing.T) {
 func TestTheQuickSideLodgesForADistantWitness(t *testing.T) {
 	for slowest, want := range map[time.Duration]bool{safety.UsualRoundTrip: false, safety.LongestRoundTrip: true} {
 		r, missed := newRig(), right[0]
-		r.Neighbor(missed).Synced(r.Stack.Self.Now, &wire.Sync{Slowest: uint8(slowest / wire.SlackUnit)})
+		r.Neighbor(missed).Synced(r.Self.Now, &wire.Sync{Slowest: uint8(slowest / wire.SlackUnit)})
 		r.lose(missed)
 		if told := repairtest.Only[*wire.Veto](r.Take()); len(told) > 0 != want {
 			t.Errorf("with a witness at %v it told %d", slowest, len(told))
@@ -101,7 +101,7 @@ func TestAYoungHoleIsBriefAndSparesEarlierDeaths(t *testing.T) {
 	r, anchor := newRig(), right[0]
 	r.lose(anchor)
 	r.wait(time.Second)
-	began := r.Stack.Self.Now
+	began := r.Self.Now
 	if r.told(anchor, 0, wire.Veto{Beyond: true}); r.Covers(stranger, began-safety.Verdict, base.LongAgo) {
 		t.Error("it covers one that was lost well before")
 	}
@@ -117,7 +117,7 @@ func TestAYoungHoleIsBriefAndSparesEarlierDeaths(t *testing.T) {
 
 func TestAHoleSparesAGatewayThatHasAnsweredSinceTheWallBegan(t *testing.T) {
 	r := newRig()
-	now := r.Stack.Self.Now
+	now := r.Self.Now
 	r.told(stranger, 0, wire.Veto{Beyond: true, Age: wire.SpanOf(10 * time.Second)})
 	for ago, want := range map[time.Duration]bool{5 * time.Second: false, 15 * time.Second: true} {
 		if r.Covers(stranger+1, now, now-ago) != want {

@@ -1,7 +1,6 @@
 package veto
 
 import (
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -13,12 +12,19 @@ import (
 const (
 	// Over a distant round trip, a try would take longer than those who gain a suspect's range wait.
 	distant = safety.LongestRoundTrip / 2
+	// lateBy is a lag that alone may have a try repeated.
+	lateBy = 100 * time.Millisecond
 	// A round trip that has grown by more than jitter has met a queue.
 	jitter = 60 * time.Millisecond
 )
 
-// load is how far a gateway can trust its own link as a witness.
-type load struct {
+// Load is how far a gateway can trust its own link as a witness. Every other job rests on it.
+type Load struct {
+	Parts
+	// CutOff reports whether this gateway reaches under half of its fleet, and CutSince when that began, if it lately has.
+	// A layer above sets them.
+	CutOff   func() bool
+	CutSince func() base.Time
 	// swampedUntil: more is asked of its link or budget than that carries. drownedUntil: so it is, and the pacer does not know.
 	swampedUntil, drownedUntil base.Time
 	// drowningSince is when the present signs of that began, or never.
@@ -26,40 +32,24 @@ type load struct {
 }
 
 // weak reports whether word to and from this gateway is so late that it must act on the first complaint.
-func (v *Vetoes) weak() bool { return v.swamped() || v.Detector.Slack() > 0 }
+func (v *Load) weak() bool { return v.swamped() || v.Detector.Slack() > 0 }
 
 // swamped reports whether this gateway cannot try all its neighbors in time, so that their silence here shows little.
-func (v *Vetoes) swamped() bool { return v.Self.Now < max(v.swampedUntil, v.drownedUntil) }
+func (v *Load) swamped() bool { return v.Self.Now < max(v.swampedUntil, v.drownedUntil) }
 
 // full reports whether this gateway's link is known to lose what it cannot carry. A wide one can be swamped and lose nothing.
-func (v *Vetoes) full() bool {
+func (v *Load) full() bool {
 	return v.swamped() && (v.Pacer.Slowed() || v.Pacer.Overflowing() || v.Detector.Own.Strained())
-}
-
-// Unreliable reports whether a try of this gateway's shows little, since its link is full or it is near a block.
-func (v *Vetoes) Unreliable() bool {
-	return v.swamped() || v.nearBlock()
-}
-
-// MayBeBridge reports whether no number of tries shows anything, since a block may be what fills the link.
-func (v *Vetoes) MayBeBridge() bool {
-	// Another's proof counts only while it is renewed, since a poor link can feign one.
-	blocked := (v.Self.Now-v.blockedAt).Abs() < safety.LongestVeto || (v.Self.Now-v.bridgedAt).Abs() < safety.VetoLasts
-	return v.Bridging() || v.swamped() && (blocked || slices.ContainsFunc(v.complaints, func(c complaint) bool { return c.asked }))
-}
-
-func (v *Vetoes) nearBlock() bool {
-	return (v.Self.Now - max(v.bridgedAt, v.blockedAt)).Abs() < safety.LongestVeto
 }
 
 // unpaced reports whether this gateway sends more than its link carries, as it does until it has learned the rate.
 // Its own queue then has room only for the smallest datagrams, and no verdict waits for it.
-func (v *Vetoes) unpaced() bool { return v.Self.Now < v.drownedUntil }
+func (v *Load) unpaced() bool { return v.Self.Now < v.drownedUntil }
 
 // reviewLoad notes whether this gateway is swamped. A narrow link that has never been measured shows only in that many echoes are lost.
-func (v *Vetoes) reviewLoad() {
+func (v *Load) reviewLoad(accusations bool) {
 	full := v.Pacer.Flooded() || v.Pacer.Slowed() && v.Pacer.State() > pacer.Clear || v.Detector.Own.Strained()
-	if now := v.Self.Now; !v.drowning() {
+	if now := v.Self.Now; !accusations || !v.drowning() {
 		v.drowningSince = base.Never
 	} else if v.drowningSince = min(v.drowningSince, now); now-v.drowningSince > reviewEvery {
 		v.drownedUntil = now + safety.VetoEvery
@@ -71,9 +61,9 @@ func (v *Vetoes) reviewLoad() {
 
 // drowning reports whether accusations have filled a link whose rate is not known: many neighbors are heard, and yet leave its tries unanswered.
 // The end of its own fade looks the same, and so do neighbors whose own links are narrow.
-func (v *Vetoes) drowning() bool {
+func (v *Load) drowning() bool {
 	now := v.Self.Now
-	if len(v.complaints) == 0 || v.Pacer.Slowed() || v.Pacer.FadedWithin(safety.LongestFade) {
+	if v.Pacer.Slowed() || v.Pacer.FadedWithin(safety.LongestFade) {
 		return false
 	}
 	unanswered := v.count(func(n *overlay.Neighbor) bool {
@@ -83,7 +73,7 @@ func (v *Vetoes) drowning() bool {
 }
 
 // unqueued reports whether several neighbors echo as quickly as ever. A full link spares none, so the rest are then deaf.
-func (v *Vetoes) unqueued() bool {
+func (v *Load) unqueued() bool {
 	now, usual := v.Self.Now, v.Detector.Own.Delay()
 	prompt := v.count(func(n *overlay.Neighbor) bool {
 		return !n.Missing(now) && now-n.EchoedAt() < safety.VetoEvery && n.RoundTrip() < usual+jitter
@@ -92,18 +82,62 @@ func (v *Vetoes) unqueued() bool {
 }
 
 // MissesMost reports whether this gateway may itself be behind a block, with others that are too busy to answer at once.
-func (v *Vetoes) MissesMost() bool { return 2*v.missing() > len(v.Table.Neighbors) }
+func (v *Load) MissesMost() bool { return 2*v.missing() > len(v.Table.Neighbors) }
 
 // missing counts the neighbors that have left a try unanswered.
-func (v *Vetoes) missing() int {
+func (v *Load) missing() int {
 	return v.count(func(n *overlay.Neighbor) bool { return n.Missing(v.Self.Now) })
 }
 
-func (v *Vetoes) count(passes func(*overlay.Neighbor) bool) (count int) {
+func (v *Load) count(passes func(*overlay.Neighbor) bool) (count int) {
 	for _, n := range v.Table.Neighbors {
 		if passes(n) {
 			count++
 		}
 	}
 	return count
+}
+
+// lag is how long word may wait for the processors of this gateway and some neighbors, of which any may be nil.
+func (v *Load) lag(neighbors ...*overlay.Neighbor) base.Time {
+	lag := v.Self.Lag
+	for _, n := range neighbors {
+		if n != nil {
+			lag += n.Shortage().Lag
+		}
+	}
+	return lag
+}
+
+// late reports whether lag explains a missed try among them.
+func (v *Load) late(neighbors ...*overlay.Neighbor) bool { return v.lag(neighbors...) >= lateBy }
+
+// distance is a neighbor's round trip, or zero if a full link at either end may explain that. A storm fills many, and those testify unasked.
+// Among a handful it is zero too, since every trial there waits for the slowest way.
+func (v *Load) distance(n *overlay.Neighbor) base.Time {
+	if n.Slowed || v.Pacer.Slowed() || v.swamped() || v.Self.Listed <= safety.SiteSize {
+		return 0
+	}
+	return min(n.RoundTrip(), n.Slack())
+}
+
+func (v *Load) answersDirectly(n *overlay.Neighbor) bool {
+	return !n.Doubted() && !v.Port.Relays(n.Address)
+}
+
+// wellRelayed reports whether a third of the neighbors answer through relays. No bridge is then too full for a detour's proof.
+// A gateway that is blocked alone is like that, and misses so many that any other proof of its own says little.
+func (v *Load) wellRelayed() bool {
+	relayed := v.count(func(n *overlay.Neighbor) bool { return !n.Doubted() && v.Port.Relays(n.Address) })
+	return relayed > splitPairs && 3*relayed >= len(v.Table.Neighbors)
+}
+
+// unanswering reports whether a neighbor is a suspect, or a distant one whose echo is overdue.
+// Doubt of that one takes two of its round trips, and word of it must come within the deadline of a hold.
+func (v *Load) unanswering(n *overlay.Neighbor) bool {
+	if n.Doubted() {
+		return true
+	}
+	slow := v.distance(n)
+	return slow >= distant && n.Probing() && v.Self.Now > n.Challenge().FirstAt+slow+leastGrace
 }

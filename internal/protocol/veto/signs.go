@@ -12,8 +12,21 @@ import (
 // From this round trip on, the end of a pair is heard of only after the verdicts on those behind it.
 const slowEnd = safety.UsualRoundTrip / 2
 
+// Signs tell when a block may have begun, and begin the holds.
+type Signs struct {
+	*Load
+	*Ties
+	*Leases
+	*Holds
+	*Bridge
+	*Crossings
+	*Detours
+	// fares are what it has lately relayed, the oldest first.
+	fares []fare
+}
+
 // holdForSuspects begins a hold if this gateway misses several, and a slow gateway may be the way to them.
-func (v *Vetoes) holdForSuspects() {
+func (v *Signs) holdForSuspects() {
 	if !v.Detector.Doubting() || v.weak() || v.count((*overlay.Neighbor).Accused) < wallCrossings {
 		return
 	}
@@ -33,7 +46,7 @@ func (v *Vetoes) holdForSuspects() {
 		}
 		takes := max(safety.Bridge(n.Slowest()), least)
 		if v.seconded() && !v.Explains(Loss{At: v.Self.Now, DirectAt: n.DirectAt}) {
-			takes = safety.LongestVeto // the block may have grown, and its bridge is slow for being full
+			takes = max(takes, safety.HoldDeadline) // the block may have grown, and its bridge is slow for being full
 		}
 		lost := n.PresumedDead() || least > 0
 		if lost && n.Accused() {
@@ -42,36 +55,8 @@ func (v *Vetoes) holdForSuspects() {
 	}
 }
 
-// lastWordFromAcross is when a gateway that answers no direct try was last known to run.
-func (v *Vetoes) lastWordFromAcross() base.Time {
-	at := base.LongAgo
-	for i := range v.crossings {
-		c := &v.crossings[i]
-		runs := c.hears || c.firstHeardAt != base.Never
-		if runs && c.unanswered() {
-			at = max(at, c.livedAt)
-		}
-	}
-	return at
-}
-
-// hearsAcross reports whether this gateway has word through another of one that has not answered it directly.
-// That is too little to begin a hold, but it bears out another's. A relay is often the only one to see more in time.
-func (v *Vetoes) hearsAcross() bool {
-	return slices.ContainsFunc(v.crossings, func(c crossing) bool { return !c.answered })
-}
-
-// distance is a neighbor's round trip, or zero if a full link at either end may explain that. A storm fills many, and those testify unasked.
-// Among a handful it is zero too, since every trial there waits for the slowest way.
-func (v *Vetoes) distance(n *overlay.Neighbor) base.Time {
-	if n.Slowed || v.Pacer.Slowed() || v.swamped() || v.Self.Listed <= safety.SiteSize {
-		return 0
-	}
-	return min(n.RoundTrip(), n.Slack())
-}
-
 // proofBeyond is how long a side that is cut off waits for a distant neighbor that still answers. If that is one end of a pair, this side has no sign of it.
-func (v *Vetoes) proofBeyond() (takes base.Time) {
+func (v *Signs) proofBeyond() (takes base.Time) {
 	for _, n := range v.Table.Neighbors {
 		if v.distance(n) >= distant && !n.Missing(v.Self.Now) {
 			takes = max(takes, safety.SlowTie(v.distance(n)))
@@ -83,9 +68,9 @@ func (v *Vetoes) proofBeyond() (takes base.Time) {
 	return takes
 }
 
-// holdForCrossings renews it while word keeps coming over a slow link, or from a bridge that sees a wall.
-// The proof of a tie takes several such words.
-func (v *Vetoes) holdForCrossings() {
+// holdForCrossings renews it while word keeps coming of a gateway that answers no direct try.
+// The proof of a tie takes several such words, and over a poor link they are seconds apart.
+func (v *Signs) holdForCrossings() {
 	for i := range v.crossings {
 		c := &v.crossings[i]
 		losses, _ := v.lossesSince(c.missedAt - safety.SameBlock)
@@ -97,13 +82,15 @@ func (v *Vetoes) holdForCrossings() {
 			v.beginHold(c.missedAt, max(c.since, c.livedAt)+c.slowest+safety.VetoEvery)
 		case c.walled && c.proves() && c.heardAt > c.since && !v.Tied():
 			v.beginHold(c.missedAt, c.heardAt+safety.VetoLasts)
+		case c.unanswered() && !v.mending() && c.isNews() && !v.Tied() && !v.heldHere(c):
+			v.beginHold(c.missedAt, c.livedAt+safety.VetoLasts)
 		}
 	}
 }
 
 // holdForDetour has the losses that came with a detour held while its rounds go on.
 // Those take longer than a verdict, and than any wait for first word.
-func (v *Vetoes) holdForDetour(d *detour) {
+func (v *Signs) holdForDetour(d *detour) {
 	if d.open || d.rounds > 2*proofRounds || len(d.hidden) == 0 || v.seconded() {
 		return
 	}
@@ -116,37 +103,19 @@ func (v *Vetoes) holdForDetour(d *detour) {
 	}
 }
 
-// doubts reports whether a gateway has missed the tries that make a suspect.
-func (v *Vetoes) doubts(id skipplus.ID) bool {
-	n := v.Table.Neighbors.Find(id)
-	return n == nil || n.Doubted()
-}
-
-// lossesSince counts the neighbors that have fallen silent since a time, and dates the first.
-func (v *Vetoes) lossesSince(at base.Time) (count int, first base.Time) {
-	first = base.Never
-	for _, l := range v.leases {
-		if l.missedAt > at {
-			count, first = count+1, min(first, l.missedAt)
-		}
-	}
-	return count, first
-}
-
 // hasNews reports whether gateways that fell silent at a time have been heard through another since, so that a proof is on its way.
 // One blocked gateway says nothing of others. It takes two, or one that is slow and so may be the end of a pair.
-func (v *Vetoes) hasNews(began base.Time) bool {
+func (v *Signs) hasNews(began base.Time) bool {
 	if v.Pacer.FadedWithin(v.Self.Now - began) {
 		return false // that explains why it missed them
 	}
-	if v.CutOff() {
-		return true // its side has none until word has crossed both ways
+	if v.proofBeyond() > 0 {
+		return true // its side has none until word has crossed the slow link both ways
 	}
 	var heard []skipplus.ID
 	// One that was out of direct reach long before, or that a tie already hides, says nothing of this moment.
 	lostThen := func(directAt base.Time) bool {
-		hidden := v.seconded() && v.Explains(Loss{At: v.Self.Now, DirectAt: directAt})
-		return directAt > began-base.SweepEvery && directAt < began+safety.SameBlock && !hidden
+		return directAt > began-base.SweepEvery && directAt < began+safety.SameBlock && !v.tieHides(directAt)
 	}
 	for i := range v.crossings {
 		c := &v.crossings[i]
@@ -156,12 +125,52 @@ func (v *Vetoes) hasNews(began base.Time) bool {
 		if c.slow && v.doubts(c.id) {
 			return true
 		}
-		heard = append(heard, c.id)
+		if !v.heldHere(c) {
+			heard = append(heard, c.id)
+		}
 	}
 	for _, d := range v.detours {
-		if d.heard > 0 && (d.since-began).Abs() < safety.VetoLasts && lostThen(d.directAt) && !slices.Contains(heard, d.ID) {
+		sameMoment := (d.since-began).Abs() < safety.VetoLasts && lostThen(d.directAt)
+		if d.heard == 0 || d.open || !sameMoment || v.wellRelayed() {
+			continue
+		}
+		if d.rounds >= heardRounds && len(d.hidden) >= wallCrossings {
+			return true // it is half way to its proof
+		}
+		if !slices.Contains(heard, d.ID) {
 			heard = append(heard, d.ID)
 		}
 	}
 	return len(heard) >= wallCrossings
+}
+
+// holdForPleas begins a hold if two gateways have just asked about two others, of which word has come through this one.
+func (v *Signs) holdForPleas() {
+	fresh := func(c *complaint) bool { return c.asked && c.at > v.Self.Now-safety.VetoEvery }
+	if v.pairs(fresh) >= wallCrossings {
+		v.holdAsWay()
+	}
+}
+
+// holdAsWay begins the hold of a gateway that seems to lie between two sides.
+// A narrow one testifies unasked, and lag gets anybody missed and relayed.
+func (v *Signs) holdAsWay() {
+	if v.Tied() || v.Pacer.Slowed() || v.Self.Lagging() || v.count((*overlay.Neighbor).Lagging) > 0 {
+		return
+	}
+	began := v.Self.Now - safety.VetoEvery
+	v.beginHold(began, began+safety.VetoLasts)
+}
+
+// beginHold has the losses that began at one time held until another, or until their deadline.
+func (v *Signs) beginHold(began, until base.Time) {
+	now, longest := v.Self.Now, safety.HoldDeadline
+	if until > began+longest && v.hasNews(began) {
+		// The extension must be told, and meet a second, well before the deadline.
+		longest, until = safety.LongestProof, max(until, began+safety.HoldDeadline+retellAfter)
+	}
+	until = min(until, began+longest, now+safety.LongestVeto)
+	if until > began+safety.Verdict && until > now {
+		v.takeLoneHold(hold{began, until}, v.Self.ID, v.Self.ID)
+	}
 }

@@ -27,7 +27,7 @@ type telling struct {
 }
 
 // owes reports whether a complaint calls for testimony. A weak gateway cannot wait for a plea, which would be late or dropped.
-func (v *Vetoes) owes(c *complaint) bool {
+func (v *Bridge) owes(c *complaint) bool {
 	n := v.Table.Neighbors.Find(c.id)
 	switch {
 	case c.pleaded:
@@ -47,7 +47,7 @@ func (c *complaint) urgency() base.Time {
 }
 
 // chooseHearers picks those who are next given testimony: a few of those that have waited longest.
-func (v *Vetoes) chooseHearers() {
+func (v *Bridge) chooseHearers() {
 	now := v.Self.Now
 	if len(v.told) > 0 && (now-v.told[len(v.told)-1].at).Abs() < v.restBetween() {
 		return
@@ -85,7 +85,7 @@ func (v *Vetoes) chooseHearers() {
 }
 
 // restBetween is the least time from one round of testimony to the next. That leaves a small budget room for the repair that ends the need.
-func (v *Vetoes) restBetween() base.Time {
+func (v *Bridge) restBetween() base.Time {
 	rest := v.Pacer.Takes(fewTold * budgetPart)
 	if v.swamped() {
 		return max(rest, 2*reviewEvery)
@@ -94,14 +94,14 @@ func (v *Vetoes) restBetween() base.Time {
 }
 
 // refresh probes a neighbor that has not been heard of late.
-func (v *Vetoes) refresh(n *overlay.Neighbor) {
+func (v *Bridge) refresh(n *overlay.Neighbor) {
 	if unheard := v.Self.Now - heardAt(n); unheard > leastGrace && !v.swamped() || unheard > safety.VetoLasts/2 {
 		v.Detector.Probe(n)
 	}
 }
 
 // testify sends the testimony that is due, as far as the gate has room. It waits behind nothing, since the accusations may fill the link.
-func (v *Vetoes) testify() {
+func (v *Bridge) testify() {
 	for ; len(v.untold) > 0 && v.Pacer.MaySend(v.Self.Now, pacer.Echoes); v.untold = v.untold[1:] {
 		v.sendDirectly(v.untold[0], v.ownTestimony())
 	}
@@ -110,31 +110,20 @@ func (v *Vetoes) testify() {
 	}
 }
 
-// sendDirectly uses no relay, since that may lie behind the block. The caller has asked the gate.
-func (v *Vetoes) sendDirectly(to netip.AddrPort, m wire.Message) {
-	if !base.Usable(to) {
-		return
-	}
-	v.Port.Begin()
-	v.Port.Via(to)
-	v.Port.Put(m)
-	v.Pacer.Send(to, pacer.Echoes)
-}
-
 // excuses reports whether a full link may explain a silence that began at a time.
-func (v *Vetoes) excuses(since base.Time) bool {
+func (v *Bridge) excuses(since base.Time) bool {
 	silence := v.Self.Now - since
 	return silence < safety.VetoLasts || silence < 2*safety.VetoLasts && v.nearBlock()
 }
 
 // belied reports whether the accused has been heard since a complaint, and still is. Its silence is borne for longer, the longer it was heard.
-func (v *Vetoes) belied(c *complaint) bool {
+func (v *Bridge) belied(c *complaint) bool {
 	n := v.Table.Neighbors.Find(c.id)
 	return n != nil && c.answeredAt != base.Never && v.Self.Now-heardAt(n) < safety.VetoEvery+v.Pacer.RoundTrip()+heardAt(n)-c.answeredAt
 }
 
 // ownTestimony dates each neighbor's last word back by this gateway's round trip, which that and the testimony spend on its link.
-func (v *Vetoes) ownTestimony() *wire.Testimony {
+func (v *Bridge) ownTestimony() *wire.Testimony {
 	m := &wire.Testimony{Weak: v.swamped(), Unpaced: v.unpaced(), Proved: v.weak() && v.SeesBlock(), Every: wire.SpanOf(v.restBetween())}
 	m.Walled = v.pairs(v.belied) >= splitPairs
 	for _, n := range v.Table.Neighbors {

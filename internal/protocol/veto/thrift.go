@@ -16,9 +16,10 @@ const (
 	maxCarried   = 32
 )
 
-// thrift keeps a full way across a tie for what only that can do. It cannot carry every edge that the block has cut,
+// Thrift keeps a full way across a tie for what only that can do. It cannot carry every edge that the block has cut,
 // and the trials of those that it drops, and the handshakes that follow, would keep it full for as long as the block lasts.
-type thrift struct {
+type Thrift struct {
+	*Detours
 	// fullAt is when a relay last said that it is full, and joiningAt when one last served this gateway's join.
 	fullAt, joiningAt base.Time
 	// carried are those whose datagrams have lately come through one, the oldest first.
@@ -26,7 +27,7 @@ type thrift struct {
 }
 
 // OnCarried notes a datagram that a relay has brought, and whether that was short of budget.
-func (v *Vetoes) OnCarried(origin netip.AddrPort, full bool) {
+func (v *Thrift) OnCarried(origin netip.AddrPort, full bool) {
 	if full {
 		v.fullAt = v.Self.Now
 	}
@@ -38,20 +39,20 @@ func (v *Vetoes) OnCarried(origin netip.AddrPort, full bool) {
 }
 
 // Burdens reports whether a datagram for an address would go through such a way.
-func (v *Vetoes) Burdens(to netip.AddrPort) bool {
+func (v *Thrift) Burdens(to netip.AddrPort) bool {
 	return v.Port.Relays(to) && v.isFullWay(v.Port.NextHop(to))
 }
 
-func (v *Vetoes) isFullWay(address netip.AddrPort) bool {
+func (v *Thrift) isFullWay(address netip.AddrPort) bool {
 	return (v.Self.Now-v.fullAt).Abs() < safety.TieRemembered && v.Self.Joined && v.Tied() && v.wayIsAt(address)
 }
 
-func (v *Vetoes) wayIsAt(address netip.AddrPort) bool {
+func (v *Thrift) wayIsAt(address netip.AddrPort) bool {
 	return slices.ContainsFunc(v.across, func(w way) bool { return w.Address == address })
 }
 
 // Spares reports whether to keep repair from such a way. That still carries answers, the edges that work, and those that prove the tie.
-func (v *Vetoes) Spares(to, via netip.AddrPort) bool {
+func (v *Thrift) Spares(to, via netip.AddrPort) bool {
 	arriving := (v.Self.Now - v.joiningAt).Abs() < safety.TieRemembered // the far side has not lost it, and must hear of it
 	if arriving || !v.isFullWay(via) || v.wayIsAt(to) || slices.Contains(v.Ends(), to) {
 		return false

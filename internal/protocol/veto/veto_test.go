@@ -54,7 +54,7 @@ func (r *rig) speak(id skipplus.ID, lacks ...skipplus.ID) {
 // pass lets time go by in steps, and returns the ids that were named in vetoes meanwhile.
 func (r *rig) pass(period time.Duration, each func()) (named []skipplus.ID) {
 	for range period / step {
-		r.Stack.Self.Now += step
+		r.Self.Now += step
 		each()
 		r.review()
 	}
@@ -112,9 +112,9 @@ func TestJunkHoldsUpNoDenialForLong(t *testing.T) {
 		r := newRig()
 		r.hear(stranger, 0, 0)
 		r.OnAccused(right[0], coretest.Peer(left[0]))
-		coretest.Scrambler(seed, r.Stack.Self.Now).Scramble(&r.Vetoes)
+		coretest.Scrambler(seed, r.Self.Now).Scramble(&r.Vetoes)
 		r.pass(2*safety.LongestVeto, r.Audit)
-		if named := slices.Collect(r.All()); len(named) > 0 || r.Bridging() || r.SeesBlock() || r.Stranded() || r.Covers(stranger, r.Stack.Self.Now, base.LongAgo) {
+		if named := slices.Collect(r.All()); len(named) > 0 || r.Bridging() || r.SeesBlock() || r.Stranded() || r.Covers(stranger, r.Self.Now, base.LongAgo) {
 			t.Fatalf("seed %d: it still names %d, with %+v", seed, named, r.Vetoes)
 		}
 	}
@@ -123,9 +123,9 @@ func TestJunkHoldsUpNoDenialForLong(t *testing.T) {
 func TestOnlyASmallFleetKeepsAVetoOutsideTheRangeForTwoLeases(t *testing.T) {
 	for listed, want := range map[int]bool{30: true, 1000: false} {
 		r, far := newRig(), skipplus.ID(1000)
-		r.Stack.Self.Listed = listed
-		r.Neighbor(right[0]).Bits, r.Neighbor(right[1]).Bits = r.Stack.Self.Bits^1, ^r.Stack.Self.Bits
-		for r.Stack.Table.Rule().Wants(far, r.Stack.Self.BitsOf(far)) && far < 2000 {
+		r.Self.Listed = listed
+		r.Neighbor(right[0]).Bits, r.Neighbor(right[1]).Bits = r.Self.Bits^1, ^r.Self.Bits
+		for r.Table.Rule().Wants(far, r.Self.BitsOf(far)) && far < 2000 {
 			far++
 		}
 		r.hear(far, 0, 0)

@@ -24,33 +24,30 @@ type ward struct {
 }
 
 // hurriesMaydays reports whether they would otherwise be passed on too late. A small budget is all needed for testimony.
-func (v *Vetoes) hurriesMaydays() bool {
+func (v *Maydays) hurriesMaydays() bool {
 	return v.Self.Lagging() || v.swamped() && v.Self.Budget >= base.DefaultBudget && v.Self.Round <= base.DefaultRound
 }
 
 // awaitTurn follows the first accusation of a neighbor. Its echo will not be read before the next turn, which may follow the verdict.
 // The accusers cannot know that, since a gateway that idles sees little of its own lag.
-func (v *Vetoes) awaitTurn(id, by skipplus.ID) {
+func (v *Maydays) awaitTurn(id, by skipplus.ID) {
 	n, accuser := v.Table.Neighbors.Find(id), v.Table.Neighbors.Find(by)
 	if v.Self.Lag < peer.NotableLag || n.Lagging() || n.Doubted() || accuser != nil && accuser.Lagging() {
 		return
 	}
-	// A storm has many accused, and their vetoes would add to the lag.
-	if len(v.complaints) < splitPairs && !slices.ContainsFunc(v.complaints, func(c complaint) bool { return c.id == id }) {
-		v.protect(id, safety.NextTurn(v.Self.Lag), false)
-	}
+	v.protect(id, safety.NextTurn(v.Self.Lag), false)
 }
 
 // awaited reports whether this is the turn that awaitTurn was for. What was read in the same one may date from before a death.
-func (v *Vetoes) awaited(id skipplus.ID) bool {
+func (v *Maydays) awaited(id skipplus.ID) bool {
 	return slices.ContainsFunc(v.wards, func(w ward) bool { return w.id == id && !w.heard && v.Self.Now-w.since >= base.LongPause })
 }
 
 // vouchFor lodges a veto for a gateway that has just been heard. Its next word waits for a turn, and its next veto may for another.
-func (v *Vetoes) vouchFor(id skipplus.ID) { v.protect(id, safety.VetoLasts+v.Self.Lag, true) }
+func (v *Maydays) vouchFor(id skipplus.ID) { v.protect(id, safety.VetoLasts+v.Self.Lag, true) }
 
 // protect makes a gateway a ward for a period. One that was heard takes the place of one that was not.
-func (v *Vetoes) protect(id skipplus.ID, period base.Time, heard bool) {
+func (v *Maydays) protect(id skipplus.ID, period base.Time, heard bool) {
 	i := slices.IndexFunc(v.wards, func(w ward) bool { return w.id == id })
 	if i < 0 {
 		maxWards := max(min(v.Self.Budget, base.DefaultBudget)/budgetPart/closerKin, 1)
@@ -68,7 +65,7 @@ func (v *Vetoes) protect(id skipplus.ID, period base.Time, heard bool) {
 }
 
 // LodgeForWards sends the vetoes that are owed to them, before anything else can spend the turn.
-func (v *Vetoes) LodgeForWards() {
+func (v *Maydays) LodgeForWards() {
 	now := v.Self.Now
 	v.wards = slices.DeleteFunc(v.wards, func(w ward) bool { return w.until <= now || max(w.until, w.lodgedUntil) > now+safety.LongestVeto })
 	for i := range v.wards {
@@ -94,7 +91,7 @@ func (v *Vetoes) LodgeForWards() {
 }
 
 // lodgersFor returns whom to hand a ward's veto: its closest kin. They may have died with its other neighbors, so one that is missed gives way to whoever spoke last.
-func (v *Vetoes) lodgersFor(id skipplus.ID) []*overlay.Neighbor {
+func (v *Maydays) lodgersFor(id skipplus.ID) []*overlay.Neighbor {
 	kin := v.nextFor(id, v.Self.BitsOf(id), closerKin, id)
 	kin = slices.DeleteFunc(kin, func(n *overlay.Neighbor) bool { return n.Missing(v.Self.Now) })
 	others := slices.DeleteFunc(slices.Clone(v.Table.Neighbors), func(n *overlay.Neighbor) bool { return n.ID == id || slices.Contains(kin, n) })

@@ -50,11 +50,18 @@ func (s Scrambler) fields(v reflect.Value) {
 		switch rule := fieldRules[name]; {
 		case rule != nil:
 			rule(s, fieldOf(v, field.Name))
+		case field.Anonymous && field.Type.Kind() == reflect.Pointer:
+			if jobOwners[v.Type().String()] {
+				s.set(fieldOf(v, field.Name).Elem())
+			}
 		case spared[name] == "" && !isWiring(v.Type(), field.Type):
 			s.set(fieldOf(v, field.Name))
 		}
 	}
 }
+
+// jobOwners keep their state behind embedded pointers. Anywhere else, such a pointer is wiring.
+var jobOwners = map[string]bool{"veto.Vetoes": true}
 
 // isWiring reports whether a field leads to another layer, which is scrambled where it is kept.
 func isWiring(holder, field reflect.Type) bool {
