@@ -74,6 +74,8 @@ These lost:
 
 These changes cost time in trouble: seeds 41 to 47 have about 260 late of 3,718, against 140. Other changes to the core came in between, and took seeds 1 to 7 at 200 gateways from 154 to 341 by themselves.
 
+As it stands, seeds 1 to 5 at 200 gateways have 122, 93, 228 and 135 late of 2,261, on four shifts. Release 0.6.1 had 638 of 1,314 on the first three.
+
 ## Holes, stranding and bridging stay
 
 An earlier ablation on 37 runs had found no gain in them. Without all three, 12 of about 850 fresh runs denied the living, against 2 of 420 with them. Those seeds, and a few more, were then replayed 8 times each:
