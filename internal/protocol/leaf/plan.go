@@ -34,12 +34,25 @@ type Plan struct {
 	Bytes, Reserved int64
 	// CallEvery is the mean time between calls that the rest pays for, from each site.
 	CallEvery time.Duration
+	ipv6      bool
 }
 
 // NewPlan returns an error if the keep-alives do not fit.
 func NewPlan(monthlyMB float64, keepalive time.Duration, ipv6 bool) (Plan, error) {
+	whole := monthlyMB * megabyte
+	plan := Plan{Bytes: int64(min(whole, math.MaxInt64/2)), ipv6: ipv6}.at(keepalive)
+	if !(whole >= float64(plan.Reserved)) {
+		least := math.Ceil(10*float64(plan.Reserved)/megabyte) / 10
+		return Plan{}, fmt.Errorf("keep-alives every %v need %.1f MB a month, which is over %v: "+
+			"allow more, or send them less often", keepalive, least, monthlyMB)
+	}
+	return plan, nil
+}
+
+// at divides the same bytes for a time between keep-alives. If those do not fit, Reserved is more than the whole.
+func (p Plan) at(keepalive time.Duration) Plan {
 	headers := float64(ipv4Bytes)
-	if ipv6 {
+	if p.ipv6 {
 		headers = ipv6Bytes
 	}
 	exchange := 2 * (holdBytes + headers)
@@ -47,14 +60,16 @@ func NewPlan(monthlyMB float64, keepalive time.Duration, ipv6 bool) (Plan, error
 		exchange += fullHeaderBytes
 	}
 	reserved := hostid.Sites*exchange*float64(month/keepalive)*(1+retryShare) + spareBytes
-	whole := monthlyMB * megabyte
-	if !(whole >= reserved) {
-		least := math.Ceil(10*reserved/megabyte) / 10
-		return Plan{}, fmt.Errorf("keep-alives every %v need %.1f MB a month, which is over %v: allow more, or "+
-			"send them less often", keepalive, least, monthlyMB)
-	}
 	callBytes := 2*(ringBytes+headers) + fullHeaderBytes
-	calls := max((whole-reserved)/callBytes/hostid.Sites, 1)
-	every := max(time.Duration(float64(month)/calls), time.Millisecond)
-	return Plan{Bytes: int64(min(whole, math.MaxInt64/2)), Reserved: int64(reserved), CallEvery: every}, nil
+	calls := max((float64(p.Bytes)-reserved)/callBytes/hostid.Sites, 1)
+	p.Reserved, p.CallEvery = int64(reserved), max(time.Duration(float64(month)/calls), time.Millisecond)
+	return p
+}
+
+// plan is the leaf's own, at the keep-alive that its hosts allow.
+func (l *Leaf) plan() Plan {
+	if l.config.Plan.Bytes == 0 {
+		return l.config.Plan
+	}
+	return l.config.Plan.at(l.keepalive())
 }

@@ -87,7 +87,7 @@ func (l *Leaf) terms(to netip.AddrPort) wire.Terms {
 	terms := wire.Terms{
 		Seconds: uint16((l.keepalive() + time.Second - 1) / time.Second), Hosts: wire.DigestOfHosts(l.Hosts()),
 		Address: l.config.Advertise, Advertised: l.config.Advertise.IsValid(),
-		CallEveryMs: uint32(min(l.config.Plan.CallEvery/time.Millisecond, math.MaxUint32)),
+		CallEveryMs: uint32(min(l.plan().CallEvery/time.Millisecond, math.MaxUint32)),
 	}
 	if !terms.Advertised {
 		terms.Address = l.config.Machine.SourceFor(to)

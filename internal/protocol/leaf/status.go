@@ -29,7 +29,7 @@ type Status struct {
 // Status returns a snapshot, and changes nothing.
 func (l *Leaf) Status(now base.Time) Status {
 	status := Status{
-		Joined: l.self.Joined, Run: uint32(l.port.header.Boot) | 1, Keepalive: l.keepalive(), Plan: l.config.Plan,
+		Joined: l.self.Joined, Run: uint32(l.port.header.Boot) | 1, Keepalive: l.keepalive(), Plan: l.plan(),
 		UsedBytes: l.port.used, Peak: l.port.peak,
 		Counters: l.self.Counters, Warnings: l.self.RaisedWarnings(now),
 	}
@@ -43,6 +43,9 @@ func (l *Leaf) Status(now base.Time) Status {
 		case s.tested:
 			status.Holders, moving = append(status.Holders, holder.Pointer), moving || s.moves == shortBinding
 		}
+	}
+	if l.keepalive() < l.config.Keepalive {
+		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnKeepaliveCut})
 	}
 	if moving {
 		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnShortBinding})

@@ -167,6 +167,8 @@ func (r *request) listAbsent(answer *search.Answer, end skipplus.ID) {
 		case q.verdict.final():
 			answer.Silent = append(answer.Silent, wire.Pointer{ID: q.id})
 			answer.Partitioned = answer.Partitioned || q.verdict == marked
+		case q.verdict == open && r.deadline-r.began < 2*wire.TellWithin: // no host has had its time
+			reason = cmp.Or(reason, search.ReasonTimeout)
 		default:
 			unconfirmed = append(unconfirmed, wire.Awaited{ID: q.id, Wait: wire.ForLeaf})
 			reason = cmp.Or(reason, r.reasonFor(q))

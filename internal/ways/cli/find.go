@@ -95,7 +95,7 @@ func printMatches(w io.Writer, matches fernmoor.Matches) error {
 		if m.State == directory.MemberDark {
 			words = append(words, fmt.Sprintf("(%s %s)", printable(m.Reason), dateWords(m.Date)))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", m.ID, m.Address, printable(string(m.State)), strings.TrimSpace(strings.Join(words, "  ")))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", m.ID, addressText(m.Address), printable(string(m.State)), strings.TrimSpace(strings.Join(words, "  ")))
 	}
 	return table.Flush()
 }

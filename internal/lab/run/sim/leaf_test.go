@@ -297,3 +297,25 @@ func TestOnlyOneSiteMakesALeafsSlowRequest(t *testing.T) {
 		t.Errorf("it asked %v, and got %v (%s)", asked, answer.Outcome, answer.Reason)
 	}
 }
+
+func TestALeafWhoseKeepaliveIsCutSaysWhatThatCosts(t *testing.T) {
+	const wanted = 5 * time.Minute
+	plan, _ := leaf.NewPlan(5, wanted, false)
+	equip := func(n *Node) { n.MakeLeaf(LeafSettings{Keepalive: wanted, Plan: plan}) }
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4, equip: equip})
+	f.mustWarn(f.leaves[0], base.WarnKeepaliveCut)
+	if now := f.leaves[0].LeafStatus().Plan; now.Reserved < 21e6 || now.CallEvery <= plan.CallEvery {
+		t.Errorf("its plan is %+v", now)
+	}
+}
+
+func TestARequestWithNoTimeBlamesNeitherHostsNorLeaves(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4})
+	f.leaves[0].PowerCut()
+	call := RangeCall(allLeaves)
+	call.Timeout = 240 * time.Millisecond
+	answer := f.hosts[0].await(call)
+	if answer.Reason == search.ReasonNoHost || len(answer.Unconfirmed) > 0 {
+		t.Errorf("got %q, with %v unconfirmed", answer.Reason, answer.Unconfirmed)
+	}
+}
