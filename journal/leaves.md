@@ -91,10 +91,24 @@ The variant with a restart of site 0 is no limit, since a disk would part its ru
 | One leaf that could send and not receive kept every watch of it stale, for lack of its profile | Each seventh slow try has the profile |
 | A site let a lease lapse a second before it heard that the leaf had lost it | The leaf tells the other site after 10 s of failed tries, not 15 |
 | A host with an empty disk vouched for its own watch's empty list | A host gives no news until its list has caught up |
+| A stream that began before its gateway knew of leaves called one down that the rosters expected | Such a stream calls nobody down |
+| By a tester: hosts cut a leaf's keep-alive of 5 minutes to their 25 s, so it passed its plan in silence | It warns `keepalive_cut`, and stops calls. **It still passes the plan**, since keep-alives never stop |
 | By review: a host restarted as a plain member with the other site off. The rest of its site was sure at once, and its leaves had yet to move | A change of a site's hosts begins the wait again, and a request forgets older words |
 | By testing: a request that timed out lost the members' reason and their part of the page | Their search ends a millisecond sooner |
 | On real agents: the client refused a stream's line that had no address | It accepts one that is `translated` |
 | By measuring: a feeder's last member was streamed only with the verdict on its dead leaves | Survivors' p99 fell from 2.99 s to 1.01 s |
+
+The last search had 2,340 fresh runs (seeds from 60000 and 70000), on the build before the last two mends. Earlier builds had about 4,000 more. It found the stream above, and left these open:
+
+| Seed | Finding |
+|---|---|
+| 60305 | L3: a leaf that was cut from one site lost a datagram to the other, and had its denial after 3.001 s |
+| 60539 | L4: one range was refused for 10 s. Not traced |
+| 40219, earlier | A new watch stays stale until the slow lease of a silent leaf lapses. The checker's P4 has no excuse for that |
+| 30106, earlier | The members of a fleet of 8 kept their own mark for over three minutes after restarts with empty disks |
+
+Several runs that were starved of CPU were reported as hung. The five that were replayed passed. No flaw was planted in the protocol to measure the search's reach.
+With half the members on 0.6.1, 60 runs gave one of the denials above, and four refusals of 10 s. The two that were traced followed a restart of all hosts, whose lists take that long to count as whole beside older members.
 
 The checker was wrong twice. It forbade the mark on a page that a host had cut short for a leaf, and it looked only at the first of several cuts between a leaf and a site.
 
@@ -122,7 +136,7 @@ Under field load with `max_age` zero, a leaf uses 600 to 775 MB a month, for cal
 | First | 2,048 | No wrong answer or unmarked denial, but 60,559 forbidden refusals, in the storm and after the carrier's return |
 | Now | 4,096 | No wrong answer or unmarked denial. One of 1,970,506 requests was denied late (L3, after 3.3 s). 3,222 answers had a mark that L4 forbids |
 
-Those marks all came from 14 to 21 s, just after 15% of the members died, and also on ids that are no leaf's. So they are the hosts' own marks as members, whose count of the fleet dipped. It was not traced further.
+Those marks all came from 14 to 21 s, just after 15% of the members died, and also on ids that are no leaf's. So they are the hosts' own marks as members, whose count of the fleet dipped. A second run, after a mend of the census, had the same marks. They were not traced further.
 The first build, on an earlier census, had none. A false mark at a host reaches all the leaves that ask through it.
 
 The refusals were studied at an eighth of the size: 2,000 gateways, 4 hosts with a budget of 256, and only the storm. Calm load took 46% of the budgets, or 7 datagrams a request.
@@ -140,7 +154,7 @@ By proportion, 100,000 gateways with 16 hosts need a budget of over 6,000. That 
 
 One run had 3 members, 2 hosts and 24 leaves behind nftables NAT with random ports and timeouts of 30 s, with no loss.
 The leaves joined 24 s after the first hosts. A stop was denied in 0.03 s, and a kill in 19 s. A new center listed both as dark. A carrier's outage of 55 s gave only `retry` and marked lists.
-The field link's counters showed 24.3 MB a month for each leaf, over 200 s while the hosts were not yet listening. Why that is above the simulator's 21.2 was not traced.
+The field link's counters showed 24.3 MB a month for each leaf, over 200 s while the hosts were not yet listening. Why that is above the simulator's 21.2 was not traced. A tester's own run measured 21.15.
 
 ## What is left
 
@@ -151,7 +165,7 @@ In the order of what a utility would miss:
 3. **A phase of `make verify`, and the lab's real runner,** which refuses leaves. So do `fernlab up` and the demo. Nothing has been measured beside MQTT.
 4. **Retiring leaves.** An entry can be withdrawn, but that could race with a returning leaf's acknowledgement, so only hosts' are. Retired leaves still count as expected at a host.
 5. **The status of leaves** in `status ID` and the health survey, metrics of hosts and plans, a field that says `leaf`, and a default `max_age` for DNS.
-6. **The disk.** A member saves the list with its peers, which may be an hour later; only hosts save at once. So after a blackout of the whole fleet, with every host still off, a new leaf may be denied unmarked. The whole file is written each time.
+6. **Dates and the disk.** A silent leaf's outage is dated from its denial and called exact, though its host knows when it was last heard. A member saves the list with its peers, which may be an hour later; only hosts save at once. So after a blackout of the whole fleet, with every host still off, a new leaf may be denied unmarked. The whole file is written each time.
    `host.Saved` is not stored, which only costs marks. A folder in doubt drops its list.
 7. **Settings.** A host's own address for leaves is in the core and has no flag. A new member with a host's id is not refused, nor a leaf with a running member's id. Hosts do not report members that should be leaves.
 8. **Quicker verdicts on a private APN,** and C1's aim.

@@ -269,7 +269,11 @@ func (l *leaves) takes(answer *search.Answer) bool {
 		return true
 	}
 	denies := answer.Outcome == search.NotFound || answer.Outcome == search.Complete
-	if denies && l.blindUntil.Held() && answer.Began <= l.blindUntil.Get() {
+	blind := l.blindUntil.Held() && answer.Began <= l.blindUntil.Get()
+	if blind {
+		answer.Silent = nil // A stream would call them down.
+	}
+	if blind && denies {
 		*answer = search.Answer{
 			Tag: answer.Tag, Reason: search.ReasonRepairing, Members: answer.Members, Details: answer.Details,
 		}

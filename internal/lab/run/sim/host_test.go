@@ -296,3 +296,27 @@ func TestASiteLearnsThatALeafHasLostItBeforeTheLeaseLapses(t *testing.T) {
 		}
 	}
 }
+
+func TestAStreamThatBeginsBeforeItsGatewayKnowsOfLeavesDeniesNone(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4})
+	origin, former := f.members[7], f.members[5] // The rosters still expect the former.
+	former.PowerCut()
+	f.RunFor(10 * time.Second)
+	former.MakeLeaf(LeafSettings{Keepalive: keepalive})
+	f.start(former)
+	f.mustJoin(former)
+	for try := range time.Duration(60) {
+		origin.PowerCut()
+		origin.SetDisk(nil)
+		f.start(origin)
+		call := RangeCall(skipplus.WholeLine)
+		f.RunFor(try * 4 * time.Millisecond)
+		call.Timeout = 10 * time.Second
+		call.Heard = func(at time.Duration, partial search.Answer) {
+			if len(partial.Silent) > 0 {
+				t.Errorf("at %v the stream called %v down", at, partial.Silent)
+			}
+		}
+		origin.await(call)
+	}
+}
