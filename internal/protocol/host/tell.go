@@ -48,9 +48,11 @@ func (e *entry) leasedState(now base.Time, a *asker) wire.LeaseState {
 	return wire.Metered
 }
 
-// onTime reports whether a run has been heard since its last keep-alive was due.
+// onTime reports whether a run has spoken since its last keep-alive was due.
+// What was read after a stall counts from when that began.
 func (r *run) onTime(now base.Time) bool {
-	return !r.overdue(now) && now-r.heardAt < r.keepalive()+safety.Grace-lastTries
+	spokeAt := min(r.heardAt, r.ranAt+safety.LongestRoundTrip)
+	return !r.overdue(now) && now-spokeAt < r.keepalive()+safety.Grace-lastTries
 }
 
 func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {

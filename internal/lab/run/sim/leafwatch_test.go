@@ -176,3 +176,18 @@ func TestAWatchAtAHostWithAnEmptyDiskWaitsForTheList(t *testing.T) {
 		t.Errorf("it was told %q before its gateway knew of the leaf", log.words)
 	}
 }
+
+func TestKeepalivesThatLayInAHostsSocketBringNoDeadLeafUp(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+	log := f.watchAt(f.members[0], firstThreeLeaves)
+	log.expect(5*time.Second, "up 0", "up 2", "up 4", "synced")
+	f.hosts[0].Pause()
+	f.RunFor(keepalive + 2*time.Second)
+	f.leaves[0].PowerCut()
+	log.expect(time.Minute, "down 0 silent")
+	f.hosts[0].Resume()
+	f.RunFor(listensAfter)
+	if slices.Contains(log.words, "up 0") {
+		t.Errorf("the watch was told %q", log.words)
+	}
+}
