@@ -109,3 +109,25 @@ func TestASearchWaitsForItsMostPatientWaiter(t *testing.T) {
 		t.Error("it asks nobody")
 	}
 }
+
+func TestACenterScoutsForItselfWhereOnlyItReachesTheMembers(t *testing.T) {
+	f := newFleet(t)
+	center := f.gateways[ferryWay]
+	center.Self.Budget = 4096
+	var living []wire.Pointer
+	f.lost = func(from, to skipplus.ID, m wire.Message) bool {
+		r, report := m.(*wire.Report)
+		if report && to == ferryAsker && r.Ferried {
+			living = append(living, r.Living...)
+		}
+		return from != ferryWay && to != ferryWay
+	}
+	center.Router.OnQuery(repairtest.From(ferryAsker), &wire.Query{
+		To: coretest.Peer(ferryWay), Ticket: wire.Ticket{Search: 1}, Purpose: wire.List, Way: wire.Help,
+		Leg: wire.FarWay, Subject: 300, Range: feeder, Limit: 100, Left: wire.SpanOf(timeout),
+	})
+	f.run(time.Second)
+	if len(living) != feederMembers {
+		t.Errorf("it reports %v", living)
+	}
+}
