@@ -317,6 +317,7 @@ Some came from the fixes above, and were in no release.
 | [A last link among hundreds of silent addresses is found late](r072-old-reserve-is-passed-slowly.md) | open |
 | [A black start of 60,000 gives up requests](r075-black-start-gives-up-requests.md) | open |
 | [A blocked gateway is denied when its only way crashes](r078-only-way-crashes.md) | limit |
+| [A blocked gateway is denied after two faults of its only way](n-two-faults-of-the-only-way.md) | limit |
 | [A spare from a bench with another key or authority brought its ids and retirements](r080-bench-with-another-key.md) | fixed |
 | [A gateway can be found at an address that works only at its own site](r083-address-that-works-only-at-its-site.md) | limit |
 | [A lone gateway behind NAT is found at its router's address](r084-lone-gateway-behind-nat.md) | limit |

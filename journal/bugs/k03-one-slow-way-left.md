@@ -1,6 +1,6 @@
 # A blocked gateway with one slow way left was denied
 
-Status: open. If a narrow only way fades just as all of the gateway's other neighbors stop, it is denied in 6 replays of 80. A fade and then loss on that way denied in about 1 replay of 1,000, and lately in none of 3,100.
+Status: open. If a narrow only way fades just as all of the gateway's other neighbors stop, it is denied in 6 replays of 80. A fade and then loss on that way is [a limit](n-two-faults-of-the-only-way.md).
 
 **Found by** the fault search (`--vary lifelines`, 10 to 13 runs in 2,000). A model traced it, and wrote the first form of the fix.
 
@@ -37,12 +37,4 @@ The traced case has one fade, and [is mended](../allowance.md#one-fault-of-the-o
 Since [the fix for lagging ways](n-lagging-bridge-comes-too-late.md), a swamped way sends it ahead of its queue, and 2 of 200 denied. But bridges with a budget of 8 then denied in three runs of `walls`: 77410066066, 77410071037 and 77410076077, in 16 replays of 48 against none.
 Small budgets are now spared, and none of those 48 denies. Hurrying every mayday also left 2 of 200.
 
-**Two faults of the only way.** This is the proof for `fade-then-one-lossy-way`. A block leaves a gateway one way.
-
-- In run A, the gateway dies as the block begins.
-- In run B it lives. One of the two fades, and the way then loses every datagram that tells of it, for 10 s.
-
-All others receive the same in both. P9 owes a denial in A within 10 s, so B gets one too. P8 counts the way's faults as the gateway's own, and covers one of those, not two.
-It does not cover the case above, with one fade: there the way is heard well within 10 s.
-
-**Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied`. With two faults, or those deaths, `TestTheHardestCasesKeepThePromises` may fail. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.
+**Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied`. With those deaths, `TestTheHardestCasesKeepThePromises` may fail. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

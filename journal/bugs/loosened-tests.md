@@ -260,7 +260,7 @@ A model that had written none of them read every line that a test, checker or ge
 | Test | Change | Verdict |
 |---|---|---|
 | Tests of code for running beside 0.5.0 and 0.6.0, and seven of its mutations | Deleted with that code. The detector's fixture no longer runs as 0.5.0, which moved three goldens, one limit from 12.5 to 12.6 s, and two large fleets' waits | Outdated by the order. Those waits depended on `BesideOlder` in b19cef47 |
-| Five mutations, of the mark, the watch, the join and a veto | Their code was rewritten, so they no longer applied | **Lost, and restored.** Each was run, and is caught |
+| Seven mutations, of the mark, the watch, the join and the vetoes | Their code was rewritten, so they no longer applied | **Lost, and restored.** Each was run, and is caught |
 | The checker's deadline | It allows a late answer its origin's wait for a turn | Wider, but by P1's own words and the run's true state. A case 10 ms outside fails |
 | The history's size | 200 MB in place of 100, with longer addresses | Outdated by the order. So is the outside script `history-of-long-names-passes-100-mb.py`. A copy, `history-of-long-names-passes-200-mb.py`, has `200 * 10**6` for `100 * 2**20` and no other change. It passes with 166 MB, and its control with 44 |
 | Decisions at one disk, or with no link | Fleets got data folders, and a lone center demands exit 3 | Outdated by the order. The marked test of r009 became a plain one |
@@ -282,3 +282,5 @@ A model that had written none of them read every line that a test, checker or ge
 | A cut's first seconds | This reader's own new test retires at 6 s, not 5 | The first form was wrong: on 1 shift of 12 it had no verdict, and so retired nothing. It is still `Always`. The recorder's author checked that |
 | The lab's hosts | Their budget went from 2,048 to 4,096 | It follows the agent's default |
 | Forgotten replays | The mark became a plain demand, and another's replayed word has a new one | Stricter |
+| Trouble of single gateways, again | After it failed, it judged only the median of five fleets, and allowed 1 in 5 late | **Looser, and restored.** The old form passes since the holds' last change: 16, 13 and 123 of 1,314 were late on three shifts, where 164 may be. A fleet that proves a false tie can still fail it |
+| The hole that a wall's veto opens | It lost the subtest that renewed such a hole for long. Two new tests forbid that | **Looser** against denials, by design. This reader did not check the searches that stand in for it |

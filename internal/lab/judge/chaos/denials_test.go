@@ -114,6 +114,13 @@ func TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied(t *testing.T) {
 	}
 }
 
+func TestTwoFaultsOfTheOnlyWaySeldomGetItsGatewayDenied(t *testing.T) {
+	t.Parallel()
+	const seeds = 100
+	denials := denialsIn(t, readScript(t, "testdata/rare/fade-then-one-lossy-way.txt"), seeds)
+	knownbug.AtMost(t, "n-two-faults-of-the-only-way", knownbug.Rate{Most: 2, Of: seeds}, denials)
+}
+
 // Each of these fails on some seeds, and which they are moves with every change to the gateways.
 func TestTheHardestCasesKeepThePromises(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -122,7 +129,6 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		most  int
 	}{
 		"rare/all-who-lodge-die-as-the-way-fades":       {"k03-one-slow-way-left", 10, 4},
-		"rare/fade-then-one-lossy-way":                  {"k03-one-slow-way-left", 100, 2},
 		"rare/narrow-bridge-among-poor-links":           {"k36-bridge-denies-healthy-gateways", 12, 3},
 		"rare/weak-tie-is-proved-too-late":              {"n-weak-pair-is-proved-too-late", 1, 1},
 		"rare/weak-tie-denies-long-into-its-block":      {"n-weak-pair-is-proved-too-late", 1, 1},

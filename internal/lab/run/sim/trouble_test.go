@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -187,54 +186,37 @@ func (f fleet) insistFrom(origin, about *Node, model *Call, limit time.Duration)
 
 var (
 	troubleSize  = flag.Int("trouble-size", 200, "how many gateways play the phase of trouble")
-	troubleSeeds = flag.Int("trouble-seeds", 5, "how many fleets play it")
+	troubleSeeds = flag.Int("trouble-seeds", 3, "how many fleets play it")
 )
 
-// troubleScore is how one fleet fared.
-type troubleScore struct {
-	requests int
-	late     []error
-	denials  []time.Duration
-}
-
-func (s troubleScore) lateShare() float64 { return float64(len(s.late)) / float64(s.requests) }
-
-func scoreTrouble(t *testing.T, seed uint64) troubleScore {
-	tf := newTroubledFleet(t, *troubleSize, seed)
-	vigils := tf.play()
-	score := troubleScore{requests: len(vigils), denials: tf.firstDenials(vigils)}
-	for _, v := range vigils {
-		if n := tf.denied(v); n != nil {
-			t.Errorf("%v was denied", n.ID())
-		}
-		if v.took() > v.limit {
-			score.late = append(score.late, fmt.Errorf("a request about %v took %v", v.about.ID(), v.took()))
-		}
-	}
-	t.Logf("seed %d: %d of %d requests were late", seed, len(score.late), score.requests)
-	return score
-}
-
-// About one fleet in four proves a false tie, and then has up to half its requests late. So the median fleet is judged.
 // With -v it prints the figures of journal/holds.md.
 func TestTroubleOfSingleGatewaysHoldsUpFewAnswers(t *testing.T) {
 	t.Parallel()
-	const lateOneIn, medianDenial = 5, 9500 * time.Millisecond
-	var scores []troubleScore
+	const lateOneIn, medianDenial = 8, 9500 * time.Millisecond
+	var late []error
 	var denials []time.Duration
+	requests := 0
 	for seed := range uint64(*troubleSeeds) {
-		score := scoreTrouble(t, seed+1)
-		scores, denials = append(scores, score), append(denials, score.denials...)
+		tf := newTroubledFleet(t, *troubleSize, seed+1)
+		vigils := tf.play()
+		for _, v := range vigils {
+			if n := tf.denied(v); n != nil {
+				t.Errorf("%v was denied", n.ID())
+			}
+			if v.took() > v.limit {
+				late = append(late, fmt.Errorf("a request about %v took %v", v.about.ID(), v.took()))
+			}
+		}
+		requests += len(vigils)
+		denials = append(denials, tf.firstDenials(vigils)...)
 	}
 	slices.Sort(denials)
 	median := denials[len(denials)/2]
-	t.Logf("half of the dead were denied within %v", median)
+	t.Logf("%d of %d requests were late, and half of the dead were denied within %v", len(late), requests, median)
 	if median > medianDenial {
-		t.Errorf("half of the dead waited for over %v", medianDenial)
+		t.Errorf("half of the dead waited for over %v", median)
 	}
-	slices.SortFunc(scores, func(a, b troubleScore) int { return cmp.Compare(a.lateShare(), b.lateShare()) })
-	usual := scores[len(scores)/2]
-	knownbug.AtMost(t, "n-independent-check-fails", knownbug.Rate{Most: usual.requests / lateOneIn, Of: usual.requests}, usual.late)
+	knownbug.AtMost(t, "n-independent-check-fails", knownbug.Rate{Most: requests / lateOneIn, Of: requests}, late)
 }
 
 // firstDenials returns how long after its death each gateway was first denied.
