@@ -106,6 +106,18 @@ Requests that gave up, on seed 7, with attempts of 3 s. One seed moves by a thir
 The last column also has other changes to the core. In `sites`, relays begin over 100 false holds, probably as sites return. That is the next thing to mend.
 The deadline left `mixed-storm` and `storm-weather` as they were, at 45 and 84. The review's rules without holds had the same.
 
+## The searches, as it stands
+
+| Runs that deny the living, with or without a mark | 0.6.1 | Now |
+|---|---|---|
+| 24 replays of the four seeds with poor ties | 12 | 6, all of seed 77410038025 |
+| Of those, over 20 s into the block with no mark | 3 | 0 |
+| 84 replays of the hard cases | 0 | 0. Two have a refusal, against none |
+| 60 fresh `walls` | Not run | 0 |
+| Half the fleet on 0.6.1: 40 fresh `walls`, and 14 `ties` | Not run | 0 |
+
+Six fresh fleets of 300 (seeds 51 to 56) have 226 of 3,089 requests late in trouble. Half of the dead are denied within 8.8 s.
+
 ## What is still late
 
 - **False ties are most of it,** and come in about one fleet of four. A gateway that is blocked alone has a proof of its own, and meets a second where two such are neighbors. Deaths near that moment need an inquest, and take 15 s, or for ever if no way is named. Not tried: ending a tie whose gateways answer through many different relays.

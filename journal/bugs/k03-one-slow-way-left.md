@@ -1,6 +1,6 @@
 # A blocked gateway with one slow way left was denied
 
-Status: open. If a narrow only way fades just as all of the gateway's other neighbors stop, it is denied in 6 replays of 80. A fade and then loss on that way is [a limit](n-two-faults-of-the-only-way.md).
+Status: open. If a narrow only way fades just as all of the gateway's other neighbors stop, 0.6.1 denied it in 6 replays of 80. That is now 2 of 400. A fade and then loss on that way is [a limit](n-two-faults-of-the-only-way.md).
 
 **Found by** the fault search (`--vary lifelines`, 10 to 13 runs in 2,000). A model traced it, and wrote the first form of the fix.
 
