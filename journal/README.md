@@ -11,6 +11,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [tenure](tenure.md) | One rule for not-found, and joins | Stands |
 | [leaves](leaves.md) | Gateways behind NAT or on small plans keep leases at hosts | Stands, with a fleet key only |
 | [old-releases](old-releases.md) | Only 0.6.1 runs beside this release | Stands |
+| [mishaps](mishaps.md) | Scenarios of a bad rollout, a backhaul and a firewall; a center scouts for itself | Stands |
 | [soak](soak.md) | Why idle traffic rises under churn, and where it stops | Nothing changed |
 | [founding](founding.md) | A new fleet is founded on word that all are at rest | Stands |
 | [roster](roster.md) | Every gateway keeps the fleet's ids: trust, merges, forgetting, and bulletins for mass joins | Stands |
