@@ -32,6 +32,21 @@ Testers, all of them models, saw these or found them by reading. None has been f
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.
 
+## From the first check of 0.7.0
+
+[That check](../check-0.7-first.md#finds) has the steps and the counts.
+
+| Lead | Seen |
+|---|---|
+| When a fifth of 60 gateways lose power, the rest mark answers `partitioned` for up to 10 s. This is a regression, and 591d1e36 is the suspect | 5 of 12 runs, and none of 8 on 0.6.1 |
+| During revocations and a storm, a gateway that had just restarted denied, with the mark, another that had restarted and been acknowledged 10 s before | Once |
+| An outage that ends while its center is rolled back to 0.6.1 has no event that closes its id | 10 outages in one trial |
+| Answers have `relayed` with no block, just after a restart or a stop nearby | 82 of 26,220 |
+| An old copy of the authority refuses to revoke an id that only another copy has issued | 2 of 2 |
+| `revoke --renew --adopt` does not adopt what another copy of the same authority has revoked | Once |
+| A twin's id is refused with `conflict` for 30 s after the listed twin crashes, as on 0.6.1 | Each time |
+| The manual does not say that `--down-after` holds back `unretired`, nor that a restored center can give an earlier outage's id | Seen in real feeds |
+
 ## Wrong answers that did not come back
 
 - With certificates, `walls` 100294 and 100324 each denied once. As 0.6.0 generates those seeds, neither denied in 40 more replays.
