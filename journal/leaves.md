@@ -94,12 +94,13 @@ The variant with a restart of site 0 is no limit, since a disk would part its ru
 | A stream that began before its gateway knew of leaves called one down that the rosters expected | Such a stream calls nobody down |
 | By a tester: hosts cut a leaf's keep-alive of 5 minutes to their 25 s, so it passed its plan in silence | It warns `keepalive_cut`, and stops calls. **It still passes the plan**, since keep-alives never stop |
 | By a tester: keep-alives that had lain in a stopped host's socket brought dead leaves up in watches. The checker excuses that | They count from when the stall began. They still make leases, so lookups get `retry` and the watch is stale until those lapse |
+| By a tester: hosts that restarted with a shorter keep-alive were sure before the leaves of the longer were due | A host's entry has its keep-alive, and keeps the longer until it has waited that out. Not covered: a host that is removed, or whose entry is lost |
 | By review: a host restarted as a plain member with the other site off. The rest of its site was sure at once, and its leaves had yet to move | A change of a site's hosts begins the wait again, and a request forgets older words |
 | By testing: a request that timed out lost the members' reason and their part of the page | Their search ends a millisecond sooner |
 | On real agents: the client refused a stream's line that had no address | It accepts one that is `translated` |
 | By measuring: a feeder's last member was streamed only with the verdict on its dead leaves | Survivors' p99 fell from 2.99 s to 1.01 s |
 
-The last search had 2,340 fresh runs (seeds from 60000 and 70000), on the build before the last three mends. Earlier builds had about 4,000 more. It found the stream above, and left these open:
+The last search had 2,340 fresh runs (seeds from 60000 and 70000), on the build before the last four mends. Earlier builds had about 4,000 more. It found the stream above, and left these open:
 
 | Seed | Finding |
 |---|---|

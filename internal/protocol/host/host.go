@@ -149,7 +149,13 @@ func (h *Host) Audit() {
 // entry is this host as the list should have it.
 func (h *Host) entry() leaflist.Host {
 	own := wire.Pointer{ID: h.Self.ID, Address: h.Port.Address()}
-	return leaflist.Host{Pointer: own, ForLeaves: cmp.Or(h.config.Address, own.Address)}
+	entry := leaflist.Host{Pointer: own, ForLeaves: cmp.Or(h.config.Address, own.Address)}
+	entry.Keepalive = h.config.Keepalive.Truncate(time.Second)
+	if !h.listens() { // An earlier run's leaves may still go by what that allowed.
+		listed, _ := h.List.Hosts().Find(own.ID)
+		entry.Keepalive = max(entry.Keepalive, listed.Keepalive)
+	}
+	return entry
 }
 
 // Status is a snapshot of a host.

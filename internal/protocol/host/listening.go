@@ -71,7 +71,8 @@ func (l *listening) countListed(list leaflist.Saved, isOwn func(skipplus.ID) boo
 }
 
 func (h *Host) listens() bool {
-	waited := h.Self.Now-h.listening.from.Get() >= h.config.Keepalive+safety.SlowGrace
+	keepalive := max(h.config.Keepalive, h.List.Hosts().LongestKeepalive())
+	waited := h.Self.Now-h.listening.from.Get() >= keepalive+safety.SlowGrace
 	return waited && h.undisturbed()
 }
 
