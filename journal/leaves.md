@@ -156,7 +156,7 @@ By proportion, 100,000 gateways with 16 hosts need a budget of over 6,000. That 
 
 One run had 3 members, 2 hosts and 24 leaves behind nftables NAT with random ports and timeouts of 30 s, with no loss.
 The leaves joined 24 s after the first hosts. A stop was denied in 0.03 s, and a kill in 19 s. A new center listed both as dark. A carrier's outage of 55 s gave only `retry` and marked lists.
-The field link's counters showed 24.3 MB a month for each leaf, over 200 s while the hosts were not yet listening. Why that is above the simulator's 21.2 was not traced. A tester's own run measured 21.15.
+The field link's counters showed 24.3 MB a month for each leaf, over 200 s while the hosts were not yet listening. Why that is above the simulator's 21.2 was not traced. A tester's own run measured 21.15. At 5 minutes behind that NAT it measured 3.0 over ten minutes, which misses L5 and C1, and was not traced.
 
 ## What is left
 
