@@ -49,7 +49,11 @@ func (c *Census) countWithout(leftOut absence) int {
 		return estimate
 	}
 	sight, _ := inSight(c.self, c.table, leftOut)
-	return countByRoster(c.self, c.roster, sight)
+	byRoster := countByRoster(c.self, c.roster, sight)
+	if leftOut == suspected {
+		return max(byRoster, estimate) // views that are being repaired lack some of the living, whom the roster takes for gone
+	}
+	return byRoster
 }
 
 // fingerprint covers all that a count reads.

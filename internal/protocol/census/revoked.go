@@ -16,10 +16,5 @@ func (c *Census) FollowRevocations(total, expelled int) {
 		return
 	}
 	sampled := sampleSlack * c.size * expelled / (expelled + len(c.table.Neighbors))
-	size := max(c.size-min(added, sampled), 1)
-	for i := range c.counts {
-		c.counts[i] = min(c.counts[i], size)
-	}
-	c.level = min(c.level, size)
-	c.remember(size, c.sizeAt)
+	c.lowerSize(max(c.size-min(added, sampled), 1))
 }

@@ -30,6 +30,25 @@ type Roster interface {
 	Within(ids skipplus.Range) iter.Seq[skipplus.ID]
 }
 
+// dropNoise corrects a size that was estimated before the roster was built, and is a little more than that allows.
+// A size that is far more stays, since the roster may have been built anew in a part of the fleet.
+func (c *Census) dropNoise() {
+	most := c.roster.Most()
+	slightly := !Reach{Now: most, Before: c.size}.fallen()
+	if allInSight < most && most <= maxChecked && most < c.size && slightly {
+		c.lowerSize(most)
+	}
+}
+
+// lowerSize keeps earlier counts from bringing the old size back.
+func (c *Census) lowerSize(size int) {
+	for i := range c.counts {
+		c.counts[i] = min(c.counts[i], size)
+	}
+	c.level = min(c.level, size)
+	c.remember(size, c.sizeAt)
+}
+
 // checked is an id of the roster, or one in sight.
 type checked struct {
 	sighted
