@@ -1,6 +1,6 @@
 # The first trial of leaves on real agents
 
-A tester who wrote none of [leaves](leaves.md) followed [their manual](../docs/leaves.md) on 48970589, and rechecked some fixes on 2cc00bff.
+A tester who wrote none of [leaves](leaves.md) followed [their manual](../docs/leaves.md) on 48970589, and rechecked some fixes on 2cc00bff and 6b8c493b.
 The ordinary faults gave no wrong answer. Two others did: a host that wakes from a stall, and hosts that restart with a shorter keep-alive.
 
 ## Method
@@ -22,7 +22,7 @@ That covers 240,211 lookups, 81,480 ranges, 3,640 watch events and 3,418 outage 
 
 | | Find | State |
 |---|---|---|
-| 1 | **Running leaves are denied unmarked after the hosts' keep-alive is shortened.** See below. | Changed in 8770c6af. Not yet rechecked. |
+| 1 | **Running leaves are denied unmarked after the hosts' keep-alive is shortened.** See below. | Fixed in 8770c6af, and rechecked for 280 s. |
 | 2 | **A host that wakes brings dead leaves up.** See below. | Fixed in 99877582, and rechecked. A refusal remains. |
 | 3 | A leaf with `--keepalive 5m --monthly-mb 5` at default hosts used 22 MB a month. Its status was healthy, and said 2.3 MB. | It warns `keepalive_cut` since 21cd7c4a, and still passes its plan. |
 | 4 | A killed leaf's outage is dated at its denial, here 38 s late, yet is `exact` and has no `~`. | Only documented. |
@@ -46,6 +46,8 @@ Five of the six were then `not_found` with no mark, left out of complete ranges 
 A host seems to wait for its own keep-alive, and not for the longest that its last run granted.
 With all leaves at 5 minutes, deafness happened to cover the wait, both with the old disks and with new ones.
 
+With the fix, the denials were still marked 280 s after the restart. Hosts that also lose their disks were not tried with these settings.
+
 ### A host that wakes
 
 1. Send one host `SIGSTOP`. After 27 s, kill four leaves. The other site denies them, and the outage list has them.
@@ -54,7 +56,7 @@ With all leaves at 5 minutes, deafness happened to cover the wait, both with the
 The host took the keep-alives that lay in its socket as new. Both watches said `up` for all four, and the history ended their outages with "kept running".
 The outage list was empty, complete and unmarked for about 235 s. Lookups gave `retry` meanwhile, also with `max_age`. A second fleet showed the same.
 
-With the fix, the four stayed dark in the list and the history. But lookups of them still went back from `not_found` to `retry`, and both watches turned `stale`.
+With the fix, the four stayed dark in the list and the history. But lookups of them still went back from `not_found` to `retry`, for up to 238 s. Both watches were `stale` for 222 s.
 
 ## The promises
 
