@@ -23,6 +23,8 @@ The customer's script `plain-storm-marks-answers-partitioned` kills 12 neighbors
 
 So 591d1e36 has it, and is the suspect. Six clean runs do not clear its parent. The first guess, a0cf83d6, was wrong.
 
+It has since been [traced and fixed](bugs/n-plain-storm-marks-a-new-fleet.md).
+
 ### A gateway that had restarted was denied after its acknowledgement
 
 This was in trial F below, with certificates and field links. About a third of the 40 were down or cut off, and three revocations were under way.

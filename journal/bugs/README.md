@@ -168,6 +168,7 @@ Some came from the fixes above, and were in no release.
 | [Newcomers that founded a fleet as a merge began were denied](n-founded-as-a-merge-begins.md) | fixed |
 | [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | open |
 | [A plain storm held answers about the dead for up to 10 s](n-plain-storm-holds-answers.md) | fixed |
+| [A plain storm had a new fleet of 60 mark its answers](n-plain-storm-marks-a-new-fleet.md) | fixed |
 | [Two quick restarts of a dual-stack gateway gave a false conflict](n-quick-restarts-give-a-false-conflict.md) | fixed |
 | [Short requests were refused for good where most other gateways were marked](n-refused-among-gateways-that-are-cut-off.md) | fixed |
 | [After a change of address, gateways warned `relayed` for minutes](n-relayed-warning-outlasts-its-peer.md) | fixed |

@@ -38,9 +38,7 @@ Not yet tried: clock steps past the true time, wrong clocks across reboots, the 
 
 | Lead | Seen |
 |---|---|
-| When a fifth of 60 gateways lose power, the rest mark answers `partitioned` for up to 10 s. This is a regression, and 591d1e36 is the suspect | 5 of 12 runs, and none of 8 on 0.6.1 |
 | During revocations and a storm, a gateway that had just restarted denied, with the mark, another that had restarted and been acknowledged 10 s before | Once |
-| An outage that ends while its center is rolled back to 0.6.1 has no event that closes its id | 10 outages in one trial |
 | Answers have `relayed` with no block, just after a restart or a stop nearby | 82 of 26,220 |
 | An old copy of the authority refuses to revoke an id that only another copy has issued | 2 of 2 |
 | `revoke --renew --adopt` does not adopt what another copy of the same authority has revoked | Once |
