@@ -23,7 +23,7 @@ These are the gateways that counted under three fifths of the fleet at some mome
 
 | | Size as remembered | Size of at most 60 |
 |---|---|---|
-| With the roster | 33 | 4 |
+| With the roster | 31 | 4 |
 | By bits | 15 | 3 |
 
 With both changes, none of 11 real runs had a mark.
