@@ -284,3 +284,4 @@ A model that had written none of them read every line that a test, checker or ge
 | Forgotten replays | The mark became a plain demand, and another's replayed word has a new one | Stricter |
 | Trouble of single gateways, again | After it failed, it judged only the median of five fleets, and allowed 1 in 5 late | **Looser, and restored.** The old form passes since the holds' last change: 16, 13 and 123 of 1,314 were late on three shifts, where 164 may be. A fleet that proves a false tie can still fail it |
 | The hole that a wall's veto opens | It lost the subtest that renewed such a hole for long. Two new tests forbid that | **Looser** against denials, by design. This reader did not check the searches that stand in for it |
+| A restored center's later decision | It now waits until the center has saved the fleet's steady clock, before the backup | As strict, by another second reader. Under heavy load, 16 of 1,400 runs failed. The four that we traced had a backup with no clock, and such a gateway is now listed by the rule |

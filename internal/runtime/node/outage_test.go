@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -210,6 +211,11 @@ func (c *centers) mustTake(change func(fernmoor.Range) (int, error)) {
 func TestTwoCentersAgreeAndWhatARestoredOneDecidesStands(t *testing.T) {
 	t.Parallel()
 	c, backup := startCenters(t), filepath.Join(t.TempDir(), "backup")
+	// A backup from the fleet's first seconds lacks its steady clock. Nothing would then show the order, and the gateway would be listed.
+	nodetest.Eventually(t, "the center has saved the fleet's clock", func() bool {
+		saved, _ := os.ReadFile(filepath.Join(c.configs[1].DataDir, "sightings"))
+		return strings.Contains(string(saved), "\ntimeline ")
+	})
 	must(t, c.agents[1].Close())
 	must(t, os.CopyFS(backup, os.DirFS(c.configs[1].DataDir)))
 	c.start(1)

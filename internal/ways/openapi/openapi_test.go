@@ -206,7 +206,10 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	fleet.Full = true
 	c.expect(503, "/v1/picture?prefix=0/0")
 	c.expect(503, "/v1/watch?from=0&to=ff")
+	c.expectRefusalsAndNoUnseenCode(t)
+}
 
+func (c *contract) expectRefusalsAndNoUnseenCode(t *testing.T) {
 	overloaded := &contract{t, refusalOfTheDoor(t), c.document, c.seen, true}
 	for path, item := range c.document.Paths.Map() {
 		overloaded.expect(503, path)

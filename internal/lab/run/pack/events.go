@@ -83,10 +83,7 @@ func (c *coder) fleetEvent(in *entry, last *lastSeen) record.Event {
 		return e
 	case kindJoin:
 		e, _ := in.event.(record.Join)
-		c.time("join time", &e.At, last.neighbor.At)
-		c.flag("withdrawn", &e.Withdrawn)
-		e.Gateway = in.gateway
-		return e
+		return c.join(e, in.gateway, last.neighbor.At)
 	case kindNeighbor:
 		e, _ := in.event.(record.Neighbor)
 		c.time("neighbor time", &e.At, last.neighbor.At)
@@ -119,11 +116,7 @@ func (c *coder) fleetEvent(in *entry, last *lastSeen) record.Event {
 		return e
 	case kindUsage:
 		e, _ := in.event.(record.Usage)
-		c.time("usage time", &e.Until, 0)
-		number(c, "usage", &e.Bytes, 0)
-		c.flag("usage on IPv6", &e.IPv6)
-		e.Gateway = in.gateway
-		return e
+		return c.usage(e, in.gateway)
 	default:
 		e, _ := in.event.(record.Traffic)
 		c.traffic(&e, last.traffic)
@@ -138,6 +131,21 @@ func marked[Kind record.Outcome | record.News | record.State](c *coder, column s
 	stored := record.WithMark(*kind, *partitioned)
 	number(c, column, &stored, int(guess))
 	*kind, *partitioned = record.CutMark[Kind](stored)
+}
+
+func (c *coder) join(e record.Join, gateway skipplus.ID, guess time.Duration) record.Join {
+	c.time("join time", &e.At, guess)
+	c.flag("withdrawn", &e.Withdrawn)
+	e.Gateway = gateway
+	return e
+}
+
+func (c *coder) usage(e record.Usage, gateway skipplus.ID) record.Usage {
+	c.time("usage time", &e.Until, 0)
+	number(c, "usage", &e.Bytes, 0)
+	c.flag("usage on IPv6", &e.IPv6)
+	e.Gateway = gateway
+	return e
 }
 
 func (c *coder) traffic(e *record.Traffic, last record.Traffic) {
