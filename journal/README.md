@@ -12,6 +12,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [leaves](leaves.md) | Gateways behind NAT or on small plans keep leases at hosts | Stands, with a fleet key only |
 | [leaves-first-trial](leaves-first-trial.md) | An independent trial of leaves behind real NAT | It found two wrong answers |
 | [old-releases](old-releases.md) | Only 0.6.1 runs beside this release | Stands |
+| [scoreboard-0.7](scoreboard-0.7.md) | The storms and searches beside 0.6.1, after the holds and the ferry were rebuilt | Some rows are worse |
 | [mishaps](mishaps.md) | Scenarios of a bad rollout, a backhaul and a firewall; a center scouts for itself | Stands |
 | [soak](soak.md) | Why idle traffic rises under churn, and where it stops | Nothing changed |
 | [founding](founding.md) | A new fleet is founded on word that all are at rest | Stands |
