@@ -34,6 +34,7 @@ type Settings struct {
 	Budget            int
 	LinkKbit          int
 	ExpectGateways    int
+	Center            bool
 	Picture           []string
 	Inventory         string
 	InventoryColumn   string
@@ -79,11 +80,12 @@ func Declare(flags *pflag.FlagSet) *Settings {
 	flags.StringVar(&s.Network, "network", skipplus.DefaultNetwork, "`NAME` of the fleet")
 	path(&s.DataDir, "data", defaultDataDir, "`DIR` that keeps peers and the fleet's size across restarts")
 	flags.IntVar(&s.ExpectGateways, "expect-gateways", 0, "`COUNT` of gateways in the fleet; below half, answers are marked partitioned (default: counted)")
+	flags.BoolVar(&s.Center, "center", false, "be a control center: keep the whole fleet's picture, with a budget for 20,000 lookups a second")
 	flags.StringSliceVar(&s.Picture, "picture", nil, "`ID/BITS` to keep watched from the start, for the outage picture and its metric (repeatable)")
 	path(&s.Inventory, "inventory", "", "`FILE` of the gateways that there should be, as for 'fernmoor audit'; only those then count as dark")
 	flags.StringVar(&s.InventoryColumn, "inventory-column", "", "`NAME` of the inventory's column of ids (default: found by its name and content)")
 	flags.DurationVar(&s.Round, "round", gateway.DefaultRound, "length of a round")
-	flags.IntVar(&s.Budget, "budget", gateway.DefaultBudget, "most datagrams sent in a round; for a host, 4096 unless it is set")
+	flags.IntVar(&s.Budget, "budget", gateway.DefaultBudget, "most datagrams sent in a round; for a center or a host, 4096 unless it is set")
 	flags.IntVar(&s.LinkKbit, "link-kbit", 0, "`RATE` of the link each way, in kbit/s (default: measured)")
 
 	flags.BoolVar(&s.Leaves.Leaf, "leaf", false, "only call out, to the hosts that --seed names: for NAT, a private APN or a small data plan")

@@ -40,8 +40,8 @@ func (s *Settings) Resolve(environ []string) error {
 			return invalid.Errorf("config file %s: %w", s.File, err)
 		}
 	}
-	if !s.flags.Changed("budget") {
-		s.Budget = s.Leaves.DefaultBudget()
+	if err := s.applyRole(); err != nil {
+		return err
 	}
 	return s.checkGuards(environ)
 }
