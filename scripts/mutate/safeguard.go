@@ -85,15 +85,24 @@ func (s safeguard) findTests(packages []string) (caughtBy string, err error) {
 
 func packagePath(pkg string) string { return "./" + path.Join(core, pkg) }
 
+// mutant returns the file's text with the safeguard taken out.
+func (s safeguard) mutant() (string, error) {
+	source, err := os.ReadFile(filepath.Join(core, s.File))
+	if err != nil {
+		return "", err
+	}
+	if count := strings.Count(string(source), s.Old); count != 1 {
+		return "", fmt.Errorf("the edit no longer applies: the file has %q %d times", s.Old, count)
+	}
+	return strings.Replace(string(source), s.Old, s.New, 1), nil
+}
+
 // testWithout has the go command take an edited copy for the file, so the source is never touched.
 func (s safeguard) testWithout(args ...string) (outcome, error) {
 	file := filepath.Join(core, s.File)
-	source, err := os.ReadFile(file)
+	mutant, err := s.mutant()
 	if err != nil {
 		return outcome{}, err
-	}
-	if count := strings.Count(string(source), s.Old); count != 1 {
-		return outcome{}, fmt.Errorf("the edit no longer applies: the file has %q %d times", s.Old, count)
 	}
 	scratch, err := os.MkdirTemp("", "mutate")
 	if err != nil {
@@ -102,7 +111,6 @@ func (s safeguard) testWithout(args ...string) (outcome, error) {
 	defer func() { _ = os.RemoveAll(scratch) }() // What is left is only a temporary file.
 	edited, overlay := filepath.Join(scratch, "edited.go"), filepath.Join(scratch, "overlay.json")
 	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {file: edited}})
-	mutant := strings.Replace(string(source), s.Old, s.New, 1)
 	if err := errors.Join(err, os.WriteFile(edited, []byte(mutant), 0o600), os.WriteFile(overlay, replacements, 0o600)); err != nil {
 		return outcome{}, err
 	}
