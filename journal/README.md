@@ -2,7 +2,28 @@
 
 Each page records one design decision: the problem, the options with their figures, what failed, and the choice. Figures are of the commit that a page names.
 [How it works](../docs/design.md) describes the present design, and [benchmarks](../docs/benchmarks.md) has the present figures.
-The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row says otherwise. [Bugs](bugs/README.md) have a page each.
+The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row says otherwise. [Bugs](bugs/README.md) have a page each, and designs that lost are in [patches](patches).
+
+## Start here
+
+These twenty decisions shape the system. [The code map](code-map.md) shows where each lives.
+
+| Question | Decision |
+|---|---|
+| How does the overlay repair itself? | [SKIP+ within a budget](repair-rules.md), and [why that converges](convergence.md) |
+| Why can a gateway never flood? | [All datagrams pass one gate](budget.md), which [finds the link's rate](link-rate.md) |
+| Who knows which ids exist? | [Every gateway keeps the fleet's ids](roster.md) |
+| How is a gateway or a feeder found? | [One search for both](range-search.md), which [crosses a block by its last ways](crossing.md) |
+| When is a gateway not found? | [Silence becomes a verdict](failure-detection.md), which [only a settled neighbor may give](tenure.md) |
+| What if it is only blocked? | [A doubt names those whom it protects](vetoes.md), and [has one deadline](holds.md) |
+| What if most of the fleet is out of reach? | [Answers are marked through the heal](being-cut-off.md) |
+| What about NAT and small data plans? | [Leaves keep leases at hosts](leaves.md) |
+| How does a center follow the fleet? | [Members tell their watchers](watches.md) |
+| When is a decision safe? | [Once another machine has stored it](confirming.md), as [a state machine](recorder.md) decides |
+| Who may join? | [Certificates, a group key and revocations](identity.md) |
+| How is all this tested? | [The real core on simulated time](simulator.md), and [60,000 gateways on real sockets](full-size.md) |
+
+The rest of this page lists every decision by its subject.
 
 ## Answering
 
@@ -33,14 +54,14 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [allowance](allowance.md) | A trial is timed by the suspect's own allowance | Stands |
 | [weather](weather.md) | Verdicts in bad weather | Stands |
 | [arp-costs](arp-costs.md), [denial-costs](denial-costs.md) | What the waits of 0.5.0 cost | Led to [allowance](allowance.md) |
-| [cheaper-repair](cheaper-repair.md) | What a death and a return cost | Stands. Two losers lie beside it |
+| [cheaper-repair](cheaper-repair.md) | What a death and a return cost | Stands. Two losers are in the patches |
 | [gathered-views](gathered-views.md) | Who needs a change of view, and how soon | Stands |
-| [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch lies beside it |
+| [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch is in the patches |
 | [holds](holds.md) | A hold has one deadline, which only news extends, and needs two witnesses | Stands |
 | [ties](ties.md) | What it costs to deny nobody behind a block with life behind it | Stands |
 | [merges](merges.md) | Two fleets that meet | Stands |
 | [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |
-| [full-links](full-links.md) | Keeping joiners and shared channels from filling their links | Stands. A loser lies beside it |
+| [full-links](full-links.md) | Keeping joiners and shared channels from filling their links | Stands. A loser is in the patches |
 | [shared-channels](shared-channels.md) | Repair yields to lookups on a shared channel | Stands. Telling one from weather is unsolved |
 | [register](register.md) | Retirements merge with no clock, and the record has a history | Stands |
 | [streams](streams.md) | A range is told as it becomes known | Stands |
@@ -48,7 +69,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [confirming](confirming.md) | A decision is confirmed only by another machine's disk | Stands |
 | [crossing-decisions](crossing-decisions.md) | Where no clock orders two decisions, the gateway is listed | Stands |
 | [recorder](recorder.md) | Saving and confirming are a state machine, which the simulator runs too | Stands. It lists what is left |
-| [returns](returns.md) | A return that crosses a retirement | Stands. Two losers lie beside it |
+| [returns](returns.md) | A return that crosses a retirement | Stands. Two losers are in the patches |
 | [history](history.md) | A history that consumers can resume | Stands |
 | [identity](identity.md) | Certificates, the group key and revocations | Stands |
 | [chatter](chatter.md) | A gateway that is heard and cannot answer | Stands |

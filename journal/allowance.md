@@ -40,7 +40,7 @@ These are denials of 60 idle gateways, when ARP fails for 10 s so soon after 30%
 | | 2 s | 3 s | 5 s | Cost |
 |---|---|---|---|---|
 | At the end of a gateway that is not steady | 52 | 17 | 5 | |
-| The judge waits 15 s if it lost a try in the last 5 s ([patch](allowance-lost-try.patch)) | 39 | 16 | 5 | `storm` at 300: damaged p99 from 2.1 to 10 s, repair from 4.5 to 16 s. Dropped |
+| The judge waits 15 s if it lost a try in the last 5 s ([patch](patches/allowance-lost-try.patch)) | 39 | 16 | 5 | `storm` at 300: damaged p99 from 2.1 to 10 s, repair from 4.5 to 16 s. Dropped |
 | At the router of a steady one | 29 | 16 | 4 | |
 | It speaks up after one lost try | 8 | 5 | 1 | By estimate, one deaf gateway in eight would hold its feeder for 15 s. Dropped |
 | After two | 22 | 14 | 3 | Kept, though the gain is within chance |

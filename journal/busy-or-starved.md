@@ -124,4 +124,4 @@ With the allowances as they are now, or nearly so, 7 of 8 passed, and were exact
 - **Letting a suspect's own 20 s stand while any two neighbors lag.** The dead were still on trial 30 s after the processor had come back.
 - **Ending every attempt early while lag recurs,** to keep P1 on full cores. Clients then make more attempts, which kept the cores full, and real agents were late as often as before.
 - **We took an eviction of a busy hub for a long stall.** It had a turn every 0.7 s. All its neighbors had been heard in that turn, so their order fell to their ids, and the budget never reached the highest. The answer to all had hidden this.
-- **A second more for every lone suspect** ([patch](busy-or-starved-lone.patch)) covers a first stall of 3.2 s, as 0.5.0 did. But far neighbors see a storm's dead as lone: at 1,000, the p99 of dead ids in `storm` went from 2.9 to 3.2 s, and at 300 `one-crash` went from 2.65 to 3.47 s.
+- **A second more for every lone suspect** ([patch](patches/busy-or-starved-lone.patch)) covers a first stall of 3.2 s, as 0.5.0 did. But far neighbors see a storm's dead as lone: at 1,000, the p99 of dead ids in `storm` went from 2.9 to 3.2 s, and at 300 `one-crash` went from 2.65 to 3.47 s.

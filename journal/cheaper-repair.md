@@ -17,7 +17,7 @@ Each is one run of `storm` at 1,000, alone, in datagrams.
 | Other changes wait 2 s, not 0.7 | 1,115 | 948 | Too little |
 | A quarter as many relayed knocks | 1,048 | 970 | Taken, but a neighbor that lists the lost one relays as often as before |
 | Only witnesses hear of a doubt | 1,060 | 976 | Not scored. It added 4% to the chosen rule |
-| Alarms probe only beside suspects ([patch](cheaper-repair-near.patch)) | 999 | 977 | Lost: see below |
+| Alarms probe only beside suspects ([patch](patches/cheaper-repair-near.patch)) | 999 | 977 | Lost: see below |
 | Those two, and news goes by the receiver's own view | 1,032 | 716 | Chosen at first, and taken back: it denied a joiner |
 
 News is whatever a neighbor would want if it knew nobody else. We took that for waste, since its view shows what it does want. That was wrong: if a joiner's neighbors all fall silent, only the views that they sent at once still vouch for it.

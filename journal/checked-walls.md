@@ -1,6 +1,6 @@
 # Walls that the accuser checks: the design that lost
 
-Two replacements for word of a wall were built side by side. This one lost to named vetoes. [Its patch](checked-walls.patch) applies to 0f57904e, and has no tests of its own.
+Two replacements for word of a wall were built side by side. This one lost to named vetoes. [Its patch](patches/checked-walls.patch) applies to 0f57904e, and has no tests of its own.
 
 ## The idea
 

@@ -38,7 +38,7 @@ At about 60,000 datagrams a second, the check takes 1.2 cores in place of 1.75.
 
 ## A refusal needs the processor too
 
-**This was taken out again, and is [a patch](checks-own-network-lead.patch).** With it, three cold starts from garbage (101003598, 102000100 and 102000232) had a request outlast its timeout by 1.5 s. All three pass without it. We guessed at a negative lead, but ruling that out changed nothing.
+**This was taken out again, and is [a patch](patches/checks-own-network-lead.patch).** With it, three cold starts from garbage (101003598, 102000100 and 102000232) had a request outlast its timeout by 1.5 s. All three pass without it. We guessed at a negative lead, but ruling that out changed nothing.
 
 An origin that lags now gives a request up early: by three times its lag, but at most 400 ms and an eighth of the timeout. It goes by the lag at the end, since that may begin after the request came.
 The table above shows no gain, as hardly any agent lagged. With 330 agents on three cores, the two builds side by side on three seeds:

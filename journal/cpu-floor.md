@@ -24,7 +24,7 @@ The first five leave a simulated record the same, byte for byte.
 | Change | Gain by itself |
 |---|---|
 | A driver reads a gateway and its neighbors into the cache before a turn (`warm`) | `calm` at 4,800: 62.3 CPU-seconds, 59.5 with the gateway alone, and 58.6 with both |
-| The count keeps up its chance, and lists who notices a gateway without a branch | None that can be shown: `BenchmarkCountBeyond` takes 92 to 96 µs, against 96 to 156. It was taken out again, and is [a patch](cpu-floor-count.patch) |
+| The count keeps up its chance, and lists who notices a gateway without a branch | None that can be shown: `BenchmarkCountBeyond` takes 92 to 96 µs, against 96 to 156. It was taken out again, and is [a patch](patches/cpu-floor-count.patch) |
 | Gateways of a process share what a bulletin makes of the roster | Not timed apart. It was 4% of `rejoin` at 24,000, and a third of all that was allocated |
 | A joiner skips the rule while its table stays the same | Not timed apart. It was 4% of `storm` at 8,000, and left the profile |
 | Integers read by the word, an audit that warms its hints, and no scan for relays without a path | Not timed apart |
@@ -58,8 +58,8 @@ A gateway with more than the default budget never rests, since its own clients m
 
 | Idea | Result | Why not |
 |---|---|---|
-| Paced repair sends several datagrams in a turn, and all keepers look again together ([patch](cpu-floor-timers.patch)) | Timers in `storm` at 1,000 fell from 236,000 to 189,000, and then 172,000. The scoreboard was level at 300, as was `mixed-storm` at 1,000 | It changes every run's luck, and four seeded tests then failed. Two showed faults that were there without it. The others were not traced: `TestJunkPassesForWordOfASilentSeed...` and `TestTheSmallestBudgetIsRepaired...` |
-| A loop makes one pass in a millisecond at most ([patch](cpu-floor-passes.patch)) | `calm` with 900 on a core: 0.059 to 0.055% each, and 4 ms more for a lookup | A full loop gathers its work already |
+| Paced repair sends several datagrams in a turn, and all keepers look again together ([patch](patches/cpu-floor-timers.patch)) | Timers in `storm` at 1,000 fell from 236,000 to 189,000, and then 172,000. The scoreboard was level at 300, as was `mixed-storm` at 1,000 | It changes every run's luck, and four seeded tests then failed. Two showed faults that were there without it. The others were not traced: `TestJunkPassesForWordOfASilentSeed...` and `TestTheSmallestBudgetIsRepaired...` |
+| A loop makes one pass in a millisecond at most ([patch](patches/cpu-floor-passes.patch)) | `calm` with 900 on a core: 0.059 to 0.055% each, and 4 ms more for a lookup | A full loop gathers its work already |
 | Warming the node around the core too | 0.056% against that 0.055 | No gain |
 | Warming neighbors only in a turn of repair | 30.9 against 30.5 CPU-seconds | No gain |
 | `sendmmsg` | Not built | Each gateway has its own socket, and a modeled link lets its datagrams out one at a time |

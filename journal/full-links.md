@@ -29,7 +29,7 @@ The join p99 of `mixed-storm` at 1,000 stayed at 17.6 s, on seed 369182. Its slo
 
 ## Repair that yields: better in a jam, worse in weather
 
-[This patch](full-links-yield.patch) halves repair's rate whenever several echoes in a row are 100 ms late, and leaves lookups unpaced. In it, `base.X` and `base.V` read switches from the environment.
+[This patch](patches/full-links-yield.patch) halves repair's rate whenever several echoes in a row are 100 ms late, and leaves lookups unpaced. In it, `base.X` and `base.V` read switches from the environment.
 These runs are on an earlier core, which broke P9 300 times on that seed.
 
 | | `shared-channel`: P9; repair | `storm-weather` at 300: gave up |

@@ -44,7 +44,7 @@ In a mass join on one core, gossip grew from nothing to a seventh, as bulletins 
 
 ## Tried: putting off only the verdicts on starved machines
 
-Where several gateways share an IP address, that names their machine. [A patch](full-size-located-lag.patch) gives the 8 s only to suspects at the address of one that lags.
+Where several gateways share an IP address, that names their machine. [A patch](patches/full-size-located-lag.patch) gives the 8 s only to suspects at the address of one that lags.
 We played `storm` with 2,000 gateways on ten loopback hosts, once for each cell.
 
 | Other suspects get | One host is starved: gave up; living evicted | Two hosts share a core and stall for seconds: living evicted; denied |

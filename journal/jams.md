@@ -103,11 +103,11 @@ We expected attempts of 3 s to be dear. In `mixed-storm` at 200 gateways (means 
 
 So resuming gains next to nothing in a storm, where the wait is for verdicts. A retry must also call the living again, since its word has to be newer than its request.
 On one seed of the scoreboard it gave up more in four rows of seven (`storm-random` 4,779 against 3,933, `mixed-storm` 82 against 53), and it did not reliably catch a link that flaps in step with the attempts.
-So it is out, and [the patch](jams-resume.patch) is here.
+So it is out, and [the patch](patches/jams-resume.patch) is here.
 
 ## Tried and dropped
 
-- **Sleeping until the verdict** ([the patch](jams-sleep.patch)). A search that has a keeper's promise asks another keeper a second later. We let it do so only with half its budget to spare, and else after 3 s.
+- **Sleeping until the verdict** ([the patch](patches/jams-sleep.patch)). A search that has a keeper's promise asks another keeper a second later. We let it do so only with half its budget to spare, and else after 3 s.
   At twice the drawn load, 92 requests gave up against 33, and in `shared-channel` 533 against 218. Keepers reach their verdicts seconds apart, so that poll is what finds the first. Under strain it already comes a second later.
 - **A retry budget of tokens** was not built. The strain bounds retries to about one a second for each gateway asked about, and no search has needed more.
 
@@ -124,7 +124,7 @@ With 200 ranges a second on ten seeds, 109 of 24,000 attempts were refused befor
 
 In `black-start` at 8,000, gateways beside the dark part were refused their own ranges of healthy feeders. A search without room could send one query in the time that the whole lane took to drain, and its calls went to the back of that lane.
 Clients' searches that have not met the dead now share three datagrams in eight, and their calls go first. `TestAGatewayThatOthersKeepBusyStillListsAFeeder` shows it at 400 gateways. It costs a fleet that is asked more than it carries 2 to 6% of its answers.
-The run at 8,000 was not repeated. `black-start` at 500 and 1,500 with 14 and 7 times the load did not show the refusals, and none of these changed it there ([the patch](jams-front.patch)):
+The run at 8,000 was not repeated. `black-start` at 500 and 1,500 with 14 and 7 times the load did not show the refusals, and none of these changed it there ([the patch](patches/jams-front.patch)):
 
 - Hops drop queries in doubt once their lane is 200 ms long.
 - A busy best kin does not copy a query to the subject's likely neighbors. That was worse: 1,139 requests took over 3 s, against 970.
@@ -135,7 +135,7 @@ In this patch and the next, `base.X` reads a switch from the environment.
 ## Slow links: nothing that we tried helped
 
 A returning radio's join is slow because of its downlink, more than its uplink. Referrals fill that for three seconds. Its neighbors then miss its echoes, and their relayed tries, tests of the direct way and calls to helpers keep it full for five more.
-These are means of ten fleets of 140, in which twelve gateways on 64 to 88 kbit/s return together ([the patch](jams-joins.patch)).
+These are means of ten fleets of 140, in which twelve gateways on 64 to 88 kbit/s return together ([the patch](patches/jams-joins.patch)).
 
 | | Median join | Slowest |
 |---|---|---|

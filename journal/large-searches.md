@@ -89,7 +89,7 @@ Most of these fleets also denied as late as 9 to 13 s after the block began. Tha
 ## What failed, and wrong guesses
 
 - **"83100131 is a regression of the vetoes."** In the one replay that denied, the way had no word to pass on until after the first verdict. No older build was replayed.
-- **Renewing a merge's doubt while its tie joins** ([the patch](bugs/n-pair-merged-unplaced.patch)) took seed 92000992 from 60 of 60 to 25, and to 16 if relayed repair renews it too. It mended none of 1,000 fresh merges, whose refusals went from 13 to 15 and 21.
+- **Renewing a merge's doubt while its tie joins** ([the patch](patches/n-pair-merged-unplaced.patch)) took seed 92000992 from 60 of 60 to 25, and to 16 if relayed repair renews it too. It mended none of 1,000 fresh merges, whose refusals went from 13 to 15 and 21.
 - **For the small fleet's veto,** taking a returning gateway's list of neighbors for a view changed nothing, and a longer repair beside any veto left 19 of 80. Taking three losses for a shattered area left 2 of 40, but would slow every small storm.
 - **Nothing was deleted.** Searches that miss causes of 1 in 10 cannot show that a rule earns nothing.
 

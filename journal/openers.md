@@ -31,13 +31,13 @@ A collector now also sends survivors ahead at once if the origin has asked some 
 | Seed 691154 | 165 | 262 | 243, and 220 |
 
 We took the last two rows for harm, and went back to two. Then the unchanged core, with one or two more random draws, gave up 273 and 188 on seed 691154. So they show nothing.
-Two stay because they are simpler and send less. Four ([the patch](openers-four.patch)) are quicker, and left the survivors' p99 in `storm-scattered` at 1.1 s. Most of that tail is popular feeders, which go through a collector.
+Two stay because they are simpler and send less. Four ([the patch](patches/openers-four.patch)) are quicker, and left the survivors' p99 in `storm-scattered` at 1.1 s. Most of that tail is popular feeders, which go through a collector.
 
 An opener that called for every origin made a crowd call a member 110 times in 200 ranges, against 88. So those calls take a sixteenth of its budget at most.
 The saved case `bridge-narrows-as-a-wall-begins-2727` denied in 5 replays of 38, against 2 before. `bridge-has-no-neighbor-behind-the-wall` denied in none of 12, against 2.
 
 ## A shorter pause
-[Capping a collector's pause](streams-shorter-pause.patch) at 0.2 s gave a survivors' p99 of 4.0 and 4.9 s in `mixed-storm`, against 2.9 and 5.0 without. It stays out.
+[Capping a collector's pause](patches/streams-shorter-pause.patch) at 0.2 s gave a survivors' p99 of 4.0 and 4.9 s in `mixed-storm`, against 2.9 and 5.0 without. It stays out.
 
 ## A helper that has made its calls
 

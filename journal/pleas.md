@@ -16,7 +16,7 @@ Requests that gave up in the first 64 s of `mixed-storm` at 1,000, seed 691152. 
 | Disputes at the bridge, as before | 205 | A dozen deny |
 | and the origin's last call | 181 | Those with no neighbor behind the wall are mended, or nearly |
 | and keener disputes: any weak gateway names all, and tells the strangers that it serves | 663 | 7 of 19 still deny in 5 replays |
-| and keener still, with receivers that screen the names ([the patch](pleas-keener-disputes.patch) is one step further) | 1,526 | 3 of 12 |
+| and keener still, with receivers that screen the names ([the patch](patches/pleas-keener-disputes.patch) is one step further) | 1,526 | 3 of 12 |
 | **Pleas and testimony,** first form | 53 | 4 of 20 in 3 replays |
 | As kept | 14 | See [what is left](bugs/k36-bridge-denies-healthy-gateways.md) |
 

@@ -1,6 +1,6 @@
 # Deaths beside distant gateways and lasting blocks
 
-**Nearly all of this was taken out again, and is [a patch](pledges.patch).** Only the restated round trip and the quicker denial after a last gasp stand. The patch lacks the late flag `Far`.
+**Nearly all of this was taken out again, and is [a patch](patches/pledges.patch).** Only the restated round trip and the quicker denial after a last gasp stand. The patch lacks the late flag `Far`.
 [Fresh searches](large-searches.md) of `walls` denied the living in 6 of 2,500 runs with these rules, against 1 of 4,600 before. Without them, 101001243 denies in 0 of 12 replays (5 with them) and 101000843 in 0 of 12 (2), and 100024, 102000049, 102000295 and 102000301 each passed one run.
 A right answer outranks a quick one. The rules for moved and deaf gateways went too, though no denial was traced to them: one weakened the guard against twins, and the others had no tests. The rest of this page describes the patch.
 

@@ -15,9 +15,9 @@ It also has the other side, which is three ways in which a run *before* a retire
 | Option | Result |
 |---|---|
 | The retirement names the last run that its maker knew, and word of another undoes it | Not built. Runs are random numbers, so "another" may be an older one, as on a restored disk. A gateway that was dark before it was watched has no known run. One that is retired while it runs behind a cut dies in the very run that is named, and stays hidden. And no two entries would be alike, so by arithmetic a district would take over four times the datagrams |
-| An undoing wins where decisions cross: it adds 2,000 to the version ([patch](returns-undoing-wins.patch)) | Built. A restored center's confirmed retirement then yields to an undoing that is older: `TestTwoCentersAgreeAndWhatARestoredOneDecidesStands` fails. And behind a cut nobody makes an undoing at all |
+| An undoing wins where decisions cross: it adds 2,000 to the version ([patch](patches/returns-undoing-wins.patch)) | Built. A restored center's confirmed retirement then yields to an undoing that is older: `TestTwoCentersAgreeAndWhatARestoredOneDecidesStands` fails. And behind a cut nobody makes an undoing at all |
 | Each entry carries how long it has existed *at least*, and neighbors keep when they last heard a gateway | Chosen. All of the tests pass on 12 seeds, and the one with a rollout on 20 |
-| The same, but a doubt ends in `dark`: an entry from a disk counts as very old ([patch](returns-doubt-is-dark.patch)) | Built. A center that retires a dead gateway and restarts before that has spread loses the decision: `maker_restarts_in_a_cut` fails at the first seed |
+| The same, but a doubt ends in `dark`: an entry from a disk counts as very old ([patch](patches/returns-doubt-is-dark.patch)) | Built. A center that retires a dead gateway and restarts before that has spread loses the decision: `maker_restarts_in_a_cut` fails at the first seed |
 
 Versions still order all decisions. An age only says whether a sighting is proof of a later run, and it is a sum of stretches of steady clocks. No time of day goes into it.
 It errs only towards too young, by a tenth of a second and the link's delay at each hop. A sighting errs towards too early: an echo counts from when it was asked for, and any other Sync from 3 s before it came.

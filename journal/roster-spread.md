@@ -12,7 +12,7 @@ Figures are single simulated runs on field links, on a busy virtual machine.
 | Option | Bytes for each bystander and id | Trusted meanwhile | Join p50; p99, s |
 |---|---|---|---|
 | Gossip, as in 0.5.0 | 553 | 8% | 4.8; 5.3 |
-| A numbered series of bulletins, which [lost](roster-series.patch) | 53 | 92% | 4.6; 5.6 |
+| A numbered series of bulletins, which [lost](patches/roster-series.patch) | 53 | 92% | 4.6; 5.6 |
 | **Bulletins down a confirmed tree** | 29 | 100% | 5.2; 6.0 |
 
 Those are 180 joins in 20 s among 8,000. Over the two minutes of `rejoin` the confirmed tree takes 25 bytes, and the series was measured at 26 before: it pays mostly to open and close.

@@ -77,7 +77,7 @@ So tries that fail to arrive now count toward a jam, and a gateway that has seen
 | The same, and the rest follow the example of a fifth | 1,481 | 236 | 0 |
 
 Nobody was denied in these. In the first, the channels were still offered 200% at the end, and lost trains had erased the memory of all but a tenth.
-The other rows have [a patch](shared-channels-memory.patch) that stops the erasing, and the last its lower threshold too. It is not merged, since `storm-random` at 300 then gave up 4,900, against 2,752.
+The other rows have [a patch](patches/shared-channels-memory.patch) that stops the erasing, and the last its lower threshold too. It is not merged, since `storm-random` at 300 then gave up 4,900, against 2,752.
 What is needed is a measurement that weather cannot fake, made before any storm: an adjacent neighbor's echo that is timed to leave during this gateway's train.
 
 ## Joins on narrow links
@@ -120,9 +120,9 @@ Only soundings are merged, in [a later form](#soundings). These are single runs 
 | And tries 500 ms apart behind a full queue | 4,825 | 836 | 35 | |
 | A ceiling after three late echoes, dropped if a datagram is overtaken | 3,861 | 134 | 10 | `storm-weather` without its jitter gives up 2,082, against 41 |
 | And no pleas among channels | 2,847 | 68 | 0 | Not checked for denials |
-| That ceiling, dropped too unless a round trip falls within 3 s ([a later form](shared-channels-presumed.patch), with switches) | 4,140 | 650 | 5 | That weather gives up 170 |
+| That ceiling, dropped too unless a round trip falls within 3 s ([a later form](patches/shared-channels-presumed.patch), with switches) | 4,140 | 650 | 5 | That weather gives up 170 |
 | As a bound: each member is told | 618 | 1 | 0 | |
-| **[Soundings](shared-channels-sounding.patch)** | 1,423 | 19 | 0 | About a train an hour |
+| **[Soundings](patches/shared-channels-sounding.patch)** | 1,423 | 19 | 0 | About a train an hour |
 
 All but the first and the two with an overtaken datagram also have some form of [the patch for crowds](crowds-in-weather.md).
 

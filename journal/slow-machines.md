@@ -78,7 +78,7 @@ We played `storm` at 1,000 on 17 loopback hosts, of which two shared a core with
 |---|---|---|
 | Before | 0; 0 | None |
 | After | 0; 0; 28; 64; 183 | 4 in the last |
-| And every suspect gets the shared stall while four neighbors starve ([patch](slow-machines-many-starving.patch)) | 44; 43; 5; 19 | None |
+| And every suspect gets the shared stall while four neighbors starve ([patch](patches/slow-machines-many-starving.patch)) | 44; 43; 5; 19 | None |
 
 The victims that we traced were silent for far longer than P8 covers. Some went from prompt turns to none for 7 to 19 s, long after their machine's onset, and got 2.5 s. The patch is for those.
 The others had stated 20 s, and were condemned after 24 s. Spacing the last tries used to add seconds to that, so the first step above is the likeliest cause, and it gained little by itself.

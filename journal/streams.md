@@ -48,7 +48,7 @@ Until a stream's client knew all of a damaged feeder's survivors, simulated with
 | The same, while false vetoes held up 3% of all requests | 7101 | 1.6 | 5.7 and 6.9, on two builds | 6.6 |
 
 The slowest are satellite feeders whose first attempt ran out, so that the second began anew. A collector waits one call's time for more survivors before it sends.
-The last column caps that at 0.2 s ([the patch](streams-shorter-pause.patch)). It looked better, but [two later runs](openers.md#a-shorter-pause) did not bear that out, so it stays out.
+The last column caps that at 0.2 s ([the patch](patches/streams-shorter-pause.patch)). It looked better, but [two later runs](openers.md#a-shorter-pause) did not bear that out, so it stays out.
 
 A calm feeder at 4,000 took 363 ms at the median, as before. [Openers that call](openers.md) have since shortened that.
 

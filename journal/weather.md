@@ -46,12 +46,12 @@ Most seeds collapse somewhere, and nearly all give-ups are for one or two popula
 | Gateways that restarted in weather took it for a jam | A known rate among sound neighbors rules that out | Seed 11 at 300: 1,185 to 29 |
 
 The whole of seed 691153 still gives up on 75,830, and two causes are open. A lookup through a keeper of a satellite in a squall takes longer than one attempt.
-Retries that accept any word since their request began, and go past the hops that merge them ([patch](weather-dated-retries.patch)), took its first 27 s from 6,453 to 4,820. [A later trace](crowds-in-weather.md) builds on that. And feeders on 64 kbit/s that lose members under a crowd stay full for as long as that lasts, over a third of it with queries.
+Retries that accept any word since their request began, and go past the hops that merge them ([patch](patches/weather-dated-retries.patch)), took its first 27 s from 6,453 to 4,820. [A later trace](crowds-in-weather.md) builds on that. And feeders on 64 kbit/s that lose members under a crowd stay full for as long as that lasts, over a third of it with queries.
 
 ## What failed
 
-- **Closer first tries** ([patch](weather-closer-tries.patch)) gained 0.1 to 0.2 s, for 7 to 14% more bytes.
-- **Sending a query that has no keeper to one narrow gateway, not six** ([patch](weather-one-narrow.patch)) took seed 2 at 300 from 7,483 to 4,845. But the one that is skipped may be a bridge: a saved case denied in 3 of 20 replays, against none.
+- **Closer first tries** ([patch](patches/weather-closer-tries.patch)) gained 0.1 to 0.2 s, for 7 to 14% more bytes.
+- **Sending a query that has no keeper to one narrow gateway, not six** ([patch](patches/weather-one-narrow.patch)) took seed 2 at 300 from 7,483 to 4,845. But the one that is skipped may be a bridge: a saved case denied in 3 of 20 replays, against none.
 - **No doubt of a gateway whose link is full, and fewer helpers for a narrow accuser** changed nothing. Nor did trying a jammed one sooner, or ignoring others' jams for a suspect with a known rate.
 - **Urgent second tries, and shorter waits between them,** gained under 0.05 s on field links.
 

@@ -39,7 +39,7 @@ A site of any size is now marked if a gateway [had reached none of its seeds](n-
 So the word is now remembered for 90 s, until the roster has its ids, and answers that leave them out are marked `partitioned`. No other answer is. A fleet of over 32 is named by a sample, and its stretch is marked only by a fleet that is no larger.
 `TestAFleetThatHearsAnotherOneWayMarksItsDenialsOfThatOneOnly` follows that for three minutes. A fleet of over 400 with one tie knocks more seldom than that, and leaves gaps.
 
-**A site of over 16, built.** [The patch](k04-fleets-whose-only-tie-is-blocked.patch) lifts the bound. New fleets of 24, 60 and 200 that started with one of four seeds off were then marked at every gateway, where none is now, and would be for a day.
+**A site of over 16, built.** [The patch](../patches/k04-fleets-whose-only-tie-is-blocked.patch) lifts the bound. New fleets of 24, 60 and 200 that started with one of four seeds off were then marked at every gateway, where none is now, and would be for a day.
 Where only one gateway had the silent seed, 21, 44 and 83 were marked, since that word goes two hops. Those runs are the blocked site's too, so each mark gained there is a false one in a healthy fleet. It lost.
 
 **Checked by a second reader, a model.** The proof holds for the fleet that is called: it has no seed, size or datagram that differs from a calm fleet's. The caller's fleet has a silent seed, so its missing mark rests on [the pair of runs for a new site](r023-site-without-its-fleet-is-unmarked.md).

@@ -43,7 +43,7 @@ But beside runaway processes, three runs of five evicted the living, and one had
 
 **Priority.** The service and the agent now [take priority](../long-silences.md#priority-and-the-start) over ordinary programs. That cannot help against a virtual machine's host.
 
-**Word that the whole machine lags.** A process of many gateways [now says so](r019-overrun-process-is-denied.md), and gets 20 s. [A patch](k06-overrun-by-a-neighbors-lag.patch) has an agent of one gateway say the same if its lag is 2 s and a neighbor lags too.
+**Word that the whole machine lags.** A process of many gateways [now says so](r019-overrun-process-is-denied.md), and gets 20 s. [A patch](../patches/k06-overrun-by-a-neighbors-lag.patch) has an agent of one gateway say the same if its lag is 2 s and a neighbor lags too.
 On seeds 1 to 6 at 99.5%, denials went from 50 to 63, evictions of the living from 389 to 381, and refusals from 81 to 79. It lost: no word helps against a first stall.
 
 **Checked by a second reader, a model.** A first stall is [a limit](n-stall-without-warning.md), and the rest of this page is not. On the test's eight seeds, five had refusals that break P9, six had late answers, and two denied a gateway.

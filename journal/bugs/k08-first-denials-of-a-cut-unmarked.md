@@ -89,7 +89,7 @@ From 18 gateways up, on field links, there were none in 44,800. Below that there
 | **Exact counts, and the mark on silence. Chosen** | 0 | 35; 16 | 56% |
 | That, with slow neighbors left out before they are suspects | | 35; 15 | |
 | That, with the hold above | | 25; 16 | |
-| That, with a hold while a quarter of the neighbors miss calls and one is not yet presumed dead ([patch](k08-first-denials-of-a-cut-unmarked.patch)) | | 12; 8 | |
+| That, with a hold while a quarter of the neighbors miss calls and one is not yet presumed dead ([patch](../patches/k08-first-denials-of-a-cut-unmarked.patch)) | | 12; 8 | |
 
 With a third of a handful cut off, 4.5% of the large side's first denials are now marked, where 0.4% were.
 
@@ -132,7 +132,7 @@ We searched again, and found no denial that lacked the mark. The likely reason i
 | 400 or 700 ms | 120 | 14,269 |
 | 90 or 150 ms, or 20% loss | 200 | 39,977 |
 
-[A patch](k08-mark-while-a-third-is-awaited.patch) marks without any hold, as soon as a third of the neighbors owe an echo. It had nothing left to gain in those 120 fleets. With a fifth cut off, it marked 196 of the large side's 2,529 denials, against none of 2,898. It lost.
+[A patch](../patches/k08-mark-while-a-third-is-awaited.patch) marks without any hold, as soon as a third of the neighbors owe an echo. It had nothing left to gain in those 120 fleets. With a fifth cut off, it marked 196 of the large side's 2,529 denials, against none of 2,898. It lost.
 
 ## Without the holds
 

@@ -36,8 +36,8 @@ Three fixes were built while fleets had to roll from 0.5.0. The first two ran on
 | Attempt | Result |
 |---|---|
 | Sending AES-SIV, by `scripts/build-next.sh` | The four never joined, and 33 of 99 lookups were denials |
-| [Steps of the counter, of 20 bits from the kernel](k26-random-steps.patch) | Brief headers no longer fit. One agent dropped 63 of 2,100 datagrams and the fleet warned `lossy_link`, against none of 1,179 without it. Copies would still share a nonce in about 500,000 datagrams, and one allows a forgery |
-| [Dropping what a later datagram of the same run has overtaken](k26-waterlines.patch) | The marked test of replays passes. But recordings of runs that the receiver never heard, as from before its last restart, still held up a denial for the whole minute. By reading, it also mutes a snapshot that has been resumed |
+| [Steps of the counter, of 20 bits from the kernel](../patches/k26-random-steps.patch) | Brief headers no longer fit. One agent dropped 63 of 2,100 datagrams and the fleet warned `lossy_link`, against none of 1,179 without it. Copies would still share a nonce in about 500,000 datagrams, and one allows a forgery |
+| [Dropping what a later datagram of the same run has overtaken](../patches/k26-waterlines.patch) | The marked test of replays passes. But recordings of runs that the receiver never heard, as from before its last restart, still held up a denial for the whole minute. By reading, it also mutes a snapshot that has been resumed |
 
 The rest is on paper. A new boot number after every stall of a few seconds would have neighbors ignore a starved gateway just while they wait for it. A random jump of the counter must stay under 2²³ for brief headers, so the copies would overlap days later.
 Random steps of the counter for each datagram can have about 7 bits, for the same reason, so two copies would still share one nonce in 64.

@@ -73,6 +73,6 @@ By reading, a side of over 1,024 that was cut off and gets only a few links back
 
 With half the fleet on 0.5.0, 2 of 300 runs of `walls` denied, and 4 of 400 on an earlier build. All six deny on 0.5.0 alone too, as do 8820079 and 8820188. Seed 7079 denied in none of 4 replays.
 Seed 70782472 denies in 7 of 40 mixed replays, and in none of 40 with this release alone. By the seeds' draw, its narrow bridge ran this release in all seven, so 0.5.0 may not be alone to blame.
-Counting answered pleas toward the word of a wall changed nothing. Also giving that word at five answered accusations, as 0.5.0 does ([patch](r031-wall-on-first-answers.patch)), left 9 of 40.
+Counting answered pleas toward the word of a wall changed nothing. Also giving that word at five answered accusations, as 0.5.0 does ([patch](../patches/r031-wall-on-first-answers.patch)), left 9 of 40.
 
 **Test.** `TestTheHardestCasesKeepThePromises` may fail. The fixes have `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, `search/lastcall_test.go`, and `fernlab chaos --vary walls`.

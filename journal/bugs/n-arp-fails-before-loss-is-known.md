@@ -55,7 +55,7 @@ About four more probes for each lost try, which on a field link is one try in 50
 A longer wait for a suspect whose tries the judge has lately lost [gained little, and slowed every storm](../allowance.md#arp). A steady machine has no such failure at its own end, and speaks up after two lost tries.
 Samples beside gateways that lack CPU had a good link warn of loss.
 
-With [a patch](n-arp-onset-is-stated.patch), a gateway that is not steady tells all its neighbors of heavy loss after two lost tries within 3 s. Of 30 gateways, those denied 2 s into the loss went from 17 to 10, and at 5 s from 3 to 2.
+With [a patch](../patches/n-arp-onset-is-stated.patch), a gateway that is not steady tells all its neighbors of heavy loss after two lost tries within 3 s. Of 30 gateways, those denied 2 s into the loss went from 17 to 10, and at 5 s from 3 to 2.
 But on field links, at least 15 of 150 plain crashes then took over 15 s to be denied, where the slowest had taken 3.8 s. It lost.
 
 ## Checked by a second reader, a model

@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** A new run whose id was held elsewhere says nothing until all in its range hold it, or 15 s have passed since the last objection. That keeps a twin from taking an id. The one that loops never comes to hold it.
 
-**Tried in vain.** [A patch](n-crash-loop-holds-anothers-move.patch) ends the wait 4 s after the last objection, if three acknowledged neighbors consent and only one does not. On 12 simulated seeds, the join then took 12 to 20 s, against 22 to 25 s without it, and 8 to 11 s beside one crash.
+**Tried in vain.** [A patch](../patches/n-crash-loop-holds-anothers-move.patch) ends the wait 4 s after the last objection, if three acknowledged neighbors consent and only one does not. On 12 simulated seeds, the join then took 12 to 20 s, against 22 to 25 s without it, and 8 to 11 s beside one crash.
 The twins' tests passed on 300 seeds. It is not merged, since it weakens a guard against a wrong address and still breaks the promise.
 Not waiting for a lone suspect that was joining, where all the others consent, left 4 of those 12 seeds at 19 to 25 s, and was dropped for the same reasons.
 

@@ -52,7 +52,7 @@ None so far.
 Ending word of a relayed suspect after a fade of silence took one simulated crash of 16 from 10.2 to 7.7 s. It was reverted: that is too little to shorten a wait for.
 
 The simulator plays the phase of trouble too, and shows the first row to be the main cause: half of the dead are denied after 11.1 s, since they had a neighbor with a round trip of 3 s. The rest mostly take 7.3 s, which holds a feeder with several deaths for over 10 s.
-[A patch](n-independent-check-fails.patch) has two ways to shorten that, behind switches. Both denied a living gateway, so neither is merged.
+[A patch](../patches/n-independent-check-fails.patch) has two ways to shorten that, behind switches. Both denied a living gateway, so neither is merged.
 
 | | Late lookups and ranges, of 5,953 in 7 seeds at 500 | Median wait for the dead | Denials in 150 replays of `wait-covers-one-call-through-a-very-slow-way` |
 |---|---|---|---|

@@ -21,7 +21,7 @@ So the test of the old limit on real agents, with names of 250 bytes, now fails,
 ## Tried in vain
 Keys only beyond an event's share of 100 MB, which 0.6.1 did. With only long profiles, most events still had one.
 
-Storing all events whole, and packing the file only once it has 95 MB ([patch](../history-packed-when-full.patch)). A full file has the bug again.
+Storing all events whole, and packing the file only once it has 95 MB ([patch](../patches/history-packed-when-full.patch)). A full file has the bug again.
 
 On paper: a denser line. A profile of 256 bytes that cannot be packed, the other fields and a key for 0.6.1 take over 400 bytes, and 100 MB allow 381.
 

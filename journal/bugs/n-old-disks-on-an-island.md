@@ -15,7 +15,7 @@ Their disks have the fleet's timeline, which shows that the id has expired. But 
 None yet. The roster would have to keep the ids that it has heard in this run apart from those that it read from the disk, and let only the latter expire.
 
 ## Tried in vain
-Letting all expire ([patch](r005-expiry-on-an-island.patch)). A gateway that had just run and died there was then in none of 35 rosters.
+Letting all expire ([patch](../patches/r005-expiry-on-an-island.patch)). A gateway that had just run and died there was then in none of 35 rosters.
 
 ## Test
 `TestOldDisksThatStartBeforeTheirBackhaulBringNoExpiredIDBack` in protocol/roster is marked.

@@ -25,7 +25,7 @@ The one way out would be a mark or a retry, but nothing in the fleet differs fro
 Up to t + d no gateway of the fleet has received anything from either, so all are in the same state in both runs. One that is h hops from the seed stays so for those hops too. In the second run P4 owes its client a not-found, so it gives one in the first.
 So an answer before t + d is a limit. The denial itself is a choice, as another model pointed out: if every denial were held for d and the spread, no request that began after the start would be denied. That would slow every not-found.
 
-**The hold, built.** [The patch](n-pair-merged-by-a-restart.patch) holds each answer that rules out an unknown id until 1 s after its request. Every complete range is such an answer, so none could take under 1 s, where a calm one takes a third of that.
+**The hold, built.** [The patch](../patches/n-pair-merged-by-a-restart.patch) holds each answer that rules out an unknown id until 1 s after its request. Every complete range is such an answer, so none could take under 1 s, where a calm one takes a third of that.
 It took the denials of eight cases from 69 of 80 replays to 1. To cover round trips of 3 s, or one lost datagram, it would need 2 s and more. It lost.
 
 **Six seeds of the search for merges.** All have this shape. In five the denial comes before word can have reached the origin:

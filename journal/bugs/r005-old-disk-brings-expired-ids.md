@@ -48,9 +48,9 @@ Run B's answer is given, in every such run.
 
 Dropping such a disk, which is what 0.5.0 did. It hid real outages.
 
-Dropping it if the fleet has three quarters of the disk's own ids ([patch](../old-disk-by-its-own-size.patch)). That mends this case. But it forgets the dead of a site whose other gateways have joined with new disks, which is the same run.
+Dropping it if the fleet has three quarters of the disk's own ids ([patch](../patches/old-disk-by-its-own-size.patch)). That mends this case. But it forgets the dead of a site whose other gateways have joined with new disks, which is the same run.
 
-Letting ids expire after a run apart from the fleet too ([patch](r005-expiry-on-an-island.patch)). A gateway that had just run and died there was then in none of 35 rosters.
+Letting ids expire after a run apart from the fleet too ([patch](../patches/r005-expiry-on-an-island.patch)). A gateway that had just run and died there was then in none of 35 rosters.
 
 Not built: a list of every id that has expired, on every gateway. It would grow without end, and a gateway of an earlier release would still spread such ids.
 

@@ -27,7 +27,7 @@ One survivor alone widens no earlier date, since each fade would then. And the a
 
 Leaving the retired out of the gap. The model found outages that were hidden so.
 
-Stopping a dark gateway's `time` at the heal ([patch](r008-date-stops-at-the-heal.patch)), since among 32 real agents it moved on for 40 s. The random play then had false dates, from its first seed on.
+Stopping a dark gateway's `time` at the heal ([patch](../patches/r008-date-stops-at-the-heal.patch)), since among 32 real agents it moved on for 40 s. The random play then had false dates, from its first seed on.
 It must move: one that is slow to be found after the heal, and dies just before that, looks like one that died during the cut.
 
 ## Test

@@ -30,7 +30,7 @@ If a large fleet that was heard one way is switched off, its ids stay marked for
 ## Tried in vain
 [Lifting the bound of 16](k04-fleets-whose-only-tie-is-blocked.md) marks healthy fleets for a day.
 
-With [a patch](r023-tie-marks-at-any-size.patch), a gateway that has been a small site's tie for 45 s gives the word that holds at any size and distance. A site that grew from 4 to 20 then kept its mark.
+With [a patch](../patches/r023-tie-marks-at-any-size.patch), a gateway that has been a small site's tie for 45 s gives the word that holds at any size and distance. A site that grew from 4 to 20 then kept its mark.
 But a model that tested it on real agents had two healthy fleets, of 26 and 30, stay marked at every gateway. One lacked a third of one gateway's seeds. In the other, the founder with a late seed had been stopped. That is run B above, so the patch was taken out.
 
 ## Checked by a second reader, a model

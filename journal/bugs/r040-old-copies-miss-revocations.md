@@ -32,7 +32,7 @@ Its files, and every datagram that it gets, are the same in both for as long as 
 
 ## Tried in vain
 
-[Serial numbers that every copy can foresee](r040-revoke-ahead.patch), of which `revoke` also ends the next three. On real agents the old copy then shut out the later certificate, but the spare that the other copy enrolled afterwards was revoked too. It also fills the register four times as fast.
+[Serial numbers that every copy can foresee](../patches/r040-revoke-ahead.patch), of which `revoke` also ends the next three. On real agents the old copy then shut out the later certificate, but the spare that the other copy enrolled afterwards was revoked too. It also fills the register four times as fast.
 
 ## Checked by a second reader, a model
 

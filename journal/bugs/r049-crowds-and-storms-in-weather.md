@@ -20,7 +20,7 @@ That page has a patch which nearly halves the worst run at 1,000. It was tried a
 - Members spend their budgets on their own clients' lookups of two popular ids, each with its copies and retries, and on passing on the answers. They can then afford no second copy of their own word.
 - A collector waits for its unluckiest member, whose lost calls follow each other. Without the crowds of lookups, 714 violations remain.
 
-With [this patch](r049-crowds-and-storms-in-weather.patch), a busy origin on a lossy link shares the lookups of one id, and a range calls its last few members at a quick beat.
+With [this patch](../patches/r049-crowds-and-storms-in-weather.patch), a busy origin on a lossy link shares the lookups of one id, and a range calls its last few members at a quick beat.
 The whole run then has 815 violations, and gives up 31,324 requests, against 69,520. Nobody is falsely denied.
 It is not merged. The protocol's tests pass with it, but there was no time for those of the simulator, the saved cases or the scoreboard.
 

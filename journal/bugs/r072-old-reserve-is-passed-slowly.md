@@ -20,7 +20,7 @@ About 5 kB for each such address. By calculation, 200 add 300 bytes a second for
 ## Not done
 Keeping that pace for ever takes one line. But nothing leaves the reserve, so a fleet whose addresses change would in time idle at 2,900 bytes a second. That is more than a member of a shared channel has.
 
-[A patch](r072-quick-pass-on-a-fast-link.patch) keeps it only on a link that is neither narrow nor shared. The marked test then passes, and its gateway idles at 242 bytes a second, against 64. That still grows with the reserve, past the bound of 400, so it is not merged.
+[A patch](../patches/r072-quick-pass-on-a-fast-link.patch) keeps it only on a link that is neither narrow nor shared. The marked test then passes, and its gateway idles at 242 bytes a second, against 64. That still grows with the reserve, past the bound of 400, so it is not merged.
 
 ## Test
 `TestAGatewayThatMissesNobodyFindsALastLinkAmongHundredsWithinTheBoundOnRepair`. `TestALastLinkAmongHundredsIsFoundInTimeAfterHoursOfSilence` is marked to fail.

@@ -32,7 +32,7 @@ In run B a neighbor reaches G, so P8 and P4 demand `found` within 10 s, and G ha
 **Not covered.** Watches and DNS give the address with no mark. So do answers that a gateway of 0.6.1 gives or collects, and those about a gateway whose neighbors are all at its own site. A device that refuses the datagram would tell the runs apart.
 
 ## Tried in vain
-With [a patch](r083-split-link-confines.patch), a split link keeps its gateways out, as a shared one does. The test then showed no such address in 3 runs of 3.
+With [a patch](../patches/r083-split-link-confines.patch), a split link keeps its gateways out, as a shared one does. The test then showed no such address in 3 runs of 3.
 But one loose cable splits a link too. Eight real agents shared a LAN, five had a second network, and one of those five had its LAN cable out. The three with only the LAN were denied in 24 lookups of 24, where all had found them. With the cable in, both builds found them. It lost.
 
 A device with no agent that drops what it is sent looks like no machine at all, so the same holds there. Not built: an ICMP refusal from an address whose gateway answers by relay would prove a device, and needs the socket's error queue.

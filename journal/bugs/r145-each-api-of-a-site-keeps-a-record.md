@@ -20,7 +20,7 @@ None. It needs a record outside the rows' folders, that any row's watch can feed
 
 ## Tried in vain
 
-[One row kept it for all](../site-one-recorder.patch). A model that tested this found three worse bugs. Revoking that row blinded the others. Ranges wider than the picture lost their dates. And an upgrade, a restore or a late disk could choose another row, and so hide the history.
+[One row kept it for all](../patches/site-one-recorder.patch). A model that tested this found three worse bugs. Revoking that row blinded the others. Ranges wider than the picture lost their dates. And an upgrade, a restore or a late disk could choose another row, and so hide the history.
 
 ## Test
 
