@@ -55,11 +55,11 @@ stage_files() {
 	stage_docs
 	install -Dm644 packaging/fernmoor.service "$root/lib/systemd/system/fernmoor.service"
 	install -Dm644 packaging/sysctl.conf "$root/usr/lib/sysctl.d/60-fernmoor.conf"
-	install -Dm644 packaging/agent.toml "$root/etc/fernmoor/agent.toml"
+	install -Dm644 packaging/agent.toml "$root/usr/share/fernmoor/agent.toml"
+	install -d "$root/etc/fernmoor"
 	"$stage/program" completion bash | install -Dm644 /dev/stdin "$root/usr/share/bash-completion/completions/fernmoor"
 	"$stage/program" completion zsh | install -Dm644 /dev/stdin "$root/usr/share/zsh/vendor-completions/_fernmoor"
 	"$stage/program" completion fish | install -Dm644 /dev/stdin "$root/usr/share/fish/vendor_completions.d/fernmoor.fish"
-	echo /etc/fernmoor/agent.toml | install -Dm644 /dev/stdin "$root/DEBIAN/conffiles"
 }
 
 # package BINARY ARCHITECTURE

@@ -60,7 +60,9 @@ install -m 640 -g fernmoor fleet.key /disk && ln -s /disk/fleet.key /etc/fernmoo
 printf 'id = "%s"\n' $first >>/etc/fernmoor/agent.toml
 systemctl enable --now fernmoor
 soon 'fernmoor status | grep 0.6.1'
-typed upgrading 'Install the new package on a few'
+cp /etc/fernmoor/agent.toml edited
+typed upgrading 'Install the new package on a few' </dev/null # A question from dpkg would fail it.
+cmp edited /etc/fernmoor/agent.toml
 soon 'fernmoor status | grep -w 9.0'
 
 # It takes up all the new settings, and records an outage.
