@@ -47,12 +47,24 @@ func Hear[Pointer any](c *Call, now time.Duration, partitioned bool, recorded fu
 	}
 }
 
+// swapped converts a line to its stored form, and back. Records have always had NoSlot for a silent gateway with no address.
+func (l Line) swapped() Line {
+	switch {
+	case l.State == StateUp:
+	case l.Gateway.Slot == NoAddress:
+		l.Gateway.Slot = scenario.NoSlot
+	case l.Gateway.Slot == scenario.NoSlot:
+		l.Gateway.Slot = NoAddress
+	}
+	return l
+}
+
 func (e *encoder) lines(a Attempt) {
 	e.ints(len(a.Lines))
 	for _, line := range a.Lines {
 		e.time(line.At)
 		e.ints(WithMark(line.State, line.Partitioned))
-		e.pointer(line.Gateway, a.From)
+		e.pointer(line.swapped().Gateway, a.From)
 	}
 }
 
@@ -61,6 +73,6 @@ func (d *decoder) lines(a *Attempt) {
 		line := Line{At: d.time()}
 		line.State, line.Partitioned = CutMark[State](d.int())
 		line.Gateway = d.pointer(a.From)
-		a.Lines = append(a.Lines, line)
+		a.Lines = append(a.Lines, line.swapped())
 	}
 }
