@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
@@ -44,10 +45,10 @@ func TestAGatewayLooksAHeldDownUpOnceMore(t *testing.T) {
 	// The downs are held from now on, among the heartbeats of a quiet watch.
 	held := func(yield func(fernmoor.Event, error) bool) {
 		for _, down := range downs {
-			down.Steady = node.SteadyNow()
+			down.Steady = clock.Steady()
 			yield(down, nil)
 		}
-		for ctx.Err() == nil && yield(fernmoor.Event{Kind: fernmoor.EventHeartbeat, Steady: node.SteadyNow()}, nil) {
+		for ctx.Err() == nil && yield(fernmoor.Event{Kind: fernmoor.EventHeartbeat, Steady: clock.Steady()}, nil) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}

@@ -9,7 +9,8 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
+	"fernmoor.example/fernmoor/internal/runtime/seat"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
@@ -41,14 +42,14 @@ type loop struct {
 	// seated is under the mutex of loops.
 	seated int
 	// These belong to the goroutine.
-	urgent    []node.Occupant
+	urgent    []seat.Occupant
 	yieldedAt base.Time
 	// behind: the present pass has grown long.
 	behind atomic.Bool
 
 	mu        sync.Mutex
-	occupants []node.Occupant
-	alarms    [node.AlarmKinds]alarmList
+	occupants []seat.Occupant
+	alarms    [seat.AlarmKinds]alarmList
 	// sleepsUntil is the poller's deadline. While the loop is awake, it looks at the alarms again by itself.
 	sleepsUntil base.Time
 	awake, over bool
@@ -59,16 +60,16 @@ var loops struct {
 	running []*loop
 }
 
-// seat is a node's place in a loop.
-type seat struct {
+// place is a node's place in a loop.
+type place struct {
 	loop  *loop
 	index int
 }
 
 // TakeSeat chooses the emptiest loop, of at most one for each thread.
-func TakeSeat(o node.Occupant) (node.Seat, error) { return takeSeat(o) }
+func TakeSeat(o seat.Occupant) (seat.Seat, error) { return takeSeat(o) }
 
-func takeSeat(o node.Occupant) (seat, error) {
+func takeSeat(o seat.Occupant) (place, error) {
 	loops.Lock()
 	defer loops.Unlock()
 	var l *loop
@@ -78,7 +79,7 @@ func takeSeat(o node.Occupant) (seat, error) {
 	if l == nil || l.seated >= seatsPerLoop && len(loops.running) < runtime.GOMAXPROCS(0) {
 		p, err := newPoller()
 		if err != nil {
-			return seat{}, err
+			return place{}, err
 		}
 		l = &loop{poller: p, awake: true}
 		loops.running = append(loops.running, l)
@@ -94,11 +95,11 @@ func takeSeat(o node.Occupant) (seat, error) {
 		l.occupants = append(l.occupants, nil)
 	}
 	l.occupants[index] = o
-	return seat{l, index}, nil
+	return place{l, index}, nil
 }
 
 // Leave gives the seat up. Its occupant may still be called once for each reason.
-func (s seat) Leave() {
+func (s place) Leave() {
 	l := s.loop
 	loops.Lock()
 	defer loops.Unlock()
@@ -115,14 +116,14 @@ func (s seat) Leave() {
 	}
 }
 
-func (s seat) Watch(socket *transport.Socket) error { return s.loop.poller.Watch(socket, s.index) }
+func (s place) Watch(socket *transport.Socket) error { return s.loop.poller.Watch(socket, s.index) }
 
-func (s seat) Forget(socket *transport.Socket) { s.loop.poller.Forget(socket) }
+func (s place) Forget(socket *transport.Socket) { s.loop.poller.Forget(socket) }
 
-func (s seat) Behind() bool { return s.loop.behind.Load() }
+func (s place) Behind() bool { return s.loop.behind.Load() }
 
 // Set replaces the time at which an alarm rings.
-func (s seat) Set(a node.Alarm, at base.Time) {
+func (s place) Set(a seat.Alarm, at base.Time) {
 	l := s.loop
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -133,7 +134,7 @@ func (s seat) Set(a node.Alarm, at base.Time) {
 
 func (l *loop) sleepUntil(at base.Time) {
 	l.sleepsUntil = at
-	l.poller.SetDeadline(time.Now().Add(at.Truncate(alarmGrain) + alarmGrain - node.Clock()))
+	l.poller.SetDeadline(time.Now().Add(at.Truncate(alarmGrain) + alarmGrain - clock.Now()))
 }
 
 func (l *loop) run() {
@@ -144,7 +145,7 @@ func (l *loop) run() {
 			_ = l.poller.Close() // Nobody is left to tell.
 			return
 		}
-		began := node.Clock()
+		began := clock.Now()
 		line = l.lineUp(line[:0], tokens, began)
 		l.serve(line, began)
 		clear(line)
@@ -157,14 +158,14 @@ func (l *loop) run() {
 func (l *loop) serve(line []visit, began base.Time) {
 	defer l.behind.Store(false)
 	l.ringUrgent()
-	now := node.Clock()
+	now := clock.Now()
 	breakAt := now + ringEvery
 	for _, v := range line {
 		v.occupant.Visit(v.readable || now-began > staleAfter)
-		if brokeAt := node.Clock(); brokeAt >= breakAt {
+		if brokeAt := clock.Now(); brokeAt >= breakAt {
 			l.behind.Store(brokeAt-began >= base.LongPause)
 			l.ringUrgent()
-			now = node.Clock()
+			now = clock.Now()
 			breakAt = now + max(ringEvery, min(now-brokeAt, (now-began)/fewestBreaks))
 		}
 	}
@@ -173,7 +174,7 @@ func (l *loop) serve(line []visit, began base.Time) {
 // visit is a place in the line.
 type visit struct {
 	seat     int
-	occupant node.Occupant
+	occupant seat.Occupant
 	readable bool
 }
 
@@ -182,11 +183,11 @@ func (l *loop) lineUp(line []visit, readable []int, now base.Time) []visit {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.awake = true
-	for _, seat := range readable {
-		line = append(line, visit{seat, l.occupants[seat], true})
+	for _, index := range readable {
+		line = append(line, visit{index, l.occupants[index], true})
 	}
-	for _, seat := range l.alarms[node.CoreAlarm].takeDue(now) {
-		line = append(line, visit{seat, l.occupants[seat], false})
+	for _, index := range l.alarms[seat.CoreAlarm].takeDue(now) {
+		line = append(line, visit{index, l.occupants[index], false})
 	}
 	slices.SortStableFunc(line, func(a, b visit) int { return a.seat - b.seat })
 	line = slices.CompactFunc(line, func(a, b visit) bool { return a.seat == b.seat })
@@ -195,8 +196,8 @@ func (l *loop) lineUp(line []visit, readable []int, now base.Time) []visit {
 
 // ringUrgent rings the alarms that do not wait in line.
 func (l *loop) ringUrgent() {
-	now := node.Clock()
-	for _, a := range [...]node.Alarm{node.LinkAlarm, node.DeadlineAlarm} {
+	now := clock.Now()
+	for _, a := range [...]seat.Alarm{seat.LinkAlarm, seat.DeadlineAlarm} {
 		l.mu.Lock()
 		l.urgent = l.appendOccupants(l.urgent[:0], l.alarms[a].takeDue(now))
 		l.mu.Unlock()
@@ -214,7 +215,7 @@ func (l *loop) ringUrgent() {
 // poll returns the seats whose sockets have datagrams. It waits for one only while no alarm is due.
 func (l *loop) poll() (tokens []int, over bool) {
 	l.mu.Lock()
-	now := node.Clock()
+	now := clock.Now()
 	next := now + longestSleep
 	for kind := range l.alarms {
 		next = min(next, l.alarms[kind].earliest())
@@ -230,7 +231,7 @@ func (l *loop) poll() (tokens []int, over bool) {
 	return l.poller.Ready(), over
 }
 
-func (l *loop) appendOccupants(list []node.Occupant, seats []int) []node.Occupant {
+func (l *loop) appendOccupants(list []seat.Occupant, seats []int) []seat.Occupant {
 	for _, index := range seats {
 		if o := l.occupants[index]; o != nil {
 			list = append(list, o)

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
+	"fernmoor.example/fernmoor/internal/runtime/seat"
 )
 
 // bell is an occupant that reports its number when an alarm rings.
@@ -16,9 +17,9 @@ type bell struct {
 }
 
 func (b *bell) Visit(bool)      { b.rung <- b.number }
-func (b *bell) Ring(node.Alarm) { b.rung <- b.number }
+func (b *bell) Ring(seat.Alarm) { b.rung <- b.number }
 
-func seatBell(t *testing.T, number int, rung chan<- int) seat {
+func seatBell(t *testing.T, number int, rung chan<- int) place {
 	t.Helper()
 	s, err := takeSeat(&bell{number, rung})
 	if err != nil {
@@ -28,17 +29,17 @@ func seatBell(t *testing.T, number int, rung chan<- int) seat {
 }
 
 func TestAlarmsRingAtTheirLatestSetting(t *testing.T) {
-	rung, seats := make(chan int, 4), make([]seat, 4)
+	rung, seats := make(chan int, 4), make([]place, 4)
 	for i := range seats {
 		seats[i] = seatBell(t, i, rung)
-		seats[i].Set(node.CoreAlarm, node.Clock()+time.Hour)
+		seats[i].Set(seat.CoreAlarm, clock.Now()+time.Hour)
 	}
 	seats[3].Leave()
 	for _, i := range []int{2, 0, 1} {
-		due := node.Clock() + time.Millisecond
-		seats[i].Set(node.Alarm(i%2), due)
-		if got := <-rung; got != i || node.Clock() < due {
-			t.Errorf("alarm %d rang %v after alarm %d was due", got, node.Clock()-due, i)
+		due := clock.Now() + time.Millisecond
+		seats[i].Set(seat.Alarm(i%2), due)
+		if got := <-rung; got != i || clock.Now() < due {
+			t.Errorf("alarm %d rang %v after alarm %d was due", got, clock.Now()-due, i)
 		}
 	}
 
@@ -48,7 +49,7 @@ func TestAlarmsRingAtTheirLatestSetting(t *testing.T) {
 	}
 	last := seatBell(t, 9, rung)
 	defer last.Leave()
-	last.Set(node.CoreAlarm, 0)
+	last.Set(seat.CoreAlarm, 0)
 	if got := <-rung; got != 9 {
 		t.Errorf("alarm %d rang again", got)
 	}
@@ -81,15 +82,15 @@ func (o *counter) Visit(bool) {
 	}
 }
 
-func (o *counter) Ring(node.Alarm) { o.rungWith <- *o.visits }
+func (o *counter) Ring(seat.Alarm) { o.rungWith <- *o.visits }
 
 func TestADeadlineGoesAheadOfALongLine(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that all share one loop
 	const crowd = 160
-	visits, rungWith, seats := 0, make(chan int, 1), make([]seat, crowd)
+	visits, rungWith, seats := 0, make(chan int, 1), make([]place, crowd)
 	for i := range seats {
 		var err error
-		if seats[i], err = takeSeat(&counter{&visits, func() { seats[crowd-1].Set(node.DeadlineAlarm, 0) }, rungWith}); err != nil {
+		if seats[i], err = takeSeat(&counter{&visits, func() { seats[crowd-1].Set(seat.DeadlineAlarm, 0) }, rungWith}); err != nil {
 			t.Fatal(err)
 		}
 		defer seats[i].Leave()
@@ -98,7 +99,7 @@ func TestADeadlineGoesAheadOfALongLine(t *testing.T) {
 	l := seats[0].loop
 	l.mu.Lock()
 	for _, s := range seats {
-		l.alarms[node.CoreAlarm].set(s.index, 0)
+		l.alarms[seat.CoreAlarm].set(s.index, 0)
 	}
 	l.sleepUntil(0)
 	l.mu.Unlock()
@@ -111,15 +112,15 @@ func TestADeadlineGoesAheadOfALongLine(t *testing.T) {
 type visitor func()
 
 func (v visitor) Visit(bool)    { v() }
-func (visitor) Ring(node.Alarm) {}
+func (visitor) Ring(seat.Alarm) {}
 
 func TestALongPassHasTheRestOfItsTurnsCutShort(t *testing.T) {
-	s, behind := seat{loop: new(loop)}, []bool{}
+	s, behind := place{loop: new(loop)}, []bool{}
 	look := visit{occupant: visitor(func() {
 		behind = append(behind, s.Behind())
 		time.Sleep(2 * ringEvery)
 	})}
-	s.loop.serve([]visit{look, look}, node.Clock()-time.Second)
+	s.loop.serve([]visit{look, look}, clock.Now()-time.Second)
 	if behind = append(behind, s.Behind()); !slices.Equal(behind, []bool{false, true, false}) {
 		t.Errorf("behind at the first visit, at the second, and after the pass: %v", behind)
 	}

@@ -2,7 +2,7 @@
 
 package loops
 
-import "fernmoor.example/fernmoor/internal/runtime/node"
+import "fernmoor.example/fernmoor/internal/runtime/seat"
 
 // TakeSeat gives a node its own goroutine, since loops need epoll.
-func TakeSeat(o node.Occupant) (node.Seat, error) { return node.SitAlone(o) }
+func TakeSeat(o seat.Occupant) (seat.Seat, error) { return seat.Alone(o) }

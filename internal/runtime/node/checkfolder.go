@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
@@ -20,7 +21,7 @@ const (
 
 // checkFolder drives a [recorder.FolderCheck] to its end, unless the node stops or another doubt replaces this first.
 func (n *Node) checkFolder(d *doubt) {
-	check := recorder.NewFolderCheck(Clock(), recorder.DoubtedFolder{Tags: d.lineage.Tags, Size: d.size, Stayed: d.stayed})
+	check := recorder.NewFolderCheck(clock.Now(), recorder.DoubtedFolder{Tags: d.lineage.Tags, Size: d.size, Stayed: d.stayed})
 	for n.turn(func() {}) {
 		present, _, open := n.heritage.read()
 		if open != d {
@@ -28,7 +29,7 @@ func (n *Node) checkFolder(d *doubt) {
 		}
 		survey := n.surveyFleet(d)
 		survey.Present = present.Tags
-		check.Step(Clock(), survey)
+		check.Step(clock.Now(), survey)
 		ready := check.Ready()
 		switch ready.Owner {
 		case recorder.OwnFleet:
@@ -38,11 +39,11 @@ func (n *Node) checkFolder(d *doubt) {
 		case recorder.OtherFleet:
 			if err := n.rejectFolder(d, ready.FleetTags); err != nil {
 				n.log.Warn("cannot set another fleet's files aside", "error", err)
-				ready.WakeAt = Clock() + failedSavePause
+				ready.WakeAt = clock.Now() + failedSavePause
 			}
 		case recorder.UnknownOwner:
 		}
-		time.Sleep(ready.WakeAt - Clock())
+		time.Sleep(ready.WakeAt - clock.Now())
 	}
 }
 

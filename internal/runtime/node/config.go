@@ -2,10 +2,7 @@ package node
 
 import (
 	"cmp"
-	"context"
-	"fmt"
 	"log/slog"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -19,12 +16,13 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/profile"
+	"fernmoor.example/fernmoor/internal/runtime/resolve"
+	"fernmoor.example/fernmoor/internal/runtime/seat"
 )
 
 // Defaults and limits of the settings.
 const (
 	DefaultListen = ":7470"
-	MaxSeeds      = 64
 	MinRound      = time.Millisecond
 	// MaxRound is where repair, whose time grows with the round, still keeps its promise.
 	MaxRound = time.Second
@@ -64,8 +62,8 @@ type Config struct {
 	SkipLock bool
 	// Housemates are as in gateway.Config.
 	Housemates []skipplus.ID
-	// TakeSeat defaults to SitAlone.
-	TakeSeat func(Occupant) (Seat, error)
+	// TakeSeat defaults to seat.Alone.
+	TakeSeat func(seat.Occupant) (seat.Seat, error)
 	// Faults apply from the first datagram.
 	Faults Faults
 	// Observer, if set, sees the node from its start. See Node.Observe.
@@ -107,11 +105,11 @@ func (c Config) core() (core gateway.Config, err error) {
 	if core.Profile, err = c.Profile.Encode(); err != nil {
 		return core, err
 	}
-	if core.Address, err = listenAddress(cmp.Or(c.Listen, DefaultListen)); err != nil {
+	if core.Address, err = resolve.ListenAddress(cmp.Or(c.Listen, DefaultListen)); err != nil {
 		return core, err
 	}
 	if c.Advertise != "" {
-		core.Advertise, err = advertisedAddress(c.Advertise, core.Address)
+		core.Advertise, err = resolve.AdvertisedAddress(c.Advertise, core.Address)
 	}
 	err = cmp.Or(err, c.applyLeaves(&core))
 	return core, err
@@ -136,33 +134,4 @@ func CheckNetwork(name string) error {
 		return invalid.Errorf("network name %.80q must be up to %d bytes of printable text, with no space at either end", name, maxNetworkBytes)
 	}
 	return nil
-}
-
-// listenAddress, like advertisedAddress, does not count a name that fails to
-// resolve as bad input: DNS may be down, and then a restart can help.
-func listenAddress(text string) (netip.AddrPort, error) {
-	listen, err := parseEndpoint(text)
-	if err != nil {
-		return netip.AddrPort{}, invalid.Errorf("listen address %.80q %w", text, err)
-	}
-	addresses, err := listen.resolve(context.Background(), netip.IPv6Unspecified())
-	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("listen address %.80q: %w", text, err)
-	}
-	if addresses[0].Addr().IsMulticast() {
-		return netip.AddrPort{}, invalid.Errorf("listen address %.80q is multicast: give one of this machine's own addresses", text)
-	}
-	return addresses[0], nil
-}
-
-func advertisedAddress(text string, listen netip.AddrPort) (netip.AddrPort, error) {
-	advertise, err := parsePeerEndpoint(text, listen.Addr())
-	if err != nil {
-		return netip.AddrPort{}, invalid.Errorf("advertised address %.80q %w", text, err)
-	}
-	addresses, err := advertise.resolvePeers(context.Background(), listen.Addr())
-	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("advertised address %.80q: %w", text, err)
-	}
-	return addresses[0], nil
 }

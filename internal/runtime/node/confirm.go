@@ -4,20 +4,21 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 // confirmRevocations returns nil once the gateway has reached its fleet, and others have stored all revocations that it holds now.
 func (n *Node) confirmRevocations() error {
 	subject := recorder.Subject{Revocations: true}
-	c, core := recorder.NewConfirmation(Clock(), subject), n.inTurn()
+	c, core := recorder.NewConfirmation(clock.Now(), subject), n.inTurn()
 	defer func() { n.Cancel(core.tags...) }()
 	for n.whileRunning(func() { c.Step(n.now, subject.Surroundings(n.now, n.core)) }) {
 		ready := c.Ready()
 		if ready.Done {
 			return ready.Err
 		}
-		core.askWitnesses(subject, ready, func(a recorder.Answered) { c.Step(Clock(), a) })
+		core.askWitnesses(subject, ready, func(a recorder.Answered) { c.Step(clock.Now(), a) })
 	}
 	return ErrStopping
 }
@@ -41,6 +42,6 @@ func (t *inTurn) askWitnesses(subject recorder.Subject, ready recorder.ConfirmRe
 	select {
 	case take := <-t.answers:
 		take()
-	case <-time.After(ready.WakeAt - Clock()):
+	case <-time.After(ready.WakeAt - clock.Now()):
 	}
 }

@@ -2,14 +2,13 @@ package node
 
 import (
 	"errors"
-	"hash/crc32"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
@@ -27,15 +26,6 @@ var writeSlots = make(chan struct{}, 8)
 
 // starvedSaves lets only one node at a time save on a starved processor. More threads would take most of it from the protocol.
 var starvedSaves sync.Mutex
-
-// machineClock counts a container's other offset as another boot. The timeline would otherwise leap, for the whole fleet.
-var machineClock = sync.OnceValue(func() store.MachineClock {
-	clock := store.MachineClock{Boot: bootNumber(), Origin: originSinceBoot}
-	if offsets, err := os.ReadFile("/proc/self/timens_offsets"); err == nil && clock.Boot != 0 {
-		clock.Boot = crc32.Update(clock.Boot, crc32.IEEETable, offsets)
-	}
-	return clock
-})
 
 // disk is a node's data folder.
 type disk struct {
@@ -153,7 +143,7 @@ func (d *disk) write(work func(*store.Folder) error) error {
 	if d.folder == nil {
 		return ErrStopping
 	}
-	d.busySince.Store(int64(Clock()))
+	d.busySince.Store(int64(clock.Now()))
 	defer d.busySince.Store(0)
 	writeSlots <- struct{}{}
 	defer func() { <-writeSlots }()
@@ -162,7 +152,7 @@ func (d *disk) write(work func(*store.Folder) error) error {
 
 func (d *disk) hung() bool {
 	since := time.Duration(d.busySince.Load())
-	return since != 0 && Clock()-since > hungAfter
+	return since != 0 && clock.Now()-since > hungAfter
 }
 
 // awaitDisk stops waiting for work that takes too long. Nothing can interrupt it, so it goes on.
@@ -191,4 +181,8 @@ func (d *disk) close() error {
 	d.loop.stop()
 	d.folder = nil
 	return folder.Close()
+}
+
+func machineClock() store.MachineClock {
+	return store.MachineClock{Boot: clock.Epoch(), Origin: clock.SteadyAt(0).Sub(time.UnixMilli(0))}
 }

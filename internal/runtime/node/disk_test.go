@@ -1,10 +1,8 @@
 package node
 
 import (
-	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,13 +38,6 @@ func TestANewFleetSizeIsSavedThoughThePeersWouldWaitAnHour(t *testing.T) {
 		} else if time.Since(start) > time.Minute {
 			t.Fatalf("the file holds %q", content)
 		}
-	}
-}
-
-func TestASeedsNameCountsBeforeItIsResolved(t *testing.T) {
-	seeds, err := parseSeeds([]string{"a.invalid:1", "10.0.0.1:7470", "b.invalid:1"}, netip.IPv6Unspecified())
-	if got, want := seeds.addresses(), []netip.AddrPort{netip.MustParseAddrPort("10.0.0.1:7470"), {}, {}}; err != nil || !slices.Equal(got, want) {
-		t.Errorf("got %v, %v", got, err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
@@ -13,7 +14,7 @@ const doubtedAtOnce, doubtedInAPass = 16, 256
 // askAfterDoubted tells the ledger which ids of a new roster are dark, and not still joining.
 func (n *Node) askAfterDoubted() {
 	m := &n.memory
-	ids := m.ledger.Doubted(steadyNow())
+	ids := m.ledger.Doubted(clock.Steady())
 	if len(ids) == 0 || !m.asking.CompareAndSwap(false, true) {
 		return
 	}

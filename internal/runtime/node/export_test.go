@@ -1,7 +1,7 @@
 package node
 
-// LookupHost lets tests stand in for DNS.
-var LookupHost, IsLocal = &lookupHost, &isLocal
+// IsLocal lets tests take an address from the machine.
+var IsLocal = &isLocal
 
 // SteadyRun lets tests shorten the wait for the end of a crash loop.
 var SteadyRun = &steadyRun

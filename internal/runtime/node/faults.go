@@ -60,7 +60,7 @@ func (n *Node) Readdress(address netip.AddrPort) error {
 		return nil
 	}
 	err := fmt.Errorf("the gateway has stopped: %w", net.ErrClosed)
-	n.turn(func() { err = n.bind(address) })
+	n.turn(func() { err = n.outlet.Bind(address) })
 	return err
 }
 
@@ -68,7 +68,7 @@ func (n *Node) Readdress(address netip.AddrPort) error {
 func (n *Node) Pause() {
 	n.turn(func() {
 		n.paused = true
-		n.seat.Forget(n.socket)
+		n.outlet.Pause()
 	})
 }
 
@@ -79,7 +79,7 @@ func (n *Node) Resume() {
 			return
 		}
 		n.paused = false
-		if err := n.seat.Watch(n.socket); err != nil {
+		if err := n.outlet.Resume(); err != nil {
 			n.log.Error("cannot receive again after a pause", "error", err)
 		}
 	})

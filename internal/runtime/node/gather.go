@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 )
 
 // mostGathered requests are enough to share the cost of a turn, and take a few milliseconds to arrive.
@@ -58,7 +59,7 @@ func (n *Node) reviewGathering() {
 }
 
 func (n *Node) newArrival(timeout time.Duration, done func(search.Answer), start func(uint64, time.Duration)) arrival {
-	return arrival{n.gathering.lastTag.Add(1), Clock() + min(timeout, gateway.MaxTimeout), done, start}
+	return arrival{n.gathering.lastTag.Add(1), clock.Now() + min(timeout, gateway.MaxTimeout), done, start}
 }
 
 // request waits for no timer. The first of a crowd only yields to the clients that are ready to run, and then lets them all in.

@@ -33,5 +33,5 @@ func (n *Node) findAlone(id skipplus.ID) (answer search.Answer, found bool) {
 			answer.Conflict = []wire.Pointer{own, {ID: id, Address: warning.Peer}}
 		}
 	}
-	return answer, own.Address == n.role.OwnLink().Address || (*machine)(n).Owns(own.Address)
+	return answer, own.Address == n.role.OwnLink().Address || n.outlet.Owns(own.Address)
 }

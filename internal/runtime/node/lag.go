@@ -1,10 +1,10 @@
 package node
 
 import (
-	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/runtime/seat"
 )
 
 // Work that has waited starvedAfter shows a starved processor, and from shedFrom one that is far behind. Either is taken to last starvedFor.
@@ -23,8 +23,8 @@ func (n *Node) starved() bool { return n.now < n.lag.until }
 // the socket first, whatever it is for: otherwise the core would judge silence with the answers lying unread.
 func (n *Node) noticeLateness() {
 	var late time.Duration
-	for _, at := range n.alarms[:DeadlineAlarm] {
-		if at != unknownAlarm {
+	for _, at := range n.alarms[:seat.DeadlineAlarm] {
+		if at != seat.Unknown {
 			late = max(late, n.now-at)
 		}
 	}
@@ -49,17 +49,4 @@ func (n *Node) noticeLag(waited time.Duration) {
 	}
 	n.stir()
 	n.core.Lagged(n.now, waited)
-}
-
-// runTimeLasts is how long all nodes use one reading of runTime, which is a system call.
-const runTimeLasts = 20 * time.Millisecond
-
-var lastRunTime, runTimeReadAt atomic.Int64
-
-func recentRunTime(now base.Time) time.Duration {
-	if now-base.Time(runTimeReadAt.Load()) >= runTimeLasts {
-		lastRunTime.Store(int64(runTime()))
-		runTimeReadAt.Store(int64(now))
-	}
-	return time.Duration(lastRunTime.Load())
 }

@@ -69,7 +69,7 @@ func (n *Node) replaceCore(config gateway.Config) {
 // startCore begins a run, in a turn that has a workspace.
 func (n *Node) startCore(config gateway.Config) {
 	config.Entropy = freshEntropy()
-	config.Address, config.Keys, config.Workspace = n.socket.Address(), n.usableKeys(), n.workspace
+	config.Address, config.Keys, config.Workspace = n.outlet.Socket().Address(), n.usableKeys(), n.workspace
 	if n.core != nil {
 		config.Heard = slices.Concat(config.Heard, n.core.Heard())
 		config.Retirements, config.Witnessed, config.Keyring = n.core.Retirements(), n.core.Witnessed(), n.core.Keyring()

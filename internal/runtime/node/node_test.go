@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -9,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +19,7 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/link"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+	"fernmoor.example/fernmoor/internal/runtime/seat"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
@@ -60,7 +59,6 @@ func TestOnRealSockets(t *testing.T) {
 		"torn peers file":          testTornPeersFile,
 		"foreign datagrams":        testForeignDatagrams,
 		"unreachable address":      testUnreachableAdvertisedAddress,
-		"seed by name":             testSeedNameIsResolvedAgain,
 		"unwritable data folder":   testUnwritableDataFolder,
 		"blocked from the start":   testBlockedFromTheStart,
 		"goodbye over a slow link": testGoodbyeCrossesASlowLink,
@@ -73,16 +71,8 @@ func TestOnRealSockets(t *testing.T) {
 	cases.Wait()
 }
 
-func needIPv6(t *testing.T) {
-	probe, err := net.ListenPacket("udp6", "[::1]:0")
-	if err != nil {
-		t.Skip("no IPv6 here:", err)
-	}
-	must(t, probe.Close())
-}
-
 func testBothIPVersions(t *testing.T) {
-	needIPv6(t)
+	nodetest.NeedIPv6(t)
 	fleet := []*node.Node{nodetest.Start(t, node.Config{ID: 1, Listen: ":0"})}
 	_, port, _ := net.SplitHostPort(fleet[0].Address().String())
 	for i, host := range []string{"127.0.0.1", "::1", "::1"} {
@@ -92,7 +82,7 @@ func testBothIPVersions(t *testing.T) {
 }
 
 func testIPv6(t *testing.T) {
-	needIPv6(t)
+	nodetest.NeedIPv6(t)
 	fleet := nodetest.Fleet(t, 40, node.Config{Listen: "[::1]:0"})
 	nodetest.AwaitFound(t, fleet[0], fleet[39])
 	for _, n := range fleet {
@@ -152,19 +142,6 @@ func testUnreachableAdvertisedAddress(t *testing.T) {
 	}
 }
 
-func testSeedNameIsResolvedAgain(t *testing.T) {
-	fleet := nodetest.Fleet(t, 2, node.Config{})
-	var queries atomic.Int32
-	*node.LookupHost = func(context.Context, string, string) ([]netip.Addr, error) {
-		if queries.Add(1) == 1 {
-			return nil, errors.New("DNS is down")
-		}
-		return []netip.Addr{netip.IPv6Loopback(), fleet[0].Address().Addr()}, nil
-	}
-	_, port, _ := net.SplitHostPort(fleet[0].Address().String())
-	nodetest.AwaitFound(t, fleet[1], nodetest.Start(t, node.Config{ID: 1, Seeds: []string{"seed.test:" + port}}))
-}
-
 // A file in the folder's way stops even root from writing.
 func testUnwritableDataFolder(t *testing.T) {
 	seed, obstacle := nodetest.Start(t, node.Config{ID: 1}), filepath.Join(t.TempDir(), "obstacle")
@@ -180,19 +157,6 @@ func testUnwritableDataFolder(t *testing.T) {
 	// A save may make the folder again between the two steps.
 	nodetest.Eventually(t, "the file is back in the way", func() bool { return errors.Join(os.RemoveAll(obstacle), os.WriteFile(obstacle, nil, 0o600)) == nil })
 	must(t, n.Close())
-}
-
-func TestASeedIsReachedByTheOtherIPVersionOfItsName(t *testing.T) {
-	needIPv6(t)
-	seed, system := nodetest.Start(t, node.Config{ID: 1}), *node.LookupHost
-	t.Cleanup(func() { *node.LookupHost = system })
-	*node.LookupHost = func(ctx context.Context, _, _ string) ([]netip.Addr, error) {
-		return []netip.Addr{netip.IPv6Loopback(), seed.Address().Addr()}, ctx.Err()
-	}
-	_, port, _ := net.SplitHostPort(seed.Address().String())
-	dropsIPv6 := node.Faults{Blocks: transport.Blocks{To: func(to netip.AddrPort) bool { return to.Addr().Is6() }}}
-	n := nodetest.Start(t, node.Config{ID: 2, Listen: ":0", Seeds: []string{"seed.test:" + port}, Faults: dropsIPv6})
-	nodetest.AwaitStable(t, []*node.Node{seed, n})
 }
 
 func TestAGatewayBoundToALostAddressSaysSo(t *testing.T) {
@@ -215,10 +179,10 @@ type absentSeat struct{}
 func (absentSeat) Watch(*transport.Socket) error { return nil }
 func (absentSeat) Behind() bool                  { return false }
 func (absentSeat) Forget(*transport.Socket)      {}
-func (absentSeat) Set(node.Alarm, base.Time)     {}
+func (absentSeat) Set(seat.Alarm, base.Time)     {}
 func (absentSeat) Leave()                        {}
 
-func takeAbsentSeat(node.Occupant) (node.Seat, error) { return absentSeat{}, nil }
+func takeAbsentSeat(seat.Occupant) (seat.Seat, error) { return absentSeat{}, nil }
 
 func TestClientsThatStarveTheSeatDoItsWork(t *testing.T) {
 	seed := nodetest.Start(t, node.Config{ID: 1})

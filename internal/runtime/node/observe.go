@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
@@ -75,7 +76,7 @@ func (n *Node) Observe(observe func(Observation)) (stop func()) {
 		observe(Observation{UnixNs: n.seen.joinedAt.UnixNano(), Kind: Joined})
 	}
 	now := time.Now().UnixNano()
-	for _, neighbor := range n.role.Status(Clock()).Neighbors {
+	for _, neighbor := range n.role.Status(clock.Now()).Neighbors {
 		observe(Observation{UnixNs: now, Kind: NeighborAdded, ID: neighbor.ID, Address: neighbor.Address})
 	}
 	observe(Observation{UnixNs: now, Kind: Table, Stable: n.seen.stable, Temporary: n.seen.temporary})

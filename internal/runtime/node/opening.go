@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
@@ -49,7 +50,7 @@ func (n *Node) openDisk(dir string, skipLock bool) (found legacy, later <-chan l
 	const steps = 3
 	progress := make(chan legacy, steps)
 	d.mu.Lock()
-	d.busySince.Store(int64(max(Clock(), 1)))
+	d.busySince.Store(int64(max(clock.Now(), 1)))
 	go func() {
 		defer close(progress)
 		defer d.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/store"
@@ -41,12 +42,12 @@ type memory struct {
 
 // setClock tells the ledger the time of day, and returns the time that it goes by.
 func (n *Node) setClock() time.Time {
-	now, ofDay := steadyNow(), n.memory.timeOfDay()
+	now, ofDay := clock.Steady(), n.memory.timeOfDay()
 	// A stall between the two readings would pass for a step of the clock.
-	for steadyNow().Sub(now) > maxReadingTakes {
-		now, ofDay = steadyNow(), n.memory.timeOfDay()
+	for clock.Steady().Sub(now) > maxReadingTakes {
+		now, ofDay = clock.Steady(), n.memory.timeOfDay()
 	}
-	n.memory.ledger.SetClock(bootNumber(), now, ofDay)
+	n.memory.ledger.SetClock(clock.Boot(), now, ofDay)
 	return now
 }
 
@@ -107,7 +108,7 @@ func (n *Node) feedLedger(feed *recorder.Feed) {
 			f.searched, unsearched = true, append(unsearched, f)
 		}
 	}
-	m, now := &n.memory, steadyNow()
+	m, now := &n.memory, clock.Steady()
 	m.scribe.post(func() {
 		var watches []*ledger.Watch
 		for _, f := range unsearched {
@@ -131,7 +132,7 @@ func (n *Node) endTick(tick recorder.Tick) {
 	m := &n.memory
 	m.scribe.flush()
 	if tick.Testify {
-		for _, tell := range recorder.Testimony(m.ledger, steadyAt(0)) {
+		for _, tell := range recorder.Testimony(m.ledger, clock.SteadyAt(0)) {
 			n.call(func() { tell(n.now, n.core) })
 		}
 	}
@@ -192,3 +193,6 @@ func (n *Node) saveRecord(save recorder.RecordSave, last bool, change func()) er
 	})
 	return err
 }
+
+// timeOfDay is replaced in tests.
+var timeOfDay = time.Now

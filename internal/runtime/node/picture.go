@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
@@ -72,7 +73,7 @@ func (n *Node) Picture(request ledger.Request) (ledger.Picture, error) {
 	n.ReadLedger(func(_ *ledger.Ledger, now time.Time) { picture, err = kept.feed.notes.Picture(request, now) })
 	picture.Standing = slices.ContainsFunc(n.memory.standing, func(r skipplus.Range) bool { return ledger.Covers(r, request.Range) })
 	if !picture.Standing {
-		picture.KeptUntil = n.memory.ledger.TimeOfDay(steadyAt(kept.until)).Truncate(time.Second)
+		picture.KeptUntil = n.memory.ledger.TimeOfDay(clock.SteadyAt(kept.until)).Truncate(time.Second)
 	}
 	return picture, err
 }
@@ -162,7 +163,7 @@ func (n *Node) keep(ids skipplus.Range) (*keptRange, error) {
 	}
 	if !k.standing {
 		k.extend(n.now)
-		m.noteKept(k.ids, steadyAt(k.until))
+		m.noteKept(k.ids, clock.SteadyAt(k.until))
 	}
 	return k, nil
 }
@@ -202,10 +203,10 @@ func (m *memory) noteKept(ids skipplus.Range, until time.Time) {
 
 // takeUpKept goes on with the ranges that a stored record was keeping.
 func (n *Node) takeUpKept(kept map[skipplus.Range]time.Time) {
-	m, now := &n.memory, Clock()
+	m, now := &n.memory, clock.Now()
 	for r, date := range kept {
 		// The time of day may be wrong after a boot.
-		until := now + min(date.Sub(m.ledger.TimeOfDay(steadyAt(now))), longestKeep)
+		until := now + min(date.Sub(m.ledger.TimeOfDay(clock.SteadyAt(now))), longestKeep)
 		if i := slices.IndexFunc(m.kept, func(k *keptRange) bool { return k.ids == r }); i >= 0 && m.kept[i].standing {
 			m.noteKept(r, time.Time{})
 		} else if i >= 0 {

@@ -7,6 +7,8 @@ import (
 	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
+	"fernmoor.example/fernmoor/internal/runtime/seat"
 )
 
 const (
@@ -39,8 +41,8 @@ func (n *Node) Attend() {
 	if n.priority.clientWork.Add(1)%attendEvery != 0 {
 		return
 	}
-	if now, at := Clock(), n.priority.attendAt.Load(); now >= base.Time(at) && n.priority.attendAt.CompareAndSwap(at, int64(now+attendRest)) {
-		(*occupant)(n).Ring(LinkAlarm)
+	if now, at := clock.Now(), n.priority.attendAt.Load(); now >= base.Time(at) && n.priority.attendAt.CompareAndSwap(at, int64(now+attendRest)) {
+		(*occupant)(n).Ring(seat.LinkAlarm)
 		(*occupant)(n).Visit(true)
 	}
 }
@@ -48,12 +50,12 @@ func (n *Node) Attend() {
 // Busy reports whether a request should be refused unasked: the core has just refused
 // one for want of budget, or many are under way and the processor cannot keep up.
 func (n *Node) Busy() bool {
-	now := int64(Clock())
+	now := int64(clock.Now())
 	return now < n.priority.busyUntil.Load() || now > n.priority.overdueAt.Load()
 }
 
 // Overloaded reports whether requests are waiting for the budget until their time runs out.
-func (n *Node) Overloaded() bool { return int64(Clock()) < n.priority.overloadedUntil.Load() }
+func (n *Node) Overloaded() bool { return int64(clock.Now()) < n.priority.overloadedUntil.Load() }
 
 func (n *Node) stayBusy(pause time.Duration) {
 	n.priority.busyUntil.Store(max(n.priority.busyUntil.Load(), int64(n.now+pause)))

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
@@ -47,7 +48,7 @@ func (n *Node) startRecorder(config Config) {
 
 // record gives the recorder an input, under the node's mutex.
 func (n *Node) record(in recorder.Input) {
-	n.recording.Step(Clock(), in)
+	n.recording.Step(clock.Now(), in)
 	n.setRecorderAlarm()
 }
 
@@ -59,7 +60,7 @@ func (n *Node) setRecorderAlarm() {
 	at := r.WakeAt()
 	if at < r.alarmAt && !n.stopped {
 		r.alarmAt = at
-		r.alarm.Reset(at - Clock())
+		r.alarm.Reset(at - clock.Now())
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
+	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
 // tap is the only seed of a node, and never answers.
@@ -58,7 +60,7 @@ func (p tap) renews(resume func(*Node)) bool {
 	var sent uint64
 	p.node.mu.Lock()
 	resume(p.node)
-	sent = p.node.core.Status(Clock()).Counters.SentDatagrams
+	sent = p.node.core.Status(clock.Now()).Counters.SentDatagrams
 	p.node.mu.Unlock()
 	for range sent - 1 {
 		p.next()
@@ -70,7 +72,7 @@ func (p tap) renews(resume func(*Node)) bool {
 func TestANodeThatHasMissedTimeSealsWithNewNonces(t *testing.T) {
 	t.Parallel()
 	for name, resume := range map[string]func(*Node){
-		"by the steady clock":     func(n *Node) { n.coreDueAt = Clock() - safety.LongestStall },
+		"by the steady clock":     func(n *Node) { n.coreDueAt = clock.Now() - safety.LongestStall },
 		"by the time of day":      func(n *Node) { n.clockOffset -= time.Minute },
 		"by a clock that is back": func(n *Node) { n.clockOffset += time.Minute },
 	} {
@@ -94,6 +96,7 @@ func TestASnapshotThatIsResumedWithItsClocksSealsWithNewNonces(t *testing.T) {
 		t.Fatal(err)
 	}
 	ofCopy := sealer.Seal(nil, header, append(payload, 0))
+	const tagBytes = 16
 	const sealedAt = wire.SealBytes - tagBytes
 	if bytes.HasPrefix(ofCopy[sealedAt:], datagram[sealedAt:][:len(payload)]) {
 		t.Error("a copy that says more under the same header uses the same key stream")
@@ -116,8 +119,8 @@ func TestADatagramCountsOnlyOnceFromOneSource(t *testing.T) {
 	if counters.Stale != 1 {
 		t.Errorf("%d of two copies were dropped", counters.Stale)
 	}
-	seen := new(replays)
-	if seen.repeated(netip.MustParseAddrPort("127.0.0.1:1"), datagram) || seen.repeated(netip.MustParseAddrPort("127.0.0.1:2"), datagram) {
+	seen := new(transport.Replays)
+	if seen.Repeated(netip.MustParseAddrPort("127.0.0.1:1"), datagram) || seen.Repeated(netip.MustParseAddrPort("127.0.0.1:2"), datagram) {
 		t.Error("a copy from elsewhere shuts out the real one")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
@@ -47,8 +48,8 @@ func (n *Node) decide(request recorder.Request, abandoned func() bool) (int, err
 	for {
 		var ready recorder.DecisionReady
 		if !n.whileRunning(func() { ready = d.Ready(n.now) }) {
-			d.Step(Clock(), recorder.Failed{Err: ErrStopping})
-			ready = d.Ready(Clock())
+			d.Step(clock.Now(), recorder.Failed{Err: ErrStopping})
+			ready = d.Ready(clock.Now())
 		}
 		switch {
 		case ready.Done:
@@ -56,17 +57,17 @@ func (n *Node) decide(request recorder.Request, abandoned func() bool) (int, err
 		case ready.Watch:
 			var err error
 			if feed, err = n.Watch([]skipplus.Range{request.IDs}); err != nil {
-				d.Step(Clock(), recorder.Failed{Err: err})
+				d.Step(clock.Now(), recorder.Failed{Err: err})
 			}
 		case ready.Look:
 			var looked recorder.Looked
 			n.ReadLedger(func(known *ledger.Ledger, now time.Time) { looked.Outdated = known.Outdated(request.IDs, now) })
-			d.Step(Clock(), looked)
+			d.Step(clock.Now(), looked)
 		case ready.Make != nil:
 			count, err := n.change(*ready.Make, abandoned)
-			d.Step(Clock(), recorder.Made{Count: count, Err: err})
+			d.Step(clock.Now(), recorder.Made{Count: count, Err: err})
 		default:
-			core.askWitnesses(d.Subject(), ready.ConfirmReady, func(a recorder.Answered) { d.Step(Clock(), a) })
+			core.askWitnesses(d.Subject(), ready.ConfirmReady, func(a recorder.Answered) { d.Step(clock.Now(), a) })
 		}
 	}
 }
@@ -118,7 +119,7 @@ func (n *Node) logChange(request recorder.Request, count int) {
 func (n *Node) AwaitRetirements() bool {
 	for {
 		n.mu.Lock()
-		fetched, stopped := n.recording.Fetched(Clock()), n.stopped
+		fetched, stopped := n.recording.Fetched(clock.Now()), n.stopped
 		n.mu.Unlock()
 		if fetched.ThisRun || !fetched.Starting || stopped {
 			return fetched.ThisRun
@@ -130,7 +131,7 @@ func (n *Node) AwaitRetirements() bool {
 // writeRetirements is a [store.Fleet]. It works after the stop too, for the last save.
 func (n *Node) writeRetirements(entries []register.Entry) (table register.Table) {
 	if _, held := n.heritage.holdBack(entries...); !held && len(entries) > 0 {
-		aged := n.memory.ledger.Aged(entries, steadyNow())
+		aged := n.memory.ledger.Aged(entries, clock.Steady())
 		n.call(func() { n.core.WriteAgedRetirements(n.now, aged...) })
 	}
 	n.mu.Lock()
@@ -150,13 +151,13 @@ func (n *Node) shareUnsaved() {
 // noticeRegister puts a change in order with what the watches see, so that the ledger knows whether a gateway has returned since its retirement.
 func (n *Node) noticeRegister() {
 	if m := &n.memory; len(n.feeds.open) > 0 {
-		table, now := n.retirements(), steadyNow()
+		table, now := n.retirements(), clock.Steady()
 		m.scribe.post(func() { m.ledger.Follow(table, now) })
 	}
 	n.record(recorder.Event{Kind: base.EventRegisterChanged})
 }
 
-func (n *Node) dateRegister() { n.core.SetDate(Clock(), n.memory.timeOfDay().UnixMilli()) }
+func (n *Node) dateRegister() { n.core.SetDate(clock.Now(), n.memory.timeOfDay().UnixMilli()) }
 
 func (n *Node) logSetAside() {
 	for _, r := range n.memory.ledger.TakeSetAside() {

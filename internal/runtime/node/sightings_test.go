@@ -10,11 +10,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
 func TestTheTimelineOutlastsAKilledProcess(t *testing.T) {
-	if t.Parallel(); bootNumber() == 0 {
+	if t.Parallel(); clock.Boot() == 0 {
 		t.Skip("this machine does not tell its boots apart")
 	}
 	witnessed := func(n *Node) (w register.Witnessed) {

@@ -35,7 +35,7 @@ func (n *Node) troubles() (warnings []base.Warning) {
 	if n.disk != nil && n.disk.loop.looping.Load() {
 		warnings = append(warnings, base.Warning{Code: WarnCrashLoop})
 	}
-	if address := n.socket.Address(); n.sendFailing && !isLocal(address.Addr()) {
+	if address := n.outlet.Socket().Address(); n.outlet.Failing && !isLocal(address.Addr()) {
 		warnings = append(warnings, base.Warning{Code: WarnAddressGone, Peer: address})
 	}
 	return warnings

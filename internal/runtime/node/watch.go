@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
@@ -44,13 +45,10 @@ type Event struct {
 }
 
 // Overdue reports whether the event has waited too long for its reader.
-func (e *Event) Overdue() bool { return Clock()-e.queuedAt > MaxUnread }
+func (e *Event) Overdue() bool { return clock.Now()-e.queuedAt > MaxUnread }
 
 // Steady returns when the event was queued, by a clock that nobody sets.
-func (e *Event) Steady() time.Time { return steadyAt(e.queuedAt) }
-
-// SteadyNow reads that clock.
-func SteadyNow() time.Time { return steadyNow() }
+func (e *Event) Steady() time.Time { return clock.SteadyAt(e.queuedAt) }
 
 // Feed hands a watch's events from under the node's mutex to a reader.
 type Feed struct {
@@ -110,7 +108,7 @@ func (f *Feed) add(event watch.Event) {
 	if f.err != nil {
 		return
 	}
-	all, now := &f.node.feeds, steadyNow()
+	all, now := &f.node.feeds, clock.Steady()
 	said, at := all.backlog.newsOf(event), moment{time: f.node.memory.ledger.TimeOfDay(now).UnixMilli(), queuedAt: f.node.now}
 	switch noted := f.node.memory.scribe.note(f, &event, now); event.Kind {
 	case watch.Down:
@@ -159,7 +157,7 @@ func (f *Feed) end(err error) {
 		f.node.feeds.backlog.release(f.waiting)
 		f.waiting, f.err = nil, err
 		delete(f.node.feeds.open, f)
-		now := steadyNow()
+		now := clock.Steady()
 		f.node.memory.scribe.post(func() { f.notes.Close(now) })
 		f.signal()
 	}
@@ -222,7 +220,7 @@ func (f *Feed) dequeue() (taken []queued, err error) {
 
 // CatchUp returns a time, as [Event.Steady] does, up to which every event has been taken if the next Take has none.
 func (f *Feed) CatchUp() time.Time {
-	now := steadyNow()
+	now := clock.Steady()
 	// Running the core lets it notice a pause, which makes its watches stale.
 	f.node.call(func() {})
 	return now

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
@@ -36,7 +37,7 @@ func TestOnlyTheReaderThatFallsBehindIsCutOff(t *testing.T) {
 }
 
 func TestAnEventAgesAfterItIsTaken(t *testing.T) {
-	fresh, old := Event{queuedAt: Clock()}, Event{queuedAt: Clock() - MaxUnread - 1}
+	fresh, old := Event{queuedAt: clock.Now()}, Event{queuedAt: clock.Now() - MaxUnread - 1}
 	if fresh.Overdue() || !old.Overdue() {
 		t.Errorf("overdue: the fresh one %t, the old one %t", fresh.Overdue(), old.Overdue())
 	}

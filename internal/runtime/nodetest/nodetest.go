@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -109,4 +110,13 @@ func Eventually(t testing.TB, what string, holds func() bool) {
 			t.Fatal("gave up waiting until " + what)
 		}
 	}
+}
+
+// NeedIPv6 skips a test on a machine that has none.
+func NeedIPv6(t testing.TB) {
+	probe, err := net.ListenPacket("udp6", "[::1]:0")
+	if err != nil {
+		t.Skip("no IPv6 here:", err)
+	}
+	_ = probe.Close() // It holds no data.
 }

@@ -1,4 +1,5 @@
-package node
+// Package seat waits for a gateway's socket and timers, and calls the gateway when it has work.
+package seat
 
 import (
 	"slices"
@@ -7,6 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
@@ -38,7 +40,7 @@ type Seat interface {
 	Watch(*transport.Socket) error
 	// Forget undoes Watch, and comes before the socket's Close.
 	Forget(*transport.Socket)
-	// Set replaces the time, by Clock, at which an alarm rings. It need not ring while no socket is watched.
+	// Set replaces the time, by [clock.Now], at which an alarm rings. It need not ring while no socket is watched.
 	Set(Alarm, base.Time)
 	// Behind reports whether other nodes, which this one's turn holds up, have waited for [base.LongPause].
 	// Turns are then brief, so that each gets to say that it lags before a verdict falls.
@@ -67,13 +69,13 @@ type alone struct {
 	restUntil base.Time
 }
 
-// SitAlone returns a seat with a goroutine of its own.
-func SitAlone(o Occupant) (Seat, error) {
+// Alone returns a seat with a goroutine of its own.
+func Alone(o Occupant) (Seat, error) {
 	return newAlone(o, longestRest), nil
 }
 
-// sitAlert is SitAlone with no rests. A gateway with a large budget may fill the processor itself, and its socket would overflow in one.
-func sitAlert(o Occupant) (Seat, error) { return newAlone(o, 0), nil }
+// Alert is Alone with no rests. A gateway with a large budget may fill the processor itself, and its socket would overflow in one.
+func Alert(o Occupant) (Seat, error) { return newAlone(o, 0), nil }
 
 func newAlone(o Occupant, longestRest base.Time) *alone {
 	return &alone{occupant: o, alarms: [...]base.Time{agenda.Never, agenda.Never, agenda.Never}, rest: rest{longest: longestRest}}
@@ -87,7 +89,7 @@ func (s *alone) Watch(socket *transport.Socket) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stopWaiting()
-	s.waiter, s.socket, s.armedFor, s.visiting, s.resting = waiter, socket, unknownAlarm, false, false
+	s.waiter, s.socket, s.armedFor, s.visiting, s.resting = waiter, socket, Unknown, false, false
 	s.arm()
 	go s.serve(waiter)
 	return nil
@@ -127,7 +129,7 @@ func (s *alone) arm() {
 	}
 	if s.waiter != nil && !s.visiting && next != s.armedFor {
 		s.armedFor = next
-		s.waiter.WakeIn(min(next-Clock(), longestSleep))
+		s.waiter.WakeIn(min(next-clock.Now(), longestSleep))
 	}
 }
 
@@ -156,8 +158,8 @@ func (s *alone) beginVisit(waiter *transport.Waiter, readable bool) (due [AlarmK
 	if s.waiter != waiter {
 		return due, false, false
 	}
-	now := Clock()
-	if s.armedFor != unknownAlarm && s.armedFor <= now {
+	now := clock.Now()
+	if s.armedFor != Unknown && s.armedFor <= now {
 		s.rest.noteTimer(now - s.armedFor)
 	}
 	for a, at := range s.alarms {
@@ -167,7 +169,7 @@ func (s *alone) beginVisit(waiter *transport.Waiter, readable bool) (due [AlarmK
 	}
 	// A deadline that has passed must be set again, even to the same time.
 	if s.visiting = true; !readable || s.armedFor <= now {
-		s.armedFor = unknownAlarm
+		s.armedFor = Unknown
 	}
 	return due, s.resting, true
 }
@@ -176,7 +178,7 @@ func (s *alone) endVisit(waiter *transport.Waiter, read bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.waiter == waiter {
-		now := Clock()
+		now := clock.Now()
 		lasts := s.rest.after(now, slices.Min(s.alarms[:]), read)
 		s.restTill(now+lasts, lasts > 0)
 	}
@@ -190,3 +192,6 @@ func (s *alone) restTill(until base.Time, rests bool) {
 	}
 	s.resting, s.restUntil = rests, until
 }
+
+// Unknown differs from every time that an alarm is set to.
+const Unknown = -agenda.Never

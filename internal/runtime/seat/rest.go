@@ -1,4 +1,4 @@
-package node
+package seat
 
 import (
 	"time"
@@ -8,7 +8,7 @@ import (
 
 const (
 	// A rest lasts restFactor times what timers are late. One under shortestRest would gather too little to pay.
-	// longestRest stays below starvedAfter, or the rest itself would pass for lag.
+	// longestRest stays below the wait that shows a starved processor, or the rest itself would pass for lag.
 	restFactor                = 16
 	shortestRest, longestRest = 8 * time.Millisecond, 20 * time.Millisecond
 	// lateMemory is about how many timers the mean covers.

@@ -1,4 +1,4 @@
-package node
+package transport
 
 import (
 	"hash/maphash"
@@ -14,12 +14,12 @@ const (
 
 var replaySeed = maphash.MakeSeed()
 
-// replays has the fingerprints of the datagrams that came lately. Each takes the place of an earlier one at random.
-type replays [replayPlaces]uint32
+// Replays has the fingerprints of the datagrams that came lately. Each takes the place of an earlier one at random.
+type Replays [replayPlaces]uint32
 
-// repeated notes a datagram that has opened, and reports whether it came before. The
+// Repeated notes a datagram that has opened, and reports whether it came before. The
 // source counts too, or a copy that was sent ahead from elsewhere would shut out the real one.
-func (r *replays) repeated(source netip.AddrPort, datagram []byte) bool {
+func (r *Replays) Repeated(source netip.AddrPort, datagram []byte) bool {
 	type arrival struct {
 		source netip.AddrPort
 		tag    [tagBytes]byte

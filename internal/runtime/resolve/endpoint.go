@@ -1,4 +1,5 @@
-package node
+// Package resolve reads settings of the form HOST:PORT, and keeps up with what the names of seeds stand for.
+package resolve
 
 import (
 	"cmp"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 
 	"fernmoor.example/fernmoor/internal/base/hostname"
+	"fernmoor.example/fernmoor/internal/base/invalid"
 )
 
 // lookupHost is replaced in tests.
@@ -129,4 +131,34 @@ func (e endpoint) resolvePeers(ctx context.Context, local netip.Addr) ([]netip.A
 		return nil, fmt.Errorf("%s has only addresses that no gateway can have", e.name)
 	}
 	return addresses, nil
+}
+
+// ListenAddress returns the one to bind to. Like AdvertisedAddress, it does not count a name that fails to
+// resolve as bad input: DNS may be down, and then a restart can help.
+func ListenAddress(text string) (netip.AddrPort, error) {
+	listen, err := parseEndpoint(text)
+	if err != nil {
+		return netip.AddrPort{}, invalid.Errorf("listen address %.80q %w", text, err)
+	}
+	addresses, err := listen.resolve(context.Background(), netip.IPv6Unspecified())
+	if err != nil {
+		return netip.AddrPort{}, fmt.Errorf("listen address %.80q: %w", text, err)
+	}
+	if addresses[0].Addr().IsMulticast() {
+		return netip.AddrPort{}, invalid.Errorf("listen address %.80q is multicast: give one of this machine's own addresses", text)
+	}
+	return addresses[0], nil
+}
+
+// AdvertisedAddress returns the one that a gateway gives to others.
+func AdvertisedAddress(text string, listen netip.AddrPort) (netip.AddrPort, error) {
+	advertise, err := parsePeerEndpoint(text, listen.Addr())
+	if err != nil {
+		return netip.AddrPort{}, invalid.Errorf("advertised address %.80q %w", text, err)
+	}
+	addresses, err := advertise.resolvePeers(context.Background(), listen.Addr())
+	if err != nil {
+		return netip.AddrPort{}, fmt.Errorf("advertised address %.80q: %w", text, err)
+	}
+	return addresses[0], nil
 }

@@ -1,4 +1,4 @@
-package node
+package seat
 
 import (
 	"net/netip"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
@@ -86,7 +87,7 @@ func TestARestGathersDatagramsAndEndsForADeadline(t *testing.T) {
 		send()
 		time.Sleep(time.Millisecond) // a seat that still listened would read each alone
 	}
-	s.Set(DeadlineAlarm, Clock())
+	s.Set(DeadlineAlarm, clock.Now())
 	if ring, count := <-l.rings, <-l.visits; ring != DeadlineAlarm || count != sent {
 		t.Fatalf("alarm %d rang, and the visit found %d datagrams", ring, count)
 	}

@@ -1,4 +1,4 @@
-package node
+package clock
 
 import (
 	"hash/crc32"
@@ -22,8 +22,8 @@ func readClock(clock uintptr) time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// bootNumber tells this boot of the machine from others. It is zero if the kernel does not say.
-var bootNumber = sync.OnceValue(func() uint32 {
+// Boot tells this boot of the machine from others. It is zero if the kernel does not say.
+var Boot = sync.OnceValue(func() uint32 {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return crc32.ChecksumIEEE(id)
 })

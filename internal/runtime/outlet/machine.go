@@ -1,0 +1,32 @@
+package outlet
+
+import "net/netip"
+
+// An outlet is the machine as the core's port sees it.
+
+// Links returns the networks that the machine is on.
+func (o *Outlet) Links() []netip.Prefix { return o.routes.Network().Links }
+
+// Owns reports whether an address leads to this socket.
+func (o *Outlet) Owns(address netip.AddrPort) bool {
+	bound := o.socket.Address()
+	return address == bound || bound.Addr().IsUnspecified() && address.Port() == bound.Port() && o.routes.Network().Has(address.Addr())
+}
+
+// SourceFor returns the address that a peer would be sent to from.
+func (o *Outlet) SourceFor(peer netip.AddrPort) netip.AddrPort {
+	bound := o.socket.Address()
+	if bound.Addr().IsUnspecified() {
+		return netip.AddrPortFrom(o.routes.SourceFor(o.gateway.Now(), peer), bound.Port())
+	}
+	return bound
+}
+
+// Reached notes that a peer has answered.
+func (o *Outlet) Reached(peer netip.AddrPort) {
+	if !o.routes.Network().Has(peer.Addr()) {
+		o.routes.Reached(o.gateway.Now(), peer)
+		o.reachedAt = o.gateway.Now()
+		o.noteUplink()
+	}
+}

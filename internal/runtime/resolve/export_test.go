@@ -1,0 +1,4 @@
+package resolve
+
+// LookupHost lets tests stand in for DNS.
+var LookupHost = &lookupHost
