@@ -6,6 +6,7 @@ import (
 	"go/build"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -26,7 +27,9 @@ var layers = [][]string{
 	{"internal/ways/door", "internal/ways/access"},
 	{".", "client"},
 	{"internal/runtime/loops"},
-	{"internal/runtime/node", "internal/runtime/batch", "internal/runtime/health"},
+	{"internal/runtime/node", "internal/runtime/batch"},
+	{"internal/runtime/keeper"},
+	{"internal/runtime/health", "internal/runtime/watches"},
 	{"internal/runtime/outlet", "internal/runtime/resolve", "internal/runtime/seat"},
 	{"internal/runtime/store"},
 	{"internal/runtime/recorder"},
@@ -140,6 +143,22 @@ func TestTheRecorderHasNoFileLockOrStore(t *testing.T) {
 	for _, path := range imports(t)["internal/runtime/recorder"] {
 		if under(path, "net", "os", "sync", "context", "log", "internal/runtime/store", "internal/base/files") {
 			t.Errorf("it imports %s", path)
+		}
+	}
+}
+
+func TestTheKeeperHasNoGoroutineLockClockOrFile(t *testing.T) {
+	const keeper = "internal/runtime/keeper"
+	for _, path := range imports(t)[keeper] {
+		if path == "net" || under(path, "os", "sync", "context", "runtime", "internal/runtime/clock", "internal/base/files") {
+			t.Errorf("it imports %s", path)
+		}
+	}
+	forbidden := regexp.MustCompile(`(?m)^\s*go |<-|\btime\.(Now|Since|Until|Sleep|After|New|Tick)`)
+	names, _ := filepath.Glob(filepath.Join(root, keeper, "*.go"))
+	for _, name := range names {
+		if found := forbidden.FindString(read(t, name)); found != "" && !strings.HasSuffix(name, "_test.go") {
+			t.Errorf("%s has %q", name, found)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/keeper"
 	"fernmoor.example/fernmoor/internal/runtime/profile"
 	"fernmoor.example/fernmoor/internal/runtime/resolve"
 	"fernmoor.example/fernmoor/internal/runtime/seat"
@@ -99,7 +100,7 @@ func (c Config) core() (core gateway.Config, err error) {
 	if c.ExpectGateways < 0 || c.ExpectGateways > gateway.MaxFleet {
 		return core, invalid.Errorf("the expected number of gateways, %d, is not from 1 to %d: leave it out to have them counted", c.ExpectGateways, gateway.MaxFleet)
 	}
-	if err = cmp.Or(checkIdentity(core), CheckNetwork(core.Network), CheckBudget(core.Round, core.Budget), checkStanding(c.Picture)); err != nil {
+	if err = cmp.Or(checkIdentity(core), CheckNetwork(core.Network), CheckBudget(core.Round, core.Budget), keeper.CheckStanding(c.Picture)); err != nil {
 		return core, err
 	}
 	if core.Profile, err = c.Profile.Encode(); err != nil {

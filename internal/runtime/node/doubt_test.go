@@ -25,7 +25,7 @@ func startLone(t *testing.T, dir string, key wire.Key) *Node {
 func TestAWrongKeyThatLedIntoNoFleetIsForgotten(t *testing.T) {
 	n := startLone(t, t.TempDir(), wire.Key{1})
 	err := n.SetKeys([]wire.Key{{2}})
-	if tags, _ := n.describeHeritage(); len(tags) != 1 || err != nil {
+	if tags, _ := n.keeper.Heritage(); len(tags) != 1 || err != nil {
 		t.Errorf("it vouches for %v: %v", tags, err)
 	}
 }

@@ -40,14 +40,9 @@ func (t *inTurn) later(done func(search.Answer)) func(search.Answer) {
 
 // Survey gathers the health of a range, and calls progress each round. If the context ends first, the rest is unlisted.
 func (n *Node) Survey(ctx context.Context, ids skipplus.Range, progress func(answered int)) health.Tally {
-	return n.survey(ctx, ids, false, progress)
-}
-
-func (n *Node) survey(ctx context.Context, ids skipplus.Range, insists bool, progress func(answered int)) health.Tally {
 	core := n.inTurn()
 	survey, rounds := health.NewSurvey(core, ids), time.NewTicker(n.Status().Round)
 	defer rounds.Stop()
-	survey.Insists = insists
 	for survey.Round(); !survey.Done() && ctx.Err() == nil; {
 		select {
 		case take := <-core.answers:

@@ -1,31 +1,45 @@
 package node
 
 import (
-	"errors"
+	"sync"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/keeper"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
+// readers is what the clients that read the record share.
+type readers struct {
+	// Each is held for a read and the rest after it: of the ledger, and of a page that a reader must pass on.
+	reading, replaying sync.Mutex
+
+	// These need the disk's turn. grown is nil unless a reader may be waiting, and replayedTo ends the last full page that was read.
+	grown      chan struct{}
+	replayedTo store.Cursor
+}
+
+func (r *readers) wake() {
+	if r.grown != nil {
+		close(r.grown)
+		r.grown = nil
+	}
+}
+
 // HistoryPage is a part of the history.
 type HistoryPage struct {
-	Events []store.Event
-	// Last is the cursor of the newest event that is stored.
-	Last store.Cursor
-	// WholeUntil is [store.History.WholeUntil].
-	WholeUntil time.Time
+	keeper.HistoryPage
 	// Grown is closed once Last has changed.
 	Grown <-chan struct{}
 }
 
 // Recorded returns the ranges of which the node keeps a history. If there are none, it must not be asked for one.
 func (n *Node) Recorded() []skipplus.Range {
-	if n.disk == nil {
+	if !n.keeper.HasFolder() {
 		return nil
 	}
-	return n.memory.standing
+	return n.keeper.Standing()
 }
 
 // CatchUpHistory stores the events that wait for the next save, and reports whether the history now adds up to a complete outage list.
@@ -34,11 +48,10 @@ func (n *Node) CatchUpHistory() (storedUntil time.Time, complete bool) {
 	began := time.Now()
 	n.ReadLedger(func(known *ledger.Ledger, now time.Time) {
 		storedUntil = known.TimeOfDay(now).Add(-time.Since(began)).Truncate(time.Millisecond)
-		complete = known.Trust(n.memory.standing, now).Complete()
+		complete = known.Trust(n.keeper.Standing(), now).Complete()
 	})
-	save := func() error { return errors.Join(n.followDoubt(), n.saveHistory()) }
 	// A disk that fails is tried at the pace of the saves, and not of the clients.
-	if n.disk.health.Failing(store.OutageFile) || n.useHistory(save) != nil {
+	if n.keeper.Health.Failing(store.OutageFile) || n.useHistory(n.keeper.Folder.SaveHistory) != nil {
 		return time.Time{}, false
 	}
 	return storedUntil, complete
@@ -48,20 +61,20 @@ func (n *Node) CatchUpHistory() (storedUntil time.Time, complete bool) {
 func (n *Node) History(after store.Cursor, limit int) (HistoryPage, error) {
 	var page HistoryPage
 	var rest time.Duration
-	d := n.disk
+	r := &n.readers
 	err := n.useHistory(func() (err error) {
 		start := time.Now()
-		if d.historyGrown == nil {
-			d.historyGrown = make(chan struct{})
+		if r.grown == nil {
+			r.grown = make(chan struct{})
 		}
-		page.Events, err = d.record.History.Read(after, limit, n.setClock())
-		page.Last, page.WholeUntil, page.Grown = d.record.History.Last(), d.record.History.WholeUntil(), d.historyGrown
+		page.HistoryPage, err = n.keeper.Folder.ReadHistory(after, limit)
+		page.Grown = r.grown
 		if len(page.Events) == limit {
 			// One that goes on from the last full page is alone.
-			if after != d.replayedTo {
+			if after != r.replayedTo {
 				rest = restAfterRead(time.Since(start))
 			}
-			d.replayedTo = page.Events[limit-1].Cursor
+			r.replayedTo = page.Events[limit-1].Cursor
 		}
 		return err
 	})
@@ -69,38 +82,16 @@ func (n *Node) History(after store.Cursor, limit int) (HistoryPage, error) {
 		return HistoryPage{}, err // A read that hangs may yet write to the page.
 	}
 	if rest > 0 {
-		d.replaying.Lock()
-		time.AfterFunc(rest, d.replaying.Unlock)
+		r.replaying.Lock()
+		time.AfterFunc(rest, r.replaying.Unlock)
 	}
 	return page, nil
 }
 
 // useHistory gives a reader the disk's turn.
 func (n *Node) useHistory(use func() error) error {
-	d := n.disk
-	if d.hung() {
-		return errHung
+	if n.keeper.Hung() {
+		return keeper.ErrHung
 	}
-	return awaitDisk(hungAfter, func() error { return d.write(func(*store.Folder) error { return use() }) })
-}
-
-// saveHistory has the disk's turn.
-func (n *Node) saveHistory() error {
-	d := n.disk
-	if !n.memory.ledger.Chronicled() {
-		return nil
-	}
-	before := d.record.History.Last()
-	err := d.record.History.Save(n.setClock(), false)
-	if d.record.History.Last() != before {
-		d.wakeReaders()
-	}
-	return err
-}
-
-func (d *disk) wakeReaders() {
-	if d.historyGrown != nil {
-		close(d.historyGrown)
-		d.historyGrown = nil
-	}
+	return n.disk.await(hungAfter, use)
 }

@@ -18,12 +18,7 @@ func (n *Node) noticeAddress() {
 
 // findAlone returns the answer to a lookup of this gateway, if no neighbor answers and it still has its last address.
 func (n *Node) findAlone(id skipplus.ID) (answer search.Answer, found bool) {
-	if id != n.id {
-		return answer, false
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if !n.seen.joined || !n.role.Isolated() || n.rejoin != nil || n.closing {
+	if id != n.id || !n.seen.joined || !n.role.Isolated() || n.rejoin != nil || n.closing {
 		return answer, false
 	}
 	own := wire.Pointer{ID: id, Address: n.seen.address}

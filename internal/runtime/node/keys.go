@@ -6,7 +6,6 @@ import (
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
-	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 // MaxKeys is the most keys that a node accepts at once.
@@ -42,12 +41,10 @@ func (n *Node) SetKeys(keys []wire.Key) error {
 	if err := CheckKeys(keys); err != nil {
 		return err
 	}
+	keys = slices.Clone(keys)
 	n.call(func() {
-		n.keys = slices.Clone(keys)
-		n.role.SetKeys(n.keys)
-		if n.noteKeys(); n.disk != nil {
-			n.record(recorder.FolderChanged{})
-		}
+		n.role.SetKeys(keys)
+		n.keeper.SetKeys(keys)
 	})
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaf"
-	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 const (
@@ -98,30 +97,8 @@ func (n *Node) isLeaf() bool { return n.coreConfig.Leaf != nil }
 
 // startRole follows the start of a core. A leaf's core is never driven, and stands for its lack of a table.
 func (n *Node) startRole(config gateway.Config) {
-	n.role, n.listSum = n.core, n.core.LeafList().Sum()
+	n.role = n.core
 	if config.Leaf != nil {
 		n.role = gateway.NewLeaf(n.now, config, (*driver)(n))
 	}
-}
-
-// noticeLeafList follows a change of any register.
-func (n *Node) noticeLeafList() {
-	if n.core == nil || n.core.LeafList().Sum() == n.listSum {
-		return
-	}
-	n.listSum = n.core.LeafList().Sum()
-	n.record(recorder.LeavesChanged{Hosts: n.coreConfig.Host != nil})
-}
-
-// recallLeafList has the disk's turn.
-// That of a folder in doubt is dropped: a bench's hosts would stay listed for good.
-func (n *Node) recallLeafList() gateway.LeafList {
-	list, err := n.disk.saver.LoadLeafList()
-	if err != nil {
-		n.log.Warn("the list of leaves is damaged: fetching it from the neighbors", "error", err)
-	}
-	if n.heritage.doubted() != nil {
-		return gateway.LeafList{}
-	}
-	return list
 }

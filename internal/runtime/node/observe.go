@@ -11,7 +11,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/clock"
-	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
@@ -102,7 +101,7 @@ func (n *Node) publish(observation Observation) {
 }
 
 func (n *Node) noticeSizes() {
-	n.noticeFleet()
+	n.keeper.NoticeFleet()
 	if stable, temporary := n.core.TableSize(); stable != n.seen.stable || temporary != n.seen.temporary {
 		n.seen.stable, n.seen.temporary = stable, temporary
 		n.publish(Observation{Kind: Table, Stable: stable, Temporary: temporary})
@@ -130,20 +129,12 @@ func (n *Node) notice(event base.Event) {
 		n.logPeer(slog.LevelDebug, "neighbor removed", event.Peer)
 	case base.EventPeerLost:
 		n.logPeer(slog.LevelInfo, "neighbor stopped answering", event.Peer)
-	case base.EventRateChanged:
-		n.record(recorder.Event(event))
-		return
-	case base.EventRegisterChanged:
-		n.noticeRegister()
-		n.noticeLeafList()
-		n.noticeKeyring(firstSavePause)
-		return
-	case base.EventRosterChanged, base.EventHostsChanged:
-		n.record(recorder.Event(event))
-		return // It is no observation.
+	default:
 	}
-	n.record(recorder.Event(event))
-	n.publish(Observation{Kind: eventKinds[event.Kind], ID: event.Peer.ID, Address: event.Peer.Address})
+	n.keeper.Notice(event)
+	if kind, observed := eventKinds[event.Kind]; observed {
+		n.publish(Observation{Kind: kind, ID: event.Peer.ID, Address: event.Peer.Address})
+	}
 }
 
 func (n *Node) logPeer(level slog.Level, message string, peer wire.Pointer) {

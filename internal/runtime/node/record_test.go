@@ -9,11 +9,14 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/keeper"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/store"
+	"fernmoor.example/fernmoor/internal/runtime/watches"
 )
 
 // patient is far more than any of these waits needs, and less than the pauses that they rule out.
@@ -50,9 +53,30 @@ func await(t *testing.T, what string, holds func() bool) {
 
 func returns(t *testing.T, what string, work func()) {
 	t.Helper()
-	if awaitDisk(patient, func() error { work(); return nil }) != nil {
+	if new(disk).await(patient, func() error { work(); return nil }) != nil {
 		t.Fatal(what + " hangs")
 	}
+}
+
+// freezeDisk returns once a job hangs there.
+func (n *Node) freezeDisk() (thaw func()) {
+	frozen, thawed := make(chan struct{}), make(chan struct{})
+	n.disk.enqueue(func() { close(frozen); <-thawed })
+	<-frozen
+	return func() { close(thawed) }
+}
+
+// tappedRole lets a test add events to the first watch.
+type tappedRole struct {
+	gateway.Role
+	emit func(watch.Event)
+}
+
+func (r *tappedRole) Watch(now base.Time, request watch.Request) error {
+	if r.emit == nil {
+		r.emit = request.Emit
+	}
+	return r.Role.Watch(now, request)
 }
 
 func cannotSave(n *Node) bool {
@@ -65,7 +89,7 @@ func TestANodeThatHasStoppedConfirmsNoChange(t *testing.T) {
 		t.Fatal(err)
 	}
 	count, err := n.Retire(skipplus.Only(2))
-	if late := n.saveOutage(false, nil); count != 0 || !errors.Is(err, ErrStopping) || !errors.Is(late, ErrStopping) {
+	if late := n.useHistory(n.keeper.Folder.SaveHistory); count != 0 || !errors.Is(err, ErrStopping) || !errors.Is(late, ErrStopping) {
 		t.Errorf("retired %d: %v; a late save: %v", count, err, late)
 	}
 }
@@ -78,7 +102,7 @@ func TestASaveThatFailsIsSoonTriedAgain(t *testing.T) {
 	}
 	n := startWithOneDark(t, dir)
 	// A file in the folder's place stops even root.
-	err := n.disk.write(func(*store.Folder) error {
+	err := n.disk.await(patient, func() error {
 		return errors.Join(os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600))
 	})
 	if _, unsaved := n.Retire(skipplus.Only(2)); err != nil || unsaved == nil {
@@ -88,52 +112,50 @@ func TestASaveThatFailsIsSoonTriedAgain(t *testing.T) {
 	if err = os.Remove(dir); err != nil {
 		t.Fatal(err)
 	}
-	await(t, "it is saved", func() bool { return !n.disk.health.Failing(store.OutageFile) })
+	await(t, "it is saved", func() bool { return !n.keeper.Health.Failing(store.OutageFile) })
 }
 
 func TestADiskThatHangsIsWarnedOfAndHoldsUpNeitherChangeNorStop(t *testing.T) {
 	usual := hungAfter
 	hungAfter = 50 * time.Millisecond
 	defer func() { hungAfter = usual }()
-	n, thaw := startWithOneDark(t, t.TempDir()), make(chan struct{})
-	frozen := make(chan struct{})
-	go func() {
-		_ = n.disk.write(func(*store.Folder) error { close(frozen); <-thaw; return nil })
-	}()
-	<-frozen
+	n := startWithOneDark(t, t.TempDir())
+	thaw := n.freezeDisk()
 	await(t, "it warns", func() bool { return cannotSave(n) })
 	returns(t, "a change or the stop", func() {
-		if _, err := n.Retire(skipplus.Only(2)); !errors.Is(err, errHung) {
+		if _, err := n.Retire(skipplus.Only(2)); !errors.Is(err, keeper.ErrHung) {
 			t.Errorf("a change gave %v", err)
 		}
-		if err := n.Close(); !errors.Is(err, errHung) {
+		if err := n.Close(); !errors.Is(err, keeper.ErrHung) {
 			t.Errorf("the stop gave %v", err)
 		}
 	})
-	close(thaw)
-	await(t, "the folder is released", func() bool { return n.disk.write(func(*store.Folder) error { return nil }) != nil })
+	thaw()
+	await(t, "the folder is released", func() bool { return errors.Is(n.useHistory(n.keeper.Folder.SaveHistory), ErrStopping) })
 }
 
 func TestTheProtocolNeverWaitsForTheLedger(t *testing.T) {
 	n := startWithOneDark(t, t.TempDir())
+	tapped := new(tappedRole)
+	n.hold(func() { tapped.Role, n.role = n.role, tapped })
 	feed, err := n.Watch([]skipplus.Range{skipplus.WholeLine})
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.setClock()
+	n.keeper.SetClock()
 	// The ledger is locked for as long as this loop runs.
-	for range n.memory.ledger.Deaths(ledger.Dark, 0, nil) {
+	for range n.keeper.Ledger.Deaths(ledger.Dark, 0, nil) {
 		returns(t, "a turn", func() {
 			n.turn(func() {
-				n.updateLedger()
-				_, _ = n.keep(skipplus.Only(3))
-				feed.add(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: 3}, Run: 1})
-				feed.add(watch.Event{Kind: watch.Down, Gateway: wire.Pointer{ID: 3}, Run: 1})
+				n.keeper.SetInventory(nil) // which feeds the ledger too
+				_, _, _ = n.keeper.Keep(skipplus.Only(3))
+				tapped.emit(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: 3}, Run: 1})
+				tapped.emit(watch.Event{Kind: watch.Down, Gateway: wire.Pointer{ID: 3}, Run: 1})
 			})
 		})
 	}
 	events, _ := feed.Take()
-	if i := slices.IndexFunc(events, func(e Event) bool { return e.Kind == watch.Down }); i < 0 || events[i].After == 0 {
+	if i := slices.IndexFunc(events, func(e watches.Event) bool { return e.Kind == watch.Down }); i < 0 || events[i].After == 0 {
 		t.Errorf("a death that was not witnessed has no date: %+v", events)
 	}
 }
@@ -150,11 +172,11 @@ func TestAChangeThatHasFailedIsNotMadeWhenTheDiskReturns(t *testing.T) {
 	hungAfter = 50 * time.Millisecond
 	defer func() { hungAfter = usual }()
 	n := startWithOneDark(t, t.TempDir())
-	n.disk.mu.Lock()
+	thaw := n.freezeDisk()
 	_, err := n.Retire(skipplus.WholeLine)
-	n.disk.mu.Unlock()
+	thaw()
 	time.Sleep(100 * time.Millisecond) // Its turn comes now.
-	if dark := n.memory.ledger.Districts([]skipplus.Range{skipplus.WholeLine}, 1)[0].Dark; !errors.Is(err, errHung) || dark != 1 {
+	if dark := n.keeper.Ledger.Districts([]skipplus.Range{skipplus.WholeLine}, 1)[0].Dark; !errors.Is(err, keeper.ErrHung) || dark != 1 {
 		t.Errorf("%d dark after %v", dark, err)
 	}
 }
@@ -169,7 +191,7 @@ func TestANodeThatWatchesNothingFindsARecordThatAppears(t *testing.T) {
 	t.Cleanup(func() { _ = n.Kill() })
 	time.Sleep(2 * ledger.TickEvery) // The first look finds nothing.
 	putOneDark(t, dir)
-	await(t, "it is read", func() bool { return !n.memory.ledger.Empty() })
+	await(t, "it is read", func() bool { return !n.keeper.Ledger.Empty() })
 }
 
 func TestAChangeIsNotMadeOnceItsCallerHasGoneDuringTheWaits(t *testing.T) {

@@ -23,8 +23,7 @@ func TestALastGaspSaysGoodbyeWhileTheDiskHangs(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = peer.Kill() })
 	await(t, "they are neighbors", func() bool { return len(n.Status().Neighbors) == 1 && len(peer.Status().Neighbors) == 1 })
-	n.disk.mu.Lock()
-	defer n.disk.mu.Unlock()
+	defer n.freezeDisk()()
 	returns(t, "the last gasp", n.LastGasp)
 	await(t, "the goodbye is heard", func() bool { return peer.Status().Counters.Goodbyes > 0 })
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -20,10 +21,8 @@ func (n *Node) Knows(id skipplus.ID) (known bool) {
 // ForgetSightings replaces the core with one that has been nobody's neighbor.
 func (n *Node) ForgetSightings() {
 	n.call(func() {
-		config := n.coreConfig
-		config.Remembered, config.Roster = n.core.Remembered(), n.core.Roster()
-		n.feeds.endAll()
-		n.core = nil
-		n.startCore(config)
+		n.replaceCore(func(config *gateway.Config) {
+			config.Witnessed, config.Retirements = register.Witnessed{}, register.Table{}
+		})
 	})
 }

@@ -48,14 +48,11 @@ func TestSightingsAreSavedAgainAndAgainDuringACut(t *testing.T) {
 		t.Cleanup(func() { _ = n.Kill() })
 		return n
 	}
+	reader, _ := store.OpenUnlocked(dir) // It would then find nothing.
 	n := start(Config{ID: 1, DataDir: dir, Picture: []skipplus.Range{skipplus.WholeLine}})
 	start(Config{ID: 2, Seeds: []string{n.Address().String()}})
-	await(t, "a sighting from long after the last change is saved", func() (saved bool) {
-		_ = n.disk.write(func(f *store.Folder) error {
-			seen := f.LoadSightings(machineClock()).Sightings
-			saved = len(seen) > 0 && time.Duration(seen[0].Seconds)*time.Second > 12*time.Second
-			return nil
-		})
-		return saved
+	await(t, "a sighting from long after the last change is saved", func() bool {
+		seen := reader.LoadSightings(machineClock()).Sightings
+		return len(seen) > 0 && time.Duration(seen[0].Seconds)*time.Second > 12*time.Second
 	})
 }

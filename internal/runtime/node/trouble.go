@@ -2,7 +2,6 @@ package node
 
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/runtime/store"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
@@ -29,10 +28,10 @@ func (n *Node) troubles() (warnings []base.Warning) {
 	if n.callersTroubles != nil {
 		warnings = n.callersTroubles()
 	}
-	if n.disk != nil && (n.disk.health.Failing(store.AnyFile) || n.disk.hung()) {
+	if n.keeper.CannotSave() {
 		warnings = append(warnings, base.Warning{Code: WarnCannotSave})
 	}
-	if n.disk != nil && n.disk.loop.looping.Load() {
+	if n.keeper.Looping() {
 		warnings = append(warnings, base.Warning{Code: WarnCrashLoop})
 	}
 	if address := n.outlet.Socket().Address(); n.outlet.Failing && !isLocal(address.Addr()) {

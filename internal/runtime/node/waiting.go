@@ -43,23 +43,6 @@ func (w *waitingRoom) take(tag uint64) (c client, ok bool) {
 	return c, ok
 }
 
-// Cancel ends requests that nobody waits for any more, and frees what the core holds for them.
-// Their callbacks are not called after it returns. A request that has ended is passed over.
-func (n *Node) Cancel(tags ...uint64) {
-	n.call(func() {
-		n.admit(n.gathering.take())
-		canceled := map[uint64]bool{}
-		for _, tag := range tags {
-			if _, ok := n.waiting.take(tag); ok {
-				canceled[tag] = true
-			}
-		}
-		if len(canceled) > 0 {
-			n.role.Cancel(n.now, func(tag uint64) bool { return canceled[tag] })
-		}
-	})
-}
-
 // passDeadline moves on to the first deadline after now.
 func (w *waitingRoom) passDeadline(now base.Time) {
 	w.deadline = agenda.Never
@@ -73,5 +56,23 @@ func (w *waitingRoom) passDeadline(now base.Time) {
 func (w *waitingRoom) dismissAll(reason search.Reason) {
 	for tag := range w.clients {
 		w.answer(search.Answer{Tag: tag, Outcome: search.Retry, Reason: reason})
+	}
+}
+
+// Cancel ends requests that nobody waits for any more, and frees what the core holds for them.
+// Their callbacks are not called after it returns. A request that has ended is passed over.
+func (n *Node) Cancel(tags ...uint64) { n.turn(func() { n.cancel(tags) }) }
+
+func (n *Node) cancel(tags []uint64) {
+	n.stir()
+	n.admit(n.gathering.take())
+	canceled := map[uint64]bool{}
+	for _, tag := range tags {
+		if _, ok := n.waiting.take(tag); ok {
+			canceled[tag] = true
+		}
+	}
+	if len(canceled) > 0 {
+		n.role.Cancel(n.now, func(tag uint64) bool { return canceled[tag] })
 	}
 }

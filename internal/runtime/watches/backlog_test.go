@@ -1,31 +1,24 @@
-package node
+package watches
 
 import (
 	"runtime"
 	"testing"
+	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/clock"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
-
-// idleFeeds returns the feeds of a node that has no core.
-func idleFeeds(count int) (n *Node, open []*Feed) {
-	n = &Node{feeds: feeds{open: map[*Feed]bool{}}, memory: memory{ledger: ledger.New()}}
-	for range count {
-		f := &Feed{node: n, notes: n.memory.ledger.Open(nil), Filled: make(chan struct{}, 1)}
-		open, n.feeds.open[f] = append(open, f), true
-	}
-	return n, open
-}
 
 func upOf(id, run int) watch.Event {
 	return watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: skipplus.ID(id)}, Run: uint32(run)}
 }
 
-func liveBytes(n *Node) int64 {
-	n.memory.scribe.flush()
+func liveBytes(n *Set) int64 {
+	n.Flush()
 	runtime.GC()
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
@@ -81,7 +74,28 @@ func TestEachReaderGetsAllItsEventsInOrder(t *testing.T) {
 			t.Errorf("a reader was signaled for %d of %d events", got, events)
 		}
 	}
-	if left := n.feeds.backlog; left.count != 0 || len(left.newest) != 0 {
+	if left := n.backlog; left.count != 0 || len(left.newest) != 0 {
 		t.Errorf("the backlog still has %+v", left)
 	}
 }
+
+// coreless drives a gateway that has no core.
+type coreless struct{ Driver }
+
+func (coreless) Clock() base.Time              { return clock.Now() }
+func (coreless) Steady(at base.Time) time.Time { return clock.SteadyAt(at) }
+func (coreless) Go(work func())                { go work() }
+func (coreless) Hold(work func())              { work() }
+func (coreless) Turn(func()) bool              { return false }
+func (coreless) Watch(watch.Request) error     { return nil }
+
+func idleFeeds(count int) (n *Set, open []*Feed) {
+	n = NewSet(coreless{}, ledger.New())
+	for range count {
+		f, _ := n.Open(nil, true) // This driver refuses none.
+		open = append(open, f)
+	}
+	return n, open
+}
+
+func (coreless) TurnBegan() base.Time { return 0 }

@@ -1,4 +1,4 @@
-package node
+package watches
 
 import (
 	"errors"
@@ -69,11 +69,8 @@ func TestAWholeFleetThatWaitsForItsReaderLeavesClientsTheirMemory(t *testing.T) 
 
 func TestTheOldestWatchesMakeWayForMemory(t *testing.T) {
 	n, open := idleFeeds(4)
-	for i, f := range open {
-		f.tag = uint64(i)
-	}
 	open[0].Filled = nil // as for a standing picture
-	n.KeepWatches(2)
+	n.Keep(2)
 	for i, f := range open {
 		if ended := errors.Is(f.err, watch.ErrTooMany); ended != (i == 1) {
 			t.Errorf("watch %d has ended with %v", i, f.err)

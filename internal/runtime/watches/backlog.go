@@ -1,4 +1,4 @@
-package node
+package watches
 
 import (
 	"unique"
@@ -11,7 +11,7 @@ import (
 )
 
 // backlog is the events that wait for all readers together. Many watches are told the same, so each
-// piece of news is held once, and an event that waits takes only two pointers. It is under the node's mutex.
+// piece of news is held once, and an event that waits takes only two pointers. It is under the driver's mutex.
 type backlog struct {
 	count int
 	// newest is the latest news of each gateway, for as long as it waits for any reader.

@@ -1,4 +1,4 @@
-package node
+package watches
 
 import (
 	"sync"
@@ -8,9 +8,12 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
-// scribe does the ledger's work, in order, for those who hold the node's mutex. Clients can make that work long,
+// scribe does the ledger's work, in order, for those who hold the driver's mutex. Clients can make that work long,
 // and keep the ledger locked, and the protocol must wait for neither.
 type scribe struct {
+	// start runs a function beside its caller.
+	start func(func())
+
 	mu      sync.Mutex
 	queue   []*entry
 	running bool
@@ -29,7 +32,7 @@ type entry struct {
 	outage ledger.OutageID
 }
 
-// post has work done soon. It must not take the node's mutex.
+// post has work done soon. It must not take the driver's mutex.
 func (s *scribe) post(work func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -60,7 +63,7 @@ func sameNews(a, b *watch.Event) bool {
 func (s *scribe) enqueue(e *entry) {
 	if s.queue = append(s.queue, e); !s.running {
 		s.running = true
-		go s.run()
+		s.start(s.run)
 	}
 }
 
@@ -74,7 +77,7 @@ func (s *scribe) run() {
 	}
 }
 
-// flush returns once all that has been posted is done. The caller must not hold the node's mutex.
+// flush returns once all that has been posted is done. The caller must not hold the driver's mutex.
 func (s *scribe) flush() {
 	s.working.Lock()
 	defer s.working.Unlock()
@@ -86,7 +89,7 @@ func (s *scribe) flush() {
 		if e.work != nil {
 			e.work()
 		} else {
-			e.after, e.outage = e.feed.notes.Note(*e.event, e.at), e.feed.node.outageOf(e.event)
+			e.after, e.outage = e.feed.notes.Note(*e.event, e.at), e.feed.set.outageOf(e.event)
 			e.event = nil // A down's entry waits with it for the reader.
 		}
 	}

@@ -1,0 +1,204 @@
+package keeper
+
+import (
+	"crypto/x509"
+	"errors"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/keyring"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
+	"fernmoor.example/fernmoor/internal/runtime/store"
+)
+
+// storedKeyring is the data folder's copy.
+type storedKeyring struct {
+	revocations *store.Register
+	key         keyring.Key
+	// foreign are the stored revocations that keys do not follow, as another authority's.
+	foreign         register.Table
+	endedKeys       []string
+	authorities     []string
+	unsavedRevokers []*x509.Certificate
+}
+
+func (f *Folder) recallKeyring() gateway.Keyring {
+	own := f.k.config.Credentials
+	if own == nil {
+		return gateway.Keyring{}
+	}
+	folder, s := f.store, &f.keyring
+	s.endedKeys = folder.LoadEndedKeys()
+	keysEnded := slices.ContainsFunc(f.k.config.Keys, s.hasEnded)
+	f.k.driver.Hold(func() { f.k.keysEnded = keysEnded })
+	s.revocations, s.key = folder.Register(store.RevocationsName, f.saver.Network), folder.LoadGroupKey(own.Number)
+	if err := s.revocations.Refresh(); err != nil {
+		f.k.log.Warn("some revocations are lost: fetching them from the fleet", "error", err)
+	}
+	trust, stored := own.Trust, s.revocations.Table()
+	saved := keyring.Recall(trust, f.recallRevokers(), stored, keysEnded)
+	s.authorities = folder.LoadAuthorities()
+	saved.Key, saved.Exposed = s.key, trust.Drops(s.authorities)
+	_ = s.saveAuthorities(folder, trust, saved)     // It is tried again with the revocations.
+	_ = s.saveEnded(folder, saved, f.k.config.Keys) // It is tried again with the revocations.
+	if _, handedOver := trust.InCharge(saved.Revocations.Get); handedOver {
+		stored = saved.All() // What has lapsed would take up the room of new ones.
+		s.revocations.KeepOnly(stored)
+	}
+	s.foreign, _ = s.foreign.With(stored.Since(saved.Revocations))
+	if lapsed := stored.Summary().Len - saved.All().Summary().Len; lapsed > 0 {
+		f.k.log.Warn("some stored revocations are by an authority that is not in ca.crt, and do not count", "count", lapsed)
+	}
+	return saved
+}
+
+// recallRevokers returns those that ca.crt has listed before, under a CA that it still lists.
+func (f *Folder) recallRevokers() (former []credential.Signer) {
+	trust, stored := f.k.config.Credentials.Trust, f.store.LoadRevokers()
+	all := slices.Clone(trust.Revokers())
+	for _, c := range stored {
+		if signer, vouched := trust.Vouches(c); vouched && !slices.ContainsFunc(all, c.Equal) {
+			all, former = append(all, c), append(former, signer)
+		}
+	}
+	if slices.ContainsFunc(all, func(c *x509.Certificate) bool { return !slices.ContainsFunc(stored, c.Equal) }) {
+		f.keyring.unsavedRevokers = all
+		_ = f.keyring.saveRevokers(f.store) // It is tried again with the revocations.
+	}
+	return former
+}
+
+func (s *storedKeyring) saveRevokers(folder *store.Folder) (err error) {
+	if len(s.unsavedRevokers) > 0 {
+		if err = folder.SaveRevokers(s.unsavedRevokers); err == nil {
+			s.unsavedRevokers = nil
+		}
+	}
+	return err
+}
+
+// saveAuthorities keeps one that has been dropped until the key has changed, so that a restart forgets nothing.
+func (s *storedKeyring) saveAuthorities(folder *store.Folder, trust *credential.Trust, held gateway.Keyring) (err error) {
+	if roots := trust.Roots(); !held.Exposed && !slices.Equal(roots, s.authorities) && len(roots)+len(s.authorities) > 1 {
+		if err = folder.SaveAuthorities(roots); err == nil {
+			s.authorities = roots
+		}
+	}
+	return err
+}
+
+func (s *storedKeyring) hasEnded(key wire.Key) bool {
+	return slices.Contains(s.endedKeys, fingerprint(key))
+}
+
+// saveEnded notes the keys of a file once there is a revocation. That names no key, and a bench's must not end the fleet's.
+func (s *storedKeyring) saveEnded(folder *store.Folder, held gateway.Keyring, keys []wire.Key) (err error) {
+	all := slices.Clone(s.endedKeys)
+	for _, key := range keys {
+		if held.Revocations.Summary().Len > 0 && !s.hasEnded(key) {
+			all = append(all, fingerprint(key))
+		}
+	}
+	if len(all) > len(s.endedKeys) {
+		if err = folder.SaveEndedKeys(all); err == nil {
+			s.endedKeys = all
+		}
+	}
+	return err
+}
+
+// beyond returns the stored revocations that a table lacks.
+func (s *storedKeyring) beyond(table register.Table) []register.Entry {
+	return slices.DeleteFunc(slices.Collect(s.revocations.Table().Since(table)), func(e register.Entry) bool { return s.foreign.Get(e.Key) == e })
+}
+
+func fingerprint(key wire.Key) string { return wire.FormatFingerprint(wire.KeyFingerprint(key)) }
+
+// usableKeys returns those of the key file, unless that is known to have been ended.
+func (k *Keeper) usableKeys() []wire.Key {
+	if k.keysEnded {
+		return nil
+	}
+	return k.keys
+}
+
+// rereadKeyring takes in the revocations of a folder that has been mounted over the first, and gives it those that it lacks.
+func (f *Folder) rereadKeyring() {
+	k := f.k
+	if k.config.Credentials == nil {
+		return
+	}
+	saved := f.recallKeyring()
+	k.driver.Turn(func() {
+		k.driver.Drive(func(now base.Time, core *gateway.Gateway) { core.RecallKeyring(now, saved) })
+		k.noticeKeyring(recorder.FirstSavePause)
+	})
+}
+
+// noticeKeyring has it saved after a pause.
+func (k *Keeper) noticeKeyring(pause time.Duration) {
+	if k.config.Credentials == nil || k.saves.keyring {
+		return
+	}
+	if !k.HasFolder() {
+		pause = 0
+	}
+	k.saves.keyring = true
+	k.after(pause, func() {
+		k.driver.Write(func() { _ = k.Folder.saveKeyring() }) // It is logged.
+	})
+}
+
+// saveKeyring also gives the core back any revocation that its memory has lost. With no data folder, what it holds counts as stored.
+func (f *Folder) saveKeyring() (err error) {
+	k := f.k
+	var held gateway.Keyring
+	var fileKeys []wire.Key
+	var unread bool
+	k.driver.Hold(func() {
+		held, fileKeys, unread = k.driver.Core().Keyring(), k.keys, k.opening.loading
+		k.saves.keyring = false
+	})
+	var lost []register.Entry
+	switch {
+	case !k.HasFolder():
+	case f.store == nil, unread: // It has stopped before its core had what the folder holds.
+		return ErrStopping
+	default:
+		err = k.Health.Note(store.KeyringFile, f.keyring.save(f.store, k.config.Credentials, held, fileKeys))
+		lost = f.keyring.beyond(held.All())
+	}
+	k.driver.Turn(func() {
+		k.driver.Drive(func(now base.Time, core *gateway.Gateway) {
+			core.Revoke(now, lost...)
+			if err == nil {
+				core.KeyringStored(held)
+			}
+		})
+		if err != nil {
+			k.log.Warn("cannot save the revocations and the group key", "error", err)
+			k.noticeKeyring(recorder.FailedSavePause)
+		}
+	})
+	return err
+}
+
+// save writes the group key last, and only once all else is stored.
+func (s *storedKeyring) save(folder *store.Folder, own *credential.Credentials, held gateway.Keyring, fileKeys []wire.Key) error {
+	err := errors.Join(
+		s.saveRevokers(folder), s.saveAuthorities(folder, own.Trust, held),
+		s.saveEnded(folder, held, fileKeys), s.revocations.Save(held.All()),
+	)
+	if err != nil || held.Key == s.key {
+		return err
+	}
+	if err = folder.SaveGroupKey(own.Number, held.Key); err == nil {
+		s.key = held.Key
+	}
+	return err
+}
