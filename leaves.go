@@ -65,10 +65,6 @@ func explainLeaves(w base.Warning) Warning {
 	case base.WarnShortBinding:
 		warning.Explanation = "A NAT forgets this leaf between two keep-alives, so it often cannot be called."
 		warning.NextStep = "Shorten its --keepalive, or have clients ask with a max_age that is longer than that."
-	case base.WarnKeepaliveCut:
-		warning.Explanation = "A host allows only a shorter time between keep-alives than this leaf was given. " +
-			"So it uses more data than planned, and may pass its monthly plan."
-		warning.NextStep = "Give every host a --keepalive as long as this leaf's, and then restart the leaf."
 	default:
 		return explainMachine(w)
 	}

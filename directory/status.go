@@ -101,7 +101,7 @@ type Condition struct {
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, silent_seed, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, translated_address, over_budget, high_degree,
-	// host_missing, host_deaf, one_site, older_members, short_binding, keepalive_cut,
+	// host_missing, host_deaf, one_site, older_members, short_binding,
 	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, bad_file, tls_expiry, address_gone, untrusted_certificate, revoked or fleet_key_in_use.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.

@@ -100,8 +100,6 @@ const (
 	WarnOlderMembers WarningCode = "older_members"
 	// WarnShortBinding: a NAT forgets this leaf between two keep-alives, so it often cannot be called.
 	WarnShortBinding WarningCode = "short_binding"
-	// WarnKeepaliveCut: a host has this leaf send keep-alives more often than it was set to, which costs more data.
-	WarnKeepaliveCut WarningCode = "keepalive_cut"
 )
 
 // Warning is trouble that holds now. Peer is the other party, if there is one.

@@ -79,6 +79,16 @@ func (g *Gateway) Hosting() (status host.Status, saved host.Saved, hosts bool) {
 	return g.leaves.host.Status(), g.leaves.host.Saved(), true
 }
 
+// Dropped reports datagrams for which the socket has had no room. A host's driver must call it about every second.
+func (g *Gateway) Dropped(datagrams int) {
+	if h := g.leaves.hosting(); h != nil {
+		h.Dropped(datagrams)
+	}
+}
+
+// hasHosts reports whether there has been a sign of one.
+func (g *Gateway) hasHosts() bool { return g.leaves != nil && !g.leaves.list.Unheard() }
+
 func (g *Gateway) wireLeaves(saved LeafList) {
 	l := &leaves{g: g}
 	g.leaves = l
@@ -110,6 +120,17 @@ func (g *Gateway) meetLeaves() {
 		g.leaves.list.Found()
 	} else {
 		g.leaves.blindUntil.Set(g.self.Now)
+	}
+}
+
+// noteReport takes in the last sign of a host that may come before a denial. The gateway has missed all earlier ones.
+func (g *Gateway) noteReport(from wire.Pointer, m *wire.Report) {
+	if m.Leaves && g.leaves == nil {
+		g.wireLeaves(LeafList{})
+		g.leaves.blindUntil.Set(g.self.Now)
+		if from.Address.IsValid() {
+			g.leaves.list.Differs(from.Address)
+		}
 	}
 }
 

@@ -150,7 +150,7 @@ func (h *Host) ringWhatIsDue() {
 func (h *Host) ring(e *entry) {
 	now := h.Self.Now
 	// A leaf that has not heard this run cannot open a brief datagram.
-	h.send(e.source, &wire.Ring{Stamp: base.Stamp(now)}, e.rings == 0)
+	h.send(e.source, &wire.Ring{Stamp: h.stamp()}, e.rings == 0)
 	e.rungAt, e.rings = now, max(e.rings+1, e.rings)
 	if e.callEvery() > 0 {
 		e.paidUntil = max(e.paidUntil, now) + e.callEvery()
@@ -158,14 +158,20 @@ func (h *Host) ring(e *entry) {
 	}
 }
 
+// stamp is the clock, from an origin that differs in each run, so that no answer to an earlier run's can be replayed.
+func (h *Host) stamp() uint32 { return base.Stamp(h.Self.Now) + uint32(h.Port.Boot()) }
+
 // OnRung takes in the answer to a ring.
 func (h *Host) OnRung(from *session.Sender, m *wire.Rung) {
 	e, now := h.hearAgain(from), h.Self.Now
 	if e == nil {
 		return
 	}
-	rungAt := base.StampedAt(now, m.Stamp)
-	e.ranAt, e.roundTrip = max(e.ranAt, rungAt), now-rungAt
+	rungAt := base.StampedAt(now, m.Stamp-uint32(h.Port.Boot()))
+	if rungAt < e.leasedAt.Truncate(time.Microsecond) {
+		return
+	}
+	e.ranAt, e.roundTrip, e.proved = max(e.ranAt, rungAt), now-rungAt, true
 	e.seal()
 	call := h.calls.byLeaf[from.ID]
 	if call == nil {

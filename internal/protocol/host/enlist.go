@@ -19,7 +19,7 @@ const (
 
 // enlisting writes the list, and knows how much of it every member has.
 type enlisting struct {
-	// waiting are the leaves that were heard since the last sweep, and are not listed.
+	// waiting are the leaves that were heard since the last sweep, and are not listed as they are.
 	waiting []skipplus.ID
 	// stages are the list as it was at each sweep since spread was, the oldest first.
 	// They share nearly all their memory.
@@ -61,11 +61,7 @@ func (h *Host) enlist() {
 			h.List.Withdraw(other)
 		}
 	}
-	// An entry is for good, so junk must not make one.
-	e.waiting = slices.DeleteFunc(e.waiting, func(id skipplus.ID) bool { return !h.leases.leased(now, id) })
-	slices.Sort(e.waiting)
-	h.List.AddLeaves(slices.Compact(e.waiting))
-	e.waiting = nil
+	h.writeWaiting()
 
 	if !h.Spreading() {
 		e.stages = nil
@@ -77,13 +73,35 @@ func (h *Host) enlist() {
 	}
 }
 
-// listed reports whether every member knows of a leaf, and otherwise sees to it.
-func (h *Host) listed(id skipplus.ID) bool {
-	e := &h.enlisting
-	if !h.List.Saved().Has(id) && len(e.waiting) < MaxLeases {
-		e.waiting = append(e.waiting, id)
+func (h *Host) writeWaiting() {
+	ids := h.enlisting.waiting
+	slices.Sort(ids)
+	var leaves []leaflist.Leaf
+	for _, id := range slices.Compact(ids) {
+		// An entry is for good, so junk must not make one.
+		if e := h.leases.find(id); e != nil && h.Self.Now < e.until {
+			leaves = append(leaves, leaflist.Leaf{ID: id, Keepalive: e.keepalive()})
+		}
 	}
-	return e.spread.Has(id)
+	h.List.WriteLeaves(leaves)
+	h.enlisting.waiting = nil
+}
+
+// keepListed sees to it that the list has a leaf with a lease, and its keep-alive. It reports whether it already has.
+// The entry is shortened only once no other run can be going by it.
+func (h *Host) keepListed(e *entry) bool {
+	listed, all := h.List.Saved().Keepalive(e.id), &h.enlisting
+	shortens := listed > e.keepalive() && e.proved && h.Self.Now >= e.former.until
+	outdated := listed < e.keepalive() || shortens
+	if outdated && len(all.waiting) < MaxLeases {
+		all.waiting = append(all.waiting, e.id)
+	}
+	return listed >= e.keepalive()
+}
+
+// listed reports whether every member knows of a leaf and its keep-alive, and otherwise sees to it.
+func (h *Host) listed(e *entry) bool {
+	return h.keepListed(e) && h.enlisting.spread.Keepalive(e.id) >= e.keepalive()
 }
 
 func (e *enlisting) audit(now base.Time) {

@@ -86,7 +86,7 @@ func (h *Host) greetFellows(alone []skipplus.ID) {
 	f, l := &h.fellows, &h.listening
 	plain := wire.Fellow{
 		List: h.List.Saved().Sum(), Quiet: wire.SpanOf(h.Self.Now - l.heardAt), Unsure: l.unsure(),
-		Listening: h.listens(),
+		WaitedOut: uint16(h.waitedOut() / time.Second),
 	}
 	report := plain
 	slices.Sort(alone)
@@ -130,7 +130,7 @@ func (h *Host) noteAlone(sender skipplus.ID, before []skipplus.ID, m *wire.Fello
 		return nil
 	}
 	after = slices.DeleteFunc(before, func(id skipplus.ID) bool {
-		if !m.Listening || !m.Range.Contains(id) {
+		if base.Time(m.WaitedOut)*time.Second < h.keepaliveOf(id) || !m.Range.Contains(id) {
 			return false
 		}
 		if e := h.leases.find(id); e != nil && e.aloneAt == sender {

@@ -40,6 +40,9 @@ func (h *Host) OnHold(from *session.Sender, m *wire.Hold) {
 	if hostid.Reserved.Contains(from.ID) || from.Boot == 0 {
 		return
 	}
+	if !m.Goodbye && h.leases.justWoke(h.Self.Now) {
+		return // Its leaf may have died since, and otherwise tries again.
+	}
 	if !hostid.Serves(h.Self.ID, from.ID) {
 		h.refer(from, m)
 		return
@@ -78,7 +81,7 @@ func (h *Host) admit(from *session.Sender, m *wire.Hold) *entry {
 		}
 		return e
 	case e != nil && m.Goodbye && now < e.until:
-		if e.former.boot == from.Boot {
+		if e.former.boot == from.Boot && !e.former.several {
 			e.former.until = base.LongAgo
 			e.seal()
 		}
@@ -91,8 +94,7 @@ func (h *Host) admit(from *session.Sender, m *wire.Hold) *entry {
 		return nil
 	}
 	if e != nil {
-		e.former = formerRun{boot: e.boot, source: e.source, until: e.until, twin: e.former.boot == from.Boot}
-		e.run = run{boot: from.Boot, source: e.source, firstAt: now, ranAt: base.LongAgo}
+		e.displace(now, from.Boot)
 	}
 	return e
 }
@@ -132,8 +134,18 @@ func (h *Host) renew(e *entry, m *wire.Hold) {
 		e.profile, e.described = string(m.Profile), true
 	}
 	e.slow, e.alone = m.Slow, m.Alone
-	e.ranAt = max(e.ranAt, h.leases.sentAfter(now)-h.Self.Lag)
-	e.until = now + min(e.keepalive(), h.config.Keepalive) + safety.Grace
+	if now >= e.until {
+		e.leasedAt, e.proved = now, false
+	}
+	sentAfter := h.leases.sentAfter(now) - h.Self.Lag
+	if e.proved {
+		e.ranAt = max(e.ranAt, sentAfter)
+	}
+	// A leaf that hears no host can prove nothing, and must not keep every watch of its feeder stale.
+	if e.proved || m.Slow || m.Unanswered {
+		e.spokeAt = max(e.spokeAt, sentAfter)
+	}
+	e.until = now + e.keepalive() + safety.Grace
 	if m.Slow {
 		e.until += safety.SlowGrace - safety.Grace
 	} else {
@@ -141,12 +153,14 @@ func (h *Host) renew(e *entry, m *wire.Hold) {
 	}
 }
 
-func (r *run) keepalive() base.Time { return base.Time(r.terms.Seconds) * time.Second }
+func (r *run) keepalive() base.Time {
+	return min(base.Time(r.terms.Seconds)*time.Second, safety.LongestKeepalive)
+}
 
 func (h *Host) answer(e *entry, m *wire.Hold, moved bool) {
-	held := wire.Held{Turn: m.Turn, Moved: moved, Unlisted: !h.listed(e.id)}
-	if e.keepalive() > h.config.Keepalive {
-		held.Seconds = uint16(h.config.Keepalive / time.Second)
+	held := wire.Held{Turn: m.Turn, Moved: moved, Unlisted: !h.listed(e)}
+	if !e.proved {
+		held.Stamp, e.rungAt = h.stamp(), h.Self.Now
 	}
 	if hosts := h.hostsOf(e.id); wire.DigestOfHosts(hosts) != e.terms.Hosts {
 		held.Hosts = hosts

@@ -26,8 +26,6 @@ const sweepEvery = time.Second
 
 // Config is a host's settings. The driver validates it.
 type Config struct {
-	// Keepalive is the longest time between keep-alives that it allows.
-	Keepalive time.Duration
 	// Address, if valid, is where leaves reach it. Otherwise they use the members' address.
 	Address netip.AddrPort
 	// Saved is what Host.Saved returned in an earlier run.
@@ -130,6 +128,9 @@ func (h *Host) Stalled(late base.Time) {
 	h.leases.noteStall(h.Self.Now, late)
 }
 
+// Dropped takes in a count of datagrams for which the socket has had no room.
+func (h *Host) Dropped(datagrams int) { h.listening.overflow.dropped += datagrams }
+
 // Audit drops junk, and derives again whose leaves are this host's own.
 func (h *Host) Audit() {
 	hosts := h.List.Hosts()
@@ -138,7 +139,7 @@ func (h *Host) Audit() {
 		return ranking.First(h.Self.ID)
 	}
 	h.leases.audit(h.Self.Now, isOwn)
-	h.listening.countListed(h.List.Saved(), isOwn)
+	h.reviewListed(isOwn)
 	h.auditNews()
 	h.enlisting.audit(h.Self.Now)
 	h.fellows.audit(h.Self.Now, hosts)
@@ -149,18 +150,12 @@ func (h *Host) Audit() {
 // entry is this host as the list should have it.
 func (h *Host) entry() leaflist.Host {
 	own := wire.Pointer{ID: h.Self.ID, Address: h.Port.Address()}
-	entry := leaflist.Host{Pointer: own, ForLeaves: cmp.Or(h.config.Address, own.Address)}
-	entry.Keepalive = h.config.Keepalive.Truncate(time.Second)
-	if !h.listens() { // An earlier run's leaves may still go by what that allowed.
-		listed, _ := h.List.Hosts().Find(own.ID)
-		entry.Keepalive = max(entry.Keepalive, listed.Keepalive)
-	}
-	return entry
+	return leaflist.Host{Pointer: own, ForLeaves: cmp.Or(h.config.Address, own.Address)}
 }
 
 // Status is a snapshot of a host.
 type Status struct {
-	// Listening: a leaf that has no lease in its site does not run.
+	// Listening: a leaf that has no lease in its site does not run, however long its keep-alive.
 	Listening bool
 	// Leases counts the leaves that have one, and Own those of them that rank this host first.
 	// Expected is what Own should be.

@@ -1,17 +1,23 @@
 package host
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
-	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// fewLeaves is how many of its own a host needs before it goes by what share of them it hears.
-const fewLeaves = 8
+const (
+	// fewLeaves is how many of its own a host needs before it goes by what share of them it hears.
+	fewLeaves = 8
+	// returnTakes is how long a leaf is given to come, once its site can be reached. That holds seven slow tries.
+	returnTakes = safety.SlowGrace - safety.Grace - safety.SlowTryEvery
+)
 
 // Saved is what outlasts a restart. Its zero value is that of an empty disk, with which every listed leaf is expected.
 type Saved struct {
@@ -21,8 +27,9 @@ type Saved struct {
 
 // listening decides whether the lack of a lease means anything.
 //
-// A host listens once it has, for a keep-alive and the slow grace, been joined, had no stall, lost no lease and not
-// been deaf, and its site has had the same hosts. Every leaf that reaches the site has got a lease by then.
+// A host listens for a leaf once it has, for that leaf's keep-alive and the slow grace, been joined, had no stall, lost
+// no lease, dropped few datagrams and not been deaf, and its site has had the same hosts. Some leaf must also have
+// reached the site since that one was due. If it reaches the site too, it has got a lease by then.
 type listening struct {
 	// from is when that wait began. Junk begins it again.
 	from base.Checked[base.Time]
@@ -38,17 +45,31 @@ type listening struct {
 	silent, deaf bool
 	// witness is the leaf that was last called for such a sign.
 	witness skipplus.ID
-	// listed counts the own leaves that the list had at the last audit.
-	listed int
+	// reachedAt is the last time at which a leaf reached the site, of those that are returnTakes ago.
+	// signs are the later ones, the oldest first.
+	reachedAt base.Time
+	signs     []base.Time
+	overflow  overflow
+	// As of the last audit: listed counts the own leaves that have been heard or are due, longest is the longest
+	// keep-alive of all that it serves, and waitedOut is the longest that it listened for.
+	listed             int
+	longest, waitedOut base.Time
 	// These are the counts of the last sweep.
 	leased, own, expected, gone int
 }
 
 // begin starts with no sign that leaves reach the site.
 func (l *listening) begin(now base.Time) {
-	l.from.Set(now)
+	l.restart(now)
+	l.longest = safety.LongestKeepalive
 	l.began, l.unsureFrom, l.silent = now, now, true
 	l.heardAt, l.siteHeardAt = base.LongAgo, base.LongAgo
+}
+
+// restart begins the wait again.
+func (l *listening) restart(now base.Time) {
+	l.from.Set(now)
+	l.reachedAt, l.signs = base.LongAgo, nil
 }
 
 // hear takes in a sign that a leaf has reached this host.
@@ -61,20 +82,53 @@ func (l *listening) hearInSite(at base.Time) { l.siteHeardAt = max(l.siteHeardAt
 
 func (l *listening) unsure() bool { return l.unsureFrom != base.Never }
 
-func (l *listening) countListed(list leaflist.Saved, isOwn func(skipplus.ID) bool) {
-	l.listed = 0
-	for id := range list.Within(skipplus.WholeLine) {
-		if isOwn(id) {
+// reviewListed holds the list against the leases.
+func (h *Host) reviewListed(isOwn func(skipplus.ID) bool) {
+	l, now, waitedOut := &h.listening, h.Self.Now, h.waitedOut()
+	l.listed, l.longest = 0, 0
+	for leaf := range h.List.Saved().All() {
+		if !hostid.Serves(h.Self.ID, leaf.ID) {
+			continue
+		}
+		e := h.leases.find(leaf.ID)
+		heard := e != nil && e.boot != 0
+		leased := heard && now < e.until
+		retired := !leased && h.Retired(leaf.ID)
+		if heard {
+			e.retired = retired
+		}
+		due := now-l.began >= leaf.Keepalive && !retired
+		if (heard || due) && isOwn(leaf.ID) {
 			l.listed++
 		}
+		if !retired {
+			l.longest = max(l.longest, leaf.Keepalive)
+		}
+		if leased {
+			h.keepListed(e)
+		} else if l.waitedOut < leaf.Keepalive && leaf.Keepalive <= waitedOut {
+			h.noteChange(leaf.ID) // Its denial needs the mark no more.
+		}
 	}
+	l.waitedOut = waitedOut
 }
 
-func (h *Host) listens() bool {
-	keepalive := max(h.config.Keepalive, h.List.Hosts().LongestKeepalive())
-	waited := h.Self.Now-h.listening.from.Get() >= keepalive+safety.SlowGrace
-	return waited && h.undisturbed()
+// waitedOut returns the longest keep-alive of the leaves that this host listens for, or zero.
+func (h *Host) waitedOut() base.Time {
+	if !h.undisturbed() {
+		return 0
+	}
+	dueBy := min(h.Self.Now-safety.SlowGrace, h.listening.reachedAt-safety.Grace)
+	return min(max(dueBy-h.listening.from.Get(), 0), safety.LongestKeepalive)
 }
+
+// keepaliveOf takes the worst for a leaf whose entry has yet to come.
+func (h *Host) keepaliveOf(id skipplus.ID) base.Time {
+	return cmp.Or(h.List.Saved().Keepalive(id), safety.LongestKeepalive)
+}
+
+// listens reports whether it does so for all its leaves.
+func (h *Host) listens() bool { return h.waitedOut() >= max(h.listening.longest, time.Second) }
 
 // undisturbed reports whether no junk, lost lease or change of hosts has come since the wait began.
 func (h *Host) undisturbed() bool {
@@ -100,10 +154,22 @@ func (h *Host) reviewListening(seen *survey) {
 
 	dwindled := l.expected >= fewLeaves && 2*l.own < l.expected
 	l.deaf = l.silent || dwindled || mostlyOverdue(seen)
-	if l.deaf || !h.Self.Joined || !h.undisturbed() {
-		l.from.Set(now)
+	overflowed := l.overflow.review(h.Self.Counters.ReceivedDatagrams)
+	l.ageSigns(now)
+	if l.deaf || overflowed || !h.Self.Joined || !h.undisturbed() {
+		l.restart(now)
 		l.site = h.siteDigest()
 		h.leases.forgive()
+	}
+}
+
+func (l *listening) ageSigns(now base.Time) {
+	l.signs = slices.DeleteFunc(l.signs, func(at base.Time) bool { return at > now })
+	if len(l.signs) == 0 || l.signs[len(l.signs)-1] < l.siteHeardAt {
+		l.signs = append(l.signs, l.siteHeardAt)
+	}
+	for len(l.signs) > 0 && now-l.signs[0] >= returnTakes {
+		l.reachedAt, l.signs = l.signs[0], l.signs[1:]
 	}
 }
 
@@ -130,9 +196,7 @@ func (h *Host) reviewSilence(seen *survey) {
 		l.unsureFrom = min(l.unsureFrom, now)
 	}
 	unanswered := now-max(l.unsureFrom, l.siteHeardAt) >= safety.HostQuiet
-	// Leaves that have yet to get a lease cannot go overdue, so until then some other must keep coming.
-	idle := !h.listens() && now-l.siteHeardAt > h.config.Keepalive+safety.Grace
-	l.silent = l.silent || unanswered || idle
+	l.silent = l.silent || unanswered
 	wanted := l.unsure() || h.fellowUnsure()
 	if !wanted || now-l.heardAt < sweepEvery || seen.next == nil {
 		return

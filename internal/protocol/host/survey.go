@@ -67,7 +67,7 @@ func (s *survey) countOwn(now base.Time, e *entry) {
 	}
 	s.own.known++
 	switch {
-	case e.left || now-e.until > goneAfter:
+	case e.left || now-e.until > goneAfter || e.retired && now >= e.until:
 		s.own.gone++
 	case now < e.until:
 		s.own.leased++

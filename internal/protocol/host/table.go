@@ -41,8 +41,13 @@ type run struct {
 	// described: the profile has been given. left: it has said goodbye, and power: for lack of that.
 	// slow and alone are as in its last Hold.
 	described, left, power, slow, alone bool
+	// proved: it has answered this host since leasedAt, when its lease began. Until then its Holds may be replays.
+	proved   bool
+	leasedAt base.Time
 	// It was first heard at firstAt, and last at heardAt. It surely ran at ranAt or later. Its lease lasts until then.
 	firstAt, heardAt, ranAt, until base.Time
+	// spokeAt is ranAt as watches take it.
+	spokeAt base.Time
 }
 
 type formerRun struct {
@@ -51,14 +56,28 @@ type formerRun struct {
 	until  base.Time
 	// twin: it was heard after the present run had been.
 	twin bool
+	// several: the lease is also that of a run before it, so its goodbye does not end that.
+	several bool
+}
+
+// displace makes another run the present one. No lease ends sooner for that.
+func (l *lease) displace(now base.Time, boot uint64) {
+	displaced := formerRun{boot: l.boot, source: l.source, until: l.until, twin: l.former.boot == boot}
+	returns := displaced.twin && !l.former.several
+	if now < l.former.until && !returns {
+		displaced.until, displaced.several = max(l.until, l.former.until), true
+	}
+	l.former = displaced
+	l.run = run{boot: boot, source: l.source, firstAt: now}
+	l.ranAt, l.spokeAt, l.until = base.LongAgo, base.LongAgo, base.LongAgo
 }
 
 // entry is a lease with its check, and with what costs only time if it is junk.
 type entry struct {
 	lease
 	check base.Check
-	// own: the leaf ranks this host first.
-	own bool
+	// own: the leaf ranks this host first. retired: an operator has said that it will not return.
+	own, retired bool
 	// wasLeased and hadTwin are as at the last sweep.
 	wasLeased, hadTwin bool
 	// It was last rung at rungAt. So many rings have gone unanswered, and the last answer took roundTrip.
@@ -129,11 +148,6 @@ func (r *run) address() netip.AddrPort {
 
 func (l *lease) hasTwin(now base.Time) bool { return l.former.twin && now < l.former.until }
 
-func (t *table) leased(now base.Time, id skipplus.ID) bool {
-	e := t.find(id)
-	return e != nil && now < e.until
-}
-
 // add returns a new entry, or nil if there is no room.
 func (t *table) add(id skipplus.ID, own bool) *entry {
 	if len(t.byID) >= MaxLeases {
@@ -173,6 +187,12 @@ func (t *table) lastHeader(source netip.AddrPort) (wire.Header, bool) {
 }
 
 func (t *table) noteStall(now, late base.Time) { t.stall.Set(stall{now - late, now}) }
+
+// justWoke reports whether a datagram that is read now may have lain in the socket for longer than a renewal lasts.
+func (t *table) justWoke(now base.Time) bool {
+	last := t.stall.Get()
+	return t.stall.Held() && last.to-last.from >= safety.Grace && now-last.to < base.LateWake
+}
 
 // sentAfter returns a time after which a datagram that is read now was sent.
 func (t *table) sentAfter(now base.Time) base.Time {

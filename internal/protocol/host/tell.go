@@ -51,16 +51,16 @@ func (e *entry) leasedState(now base.Time, a *asker) wire.LeaseState {
 // onTime reports whether a run has spoken since its last keep-alive was due.
 // What was read after a stall counts from when that began.
 func (r *run) onTime(now base.Time) bool {
-	spokeAt := min(r.heardAt, r.ranAt+safety.LongestRoundTrip)
+	spokeAt := min(r.heardAt, max(r.ranAt, r.spokeAt)+safety.LongestRoundTrip)
 	return !r.overdue(now) && now-spokeAt < r.keepalive()+safety.Grace-lastTries
 }
 
 func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {
 	e, now := h.leases.find(id), h.Self.Now
 	word := wire.Lease{ID: id, State: h.stateOf(e, a)}
-	if word.State <= wire.GaveUp {
+	if word.State != wire.Running { // A goodbye at another host may cancel a lease.
 		alone := e != nil && e.aloneAt != 0
-		word.Sure = h.listens() && !alone
+		word.Sure = h.waitedOut() >= h.keepaliveOf(id) && !alone
 	}
 	if e == nil || e.boot == 0 {
 		return word
@@ -72,7 +72,7 @@ func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {
 	case word.State == wire.NoLease:
 	case now >= e.former.until:
 		word.Boot, word.Power = e.boot, e.power
-	case now >= e.until:
+	case now >= e.until && !e.former.several:
 		word.Boot = e.former.boot
 	}
 	return word

@@ -98,7 +98,7 @@ func (l *Leaf) knock() base.Time {
 	for _, seed := range l.config.Seeds {
 		known := slices.ContainsFunc(l.hosts, func(h host) bool { return h.Address == seed })
 		if seed.IsValid() && !known {
-			l.postInFull(seed, wire.Hold{Described: true})
+			l.postInFull(seed, wire.Hold{Described: true, Unanswered: l.seedTries > quickSlowTries})
 		}
 	}
 	l.seedAt = now + l.self.Jitter(min(time.Second<<min(l.seedTries/2, 5), safety.SlowTryEvery*4/5))

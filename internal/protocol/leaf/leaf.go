@@ -84,8 +84,6 @@ type memory struct {
 	// phase is a time at which a keep-alive is due, at both sites. turn numbers the renewals.
 	phase base.Time
 	turn  uint8
-	// longest, unless zero, is the longest time between keep-alives that a host allows.
-	longest base.Time
 	// The seeds are next tried at seedAt, and have been so many times since a host was held.
 	seedAt    base.Time
 	seedTries uint8
@@ -158,6 +156,9 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	l.config.Machine.Reached(source)
 	switch m := message.(type) {
 	case *wire.Held:
+		if m.Stamp != 0 {
+			l.port.post(source, &wire.Rung{Stamp: m.Stamp}, true)
+		}
 		l.onHeld(from.ID, m)
 	case *wire.Ring:
 		l.port.post(source, &wire.Rung{Stamp: m.Stamp}, wire.IsBrief(datagram))

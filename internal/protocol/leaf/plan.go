@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 )
 
 // The range of the time between keep-alives. Carriers' NATs forget a mapping after as little as 30 s.
 const (
 	DefaultKeepalive = 25 * time.Second
 	MinKeepalive     = 10 * time.Second
-	MaxKeepalive     = time.Hour
+	MaxKeepalive     = safety.LongestKeepalive
 )
 
 const (
@@ -64,12 +65,4 @@ func (p Plan) at(keepalive time.Duration) Plan {
 	calls := max((float64(p.Bytes)-reserved)/callBytes/hostid.Sites, 1)
 	p.Reserved, p.CallEvery = int64(reserved), max(time.Duration(float64(month)/calls), time.Millisecond)
 	return p
-}
-
-// plan is the leaf's own, at the keep-alive that its hosts allow.
-func (l *Leaf) plan() Plan {
-	if l.config.Plan.Bytes == 0 {
-		return l.config.Plan
-	}
-	return l.config.Plan.at(l.keepalive())
 }

@@ -1,7 +1,6 @@
 package leaf
 
 import (
-	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -78,16 +77,12 @@ func (l *Leaf) other(s *site) *site { return &l.sites[(s.number+1)%hostid.Sites]
 
 func (l *Leaf) ranked(s *site) []skipplus.ID { return l.hosts.in(l.self.ID, s.number) }
 
-func (l *Leaf) keepalive() base.Time {
-	return min(l.config.Keepalive, max(cmp.Or(l.longest, MaxKeepalive), MinKeepalive))
-}
-
 // terms are for a datagram to this address.
 func (l *Leaf) terms(to netip.AddrPort) wire.Terms {
 	terms := wire.Terms{
-		Seconds: uint16((l.keepalive() + time.Second - 1) / time.Second), Hosts: wire.DigestOfHosts(l.Hosts()),
+		Seconds: uint16((l.config.Keepalive + time.Second - 1) / time.Second), Hosts: wire.DigestOfHosts(l.Hosts()),
 		Address: l.config.Advertise, Advertised: l.config.Advertise.IsValid(),
-		CallEveryMs: uint32(min(l.plan().CallEvery/time.Millisecond, math.MaxUint32)),
+		CallEveryMs: uint32(min(l.config.Plan.CallEvery/time.Millisecond, math.MaxUint32)),
 	}
 	if !terms.Advertised {
 		terms.Address = l.config.Machine.SourceFor(to)
@@ -182,7 +177,7 @@ func (l *Leaf) try(s *site) {
 		}
 	}
 	if s.tries == 0 && s.better && s.holder != ranked[0] && l.self.Now >= s.betterAt {
-		s.betterGap = min(max(2*s.betterGap, l.keepalive()), longestBetterGap)
+		s.betterGap = min(max(2*s.betterGap, l.config.Keepalive), longestBetterGap)
 		s.betterAt = l.self.Now + s.betterGap - tryGap
 		l.postInFull(l.hosts.find(ranked[0]).address(), full)
 	}
@@ -224,9 +219,6 @@ func (l *Leaf) onHeld(from skipplus.ID, m *wire.Held) {
 		return
 	}
 	l.listed = l.listed || !m.Unlisted
-	if m.Seconds != 0 {
-		l.longest = base.Time(m.Seconds) * time.Second
-	}
 	switch s.state {
 	case lost:
 		// The slow lease would keep a death from being known.
@@ -243,7 +235,7 @@ func (l *Leaf) onHeld(from skipplus.ID, m *wire.Held) {
 
 // settle ends a renewal. The lease runs from no sooner than that began, so the next is at the first phase after then.
 func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
-	now, period := l.self.Now, l.keepalive()
+	now, period := l.self.Now, l.config.Keepalive
 	// After a repeat this is too long if a try was lost, which the next renewal sets right.
 	s.roundTrip = now - s.since
 	if s.tries > 1 && s.roundTrip > safety.LongestRoundTrip+tryGap/4 {

@@ -15,7 +15,7 @@ type Status struct {
 	Run uint32
 	// Holders are the hosts that have its leases.
 	Holders []wire.Pointer
-	// Keepalive is the time between keep-alives that is in use.
+	// Keepalive is the time between keep-alives.
 	Keepalive base.Time
 	Plan      Plan
 	// UsedBytes counts both ways, as a plan does.
@@ -29,8 +29,8 @@ type Status struct {
 // Status returns a snapshot, and changes nothing.
 func (l *Leaf) Status(now base.Time) Status {
 	status := Status{
-		Joined: l.self.Joined, Run: uint32(l.port.header.Boot) | 1, Keepalive: l.keepalive(), Plan: l.plan(),
-		UsedBytes: l.port.used, Peak: l.port.peak,
+		Joined: l.self.Joined, Run: uint32(l.port.header.Boot) | 1, Keepalive: l.config.Keepalive,
+		Plan: l.config.Plan, UsedBytes: l.port.used, Peak: l.port.peak,
 		Counters: l.self.Counters, Warnings: l.self.RaisedWarnings(now),
 	}
 	moving := false
@@ -43,9 +43,6 @@ func (l *Leaf) Status(now base.Time) Status {
 		case s.tested:
 			status.Holders, moving = append(status.Holders, holder.Pointer), moving || s.moves == shortBinding
 		}
-	}
-	if l.keepalive() < l.config.Keepalive {
-		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnKeepaliveCut})
 	}
 	if moving {
 		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnShortBinding})

@@ -2,10 +2,8 @@ package leaflist
 
 import (
 	"cmp"
-	"encoding/binary"
 	"net/netip"
 	"slices"
-	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
@@ -22,19 +20,16 @@ type Host struct {
 	// Pointer is where members reach it, and ForLeaves where leaves do.
 	wire.Pointer
 	ForLeaves netip.AddrPort
-	// Keepalive is the longest that a leaf may have been granted there, in whole seconds.
-	Keepalive time.Duration
 }
 
 // note has each address as its length, the IP address and the port, which is little-endian.
-// The keep-alive follows, in two such bytes.
 func (h Host) note() wire.Note {
 	var note []byte
 	for _, address := range [...]netip.AddrPort{h.Address, h.ForLeaves} {
 		bytes, _ := address.MarshalBinary() // it never fails
 		note = append(append(note, byte(len(bytes))), bytes...)
 	}
-	return wire.Note(binary.LittleEndian.AppendUint16(note, uint16(h.Keepalive/time.Second)))
+	return wire.Note(note)
 }
 
 func parseHost(e register.Entry) (host Host, ok bool) {
@@ -50,9 +45,6 @@ func parseHost(e register.Entry) (host Host, ok bool) {
 		}
 		note = note[end:]
 	}
-	if len(note) >= 2 {
-		host.Keepalive = time.Duration(binary.LittleEndian.Uint16(note)) * time.Second
-	}
 	return host, stands(e) && base.Usable(host.Address) && base.Usable(host.ForLeaves)
 }
 
@@ -60,8 +52,6 @@ func parseHost(e register.Entry) (host Host, ok bool) {
 type Hosts struct {
 	all []Host
 	ids []skipplus.ID
-	// keepalive is the longest of theirs.
-	keepalive time.Duration
 	// digests has one for each site.
 	digests [hostid.Sites]uint32
 	// source sums up the register that they were read from.
@@ -78,7 +68,6 @@ func (h *Hosts) Follow(s Saved) {
 		host, ok := parseHost(e)
 		if ok && len(h.all) < MaxHosts {
 			h.all, h.ids = append(h.all, host), append(h.ids, host.ID)
-			h.keepalive = max(h.keepalive, host.Keepalive)
 			h.digests[hostid.Site(host.ID)] += base.Fingerprint(wire.Pointer{ID: host.ID})
 		}
 	}
@@ -98,9 +87,6 @@ func (h *Hosts) Find(id skipplus.ID) (Host, bool) {
 	}
 	return h.all[i], true
 }
-
-// LongestKeepalive returns that of any host.
-func (h *Hosts) LongestKeepalive() time.Duration { return h.keepalive }
 
 // Rank returns a leaf's hosts.
 func (h *Hosts) Rank(leaf skipplus.ID) hostid.Ranking { return hostid.Rank(leaf, h.ids) }

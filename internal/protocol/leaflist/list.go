@@ -7,7 +7,6 @@
 package leaflist
 
 import (
-	"iter"
 	"net/netip"
 	"slices"
 	"time"
@@ -32,20 +31,6 @@ const (
 // Saved is what outlasts a restart. It never changes, so another goroutine may read it.
 // Its zero value is that of an empty disk.
 type Saved struct{ Hosts, Leaves register.Table }
-
-// Has reports whether an id is a leaf's.
-func (s Saved) Has(id skipplus.ID) bool { return stands(s.Leaves.Get(id)) }
-
-// Within yields the leaves of a range, in order.
-func (s Saved) Within(ids skipplus.Range) iter.Seq[skipplus.ID] {
-	return func(yield func(skipplus.ID) bool) {
-		for e := range s.Leaves.Within(ids) {
-			if stands(e) && !yield(e.Key) {
-				return
-			}
-		}
-	}
-}
 
 // Sum differs between two lists that do.
 func (s Saved) Sum() uint32 { return s.Hosts.Summary().Sum + s.Leaves.Summary().Sum }
@@ -77,7 +62,7 @@ type List struct {
 // New returns a list that is not current, whatever the disk held.
 func New(parts register.Parts, saved Saved) List {
 	isHost := func(e register.Entry) bool { return hostid.Valid(e.Key) }
-	isLeaf := func(e register.Entry) bool { return !hostid.Reserved.Contains(e.Key) && e.Note == "" }
+	isLeaf := func(e register.Entry) bool { return !hostid.Reserved.Contains(e.Key) && len(e.Note) <= secondsBytes }
 	l := List{
 		parts:  parts,
 		hosts:  register.New(parts, register.Config{Topic: hostTopic, Admits: isHost, Urgent: true}, saved.Hosts),
@@ -94,19 +79,6 @@ func (l *List) Saved() Saved { return Saved{l.hosts.Table(), l.leaves.Table()} }
 func (l *List) Hosts() *Hosts {
 	l.parsed.Follow(l.Saved())
 	return &l.parsed
-}
-
-// AddLeaves lists ids, as far as there is room. They should be in order.
-func (l *List) AddLeaves(ids []skipplus.ID) {
-	table := l.leaves.Table()
-	var entries []register.Entry
-	for _, id := range ids {
-		old := table.Get(id)
-		if !stands(old) && table.Summary().Len+len(entries) < MaxLeaves {
-			entries = append(entries, successor(old, ""))
-		}
-	}
-	l.leaves.Write(entries...)
 }
 
 // Merge takes in what another copy has.
@@ -197,7 +169,7 @@ func (l *List) Audit() {
 }
 
 // Listing returns the list of a fleet that has long had these hosts and leaves, which are in order.
-func Listing(hosts []Host, leaves []skipplus.ID) (s Saved) {
+func Listing(hosts []Host, leaves []Leaf) (s Saved) {
 	s.Hosts, _ = s.Hosts.With(func(yield func(register.Entry) bool) {
 		for _, host := range hosts {
 			if !yield(successor(register.Entry{Key: host.ID}, host.note())) {
@@ -206,8 +178,8 @@ func Listing(hosts []Host, leaves []skipplus.ID) (s Saved) {
 		}
 	})
 	s.Leaves, _ = s.Leaves.With(func(yield func(register.Entry) bool) {
-		for _, id := range leaves {
-			if !yield(successor(register.Entry{Key: id}, "")) {
+		for _, leaf := range leaves {
+			if !yield(successor(register.Entry{Key: leaf.ID}, leaf.note())) {
 				return
 			}
 		}

@@ -52,8 +52,9 @@ func (l *List) AmidOlder() bool {
 func Older(n *overlay.Neighbor) bool { return n.Revision < firstRevision && n.Confirmed() }
 
 // Accompany adds the list's sum to the datagram of a Sync.
+// One that is still empty does so too, or a gateway that joins beside it would take the fleet to have no leaves.
 func (l *List) Accompany() {
-	if !l.Saved().Empty() {
+	if !l.Unheard() {
 		l.parts.Port.Put(&wire.Listing{Sum: l.Saved().Sum(), Current: l.Current()})
 	}
 }

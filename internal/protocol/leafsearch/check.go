@@ -21,6 +21,8 @@ type Finding struct {
 	Marked bool
 	// Lease is the word that has found it, or that has told of its goodbye.
 	Lease wire.Lease
+	// Heard is how long ago a host last heard it, or zero if none has.
+	Heard base.Time
 }
 
 // Check asks about leaves for a watch. They must be in order.
@@ -52,7 +54,7 @@ func (ss *Searches) stepCheck(r *request) base.Time {
 			leased := q.verdict == held || q.verdict == metered
 			r.report(Finding{
 				ID: q.id, Up: q.verdict == found, Down: down, Held: leased, Marked: q.verdict == marked,
-				Lease: q.lease,
+				Lease: q.lease, Heard: q.heard,
 			})
 		default:
 			open = true

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/leafsearch"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -223,6 +224,8 @@ func (f *Follower) tellDown(l *leaf, found leafsearch.Finding) {
 		if found.Lease.Power {
 			down.Reason = watch.ReasonPower
 		}
+	} else {
+		down.SilentFor = cmp.Or(found.Heard, f.Self.Now-l.heardAt) + safety.WordLasts + safety.LongestRoundTrip
 	}
 	// A leaf that has gone may be back as a member.
 	isMember := f.IsMember(l.id)

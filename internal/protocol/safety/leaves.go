@@ -14,6 +14,9 @@ const (
 	// It holds a fade, a round trip, and tries to spare.
 	Grace = LeafFade + LongestRoundTrip + WordLasts + 2*time.Second
 
+	// LongestKeepalive is the most that a leaf may have between two.
+	LongestKeepalive = time.Hour
+
 	// SlowTryEvery is the time between the tries of a leaf that has lost a site.
 	SlowTryEvery = 25 * time.Second
 	// SlowGrace takes the place of Grace for those. It holds eight of them.
@@ -22,6 +25,9 @@ const (
 
 	// HostStall is the shortest stall in which a host may have missed tries.
 	HostStall = 2 * time.Second
+	// HostMisses is how many seconds' worth of datagrams a host's socket may drop within a Grace.
+	// A leaf with 30% loss of its own then still loses under one lease in a million.
+	HostMisses = 4 * time.Second
 	// HostQuiet is how long a site may hear no leaf, while one is overdue, before it takes its own link for failed.
 	HostQuiet = 5 * time.Second
 

@@ -28,7 +28,9 @@ type Fellow struct {
 	// Quiet is how long ago it last heard a leaf.
 	Quiet Span
 	// Unsure: it needs a sign that leaves reach its site.
-	Unsure, Listening bool
+	Unsure bool
+	// WaitedOut is the longest keep-alive, in seconds, of the leaves that it cannot have missed.
+	WaitedOut uint16
 	// Alone are all the leaves within Range that it holds, and that have lost the receiver's site.
 	Range skipplus.Range
 	Alone []skipplus.ID
@@ -37,7 +39,8 @@ type Fellow struct {
 func (m *Fellow) fields(c *codec) {
 	integer(c, &m.List, 4)
 	integer(c, &m.Quiet, 1)
-	c.flags(&m.Unsure, &m.Listening)
+	c.flags(&m.Unsure)
+	integer(c, &m.WaitedOut, 2)
 	c.rangeNear(&m.Range, 0)
 	c.ascending(&m.Alone, m.Range.From)
 }
@@ -137,7 +140,7 @@ const (
 type Lease struct {
 	ID    skipplus.ID
 	State LeaseState
-	// Sure, with NoLease or GaveUp, says that the leaf would have a lease in this site if it ran.
+	// Sure, unless it is Running, says that any run of the leaf would have a lease in this site.
 	Sure bool
 	// Power, with GaveUp, says that that was for lack of power.
 	// Senior, with Running, says that the run began long ago.

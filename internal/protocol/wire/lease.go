@@ -21,6 +21,8 @@ type Hold struct {
 	Turn uint8
 	// Slow: the leaf has lost this site, and will try again only slowly. Alone: it has lost the other site, or is about to.
 	Slow, Alone bool
+	// Unanswered: it knows no host, and has long been trying its seeds.
+	Unanswered bool
 	// Goodbye: it is stopping. Power: that is for lack of power.
 	Goodbye, Power bool
 	// Terms are zero if they are as before.
@@ -45,7 +47,7 @@ type Terms struct {
 
 func (m *Hold) fields(c *codec) {
 	integer(c, &m.Turn, 1)
-	c.flags(&m.Slow, &m.Alone, &m.Goodbye, &m.Power, &m.Described, &m.Terms.Advertised)
+	c.flags(&m.Slow, &m.Alone, &m.Goodbye, &m.Power, &m.Described, &m.Terms.Advertised, &m.Unanswered)
 	integer(c, &m.Terms.Seconds, 2)
 	integer(c, &m.Terms.Hosts, 2)
 	c.address(&m.Terms.Address)
@@ -62,8 +64,8 @@ type Held struct {
 	Moved bool
 	// Better: the host that the leaf ranks first in this site runs, and is another.
 	Better bool
-	// Seconds, unless zero, is the longest time between keep-alives that the host allows, which the leaf's is over.
-	Seconds uint16
+	// Stamp, unless zero, is to be answered like a Ring's. Until then the host takes this run's Holds for possible replays.
+	Stamp uint32
 	// Hosts, if there are any, replace those that the leaf knows.
 	Hosts []Pointer
 }
@@ -71,7 +73,7 @@ type Held struct {
 func (m *Held) fields(c *codec) {
 	integer(c, &m.Turn, 1)
 	c.flags(&m.Unlisted, &m.Moved, &m.Better)
-	integer(c, &m.Seconds, 2)
+	integer(c, &m.Stamp, 4)
 	c.pointers(&m.Hosts)
 }
 

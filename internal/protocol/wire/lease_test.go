@@ -6,7 +6,7 @@ func leafSamples() []Message {
 	return []Message{
 		&Hold{Turn: 1},
 		&Hold{Turn: 1, Slow: true, Power: true, Terms: Terms{25, 2, six.Address, true, 3}, Described: true, Profile: []byte("name")},
-		&Held{Turn: 1, Moved: true, Seconds: 2, Hosts: []Pointer{four, six}},
+		&Held{Turn: 1, Moved: true, Stamp: 2, Hosts: []Pointer{four, six}},
 		&Errand{Number: 1, IsRange: true, Range: skipplus.WholeLine, Limit: 2, LeftMs: 3, MaxAgeMs: 4},
 		&Outcome{Number: 1, Definite: true, More: true, Next: 2, Reason: []byte("why"), Gateways: []Gateway{
 			{Word: Word{Pointer: four, Detail: Detail{Given: true, Profile: []byte("name")}, Twin: six.Address}},
@@ -17,7 +17,7 @@ func leafSamples() []Message {
 		&Ring{Stamp: 1},
 		&Rung{Stamp: 1},
 		&Listing{Sum: 1, Current: true},
-		&Fellow{List: 1, Quiet: 2, Listening: true, Range: skipplus.WholeLine, Alone: []skipplus.ID{3, 4}},
+		&Fellow{List: 1, Quiet: 2, WaitedOut: 5, Range: skipplus.WholeLine, Alone: []skipplus.ID{3, 4}},
 		&Browse{Ticket: Ticket{1, 2}, Range: skipplus.Range{From: 3, To: 4}},
 		&Listed{Ticket: Ticket{1, 2}, List: 3, Range: skipplus.WholeLine, IDs: []skipplus.ID{4, 5}},
 		&Ask{Ticket: Ticket{1, 2}, WithinMs: 3, Detailed: true, IDs: []skipplus.ID{4, skipplus.MaxID}},

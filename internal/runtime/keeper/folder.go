@@ -22,8 +22,8 @@ type Folder struct {
 
 // saves are those that wait for the disk's turn. A hung disk would otherwise gather them without end.
 type saves struct {
-	peers, keyring bool
-	sightings      *register.Witnessed
+	peers, keyring, leaves bool
+	sightings              *register.Witnessed
 	// last is what the core held before its goodbye.
 	last store.Snapshot
 }

@@ -41,8 +41,6 @@ type Config struct {
 	// Picture and Inventory say what is watched for as long as the gateway runs, and who is expected there.
 	Picture   []skipplus.Range
 	Inventory []skipplus.ID
-	// Hosts says that the gateway is a host of leaves.
-	Hosts bool
 
 	// Open is nil without a data folder. It is called once, in the disk's turn, and is like [store.Open].
 	Open func() (*store.Folder, error)
@@ -194,14 +192,6 @@ func (k *Keeper) NoticeFleet() {
 	if k.HasFolder() && fleet != (gateway.FleetMemory{}) && fleet != k.fleet {
 		k.fleet = fleet
 		k.record(recorder.Resized{})
-	}
-}
-
-func (k *Keeper) noticeLeafList() {
-	core := k.driver.Core()
-	if core != nil && core.LeafList().Sum() != k.leafListSum {
-		k.leafListSum = core.LeafList().Sum()
-		k.record(recorder.LeavesChanged{Hosts: k.config.Hosts})
 	}
 }
 

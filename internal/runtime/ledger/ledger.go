@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -204,7 +205,7 @@ func (w *Watch) noteSuspect(id skipplus.ID, now instant) {
 }
 
 // darken dates the death of a gateway that was living.
-func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
+func (l *Ledger) darken(m *member, why cause, witnessed bool, silentFor time.Duration, now instant) {
 	until := l.watchedUntil(m.ID)
 	if witnessed {
 		until = now // A gateway that is cut off still watches its own side.
@@ -212,8 +213,12 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 	if m.phase == suspect {
 		until = min(until, m.at)
 	}
-	m.aliveAt = max(m.aliveAt, until.add(-NoticeWithin))
-	m.phase, m.cause, m.at, m.witnessed = dark, why, now, witnessed
+	ranAt := until.add(-NoticeWithin)
+	if silentFor > 0 { // Nobody sees a leaf fall silent between its keep-alives.
+		ranAt = now.add(-silentFor)
+	}
+	m.aliveAt = max(m.aliveAt, ranAt)
+	m.phase, m.cause, m.at, m.witnessed = dark, why, now, witnessed && silentFor == 0
 	m.twin, m.listed = nil, 0
 	l.touch(m)
 	l.enter(KindDown, m, now)

@@ -59,7 +59,7 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 		}
 		if i, found := l.search(id); found {
 			if m := l.members[i]; m.living() {
-				l.darken(m, causeOf(event.Reason), w.witnesses(id), now)
+				l.darken(m, causeOf(event.Reason), w.witnesses(id), event.SilentFor, now)
 			}
 			return l.clock.history(l.members[i]).After
 		}
@@ -100,7 +100,7 @@ func (w *Watch) catchUp(now instant) {
 		for _, m := range l.within(r) {
 			switch {
 			case m.living() && m.listed < w.opened:
-				l.darken(m, silent, false, now)
+				l.darken(m, silent, false, 0, now)
 			case !m.living() && !vouched.has(m.ID) && !listened:
 				l.recheck(m, now)
 			}

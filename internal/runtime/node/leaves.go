@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaf"
@@ -16,12 +17,14 @@ const (
 	HostBudget = 4096
 	// leafResolveAge is how long a seed's name holds for a leaf that has a lease. It pays for each lookup.
 	leafResolveAge = 24 * time.Hour
+	// dropsEvery is how often a host reads its socket's count of those.
+	dropsEvery = 250 * time.Millisecond
 )
 
 // Leaves are the settings that make a gateway a leaf or a host. The zero value makes it neither.
 type Leaves struct {
 	Leaf, Host bool
-	// Keepalive is a leaf's time between them, and the longest that a host allows.
+	// Keepalive is a leaf's time between them. A host goes by each leaf's, and ignores its own.
 	Keepalive time.Duration
 	// MonthlyMB, unless zero, is a leaf's data plan.
 	MonthlyMB float64
@@ -58,7 +61,7 @@ func (c Config) applyLeaves(core *gateway.Config) error {
 		return invalid.Errorf("%s is not a host's id: %s and %s are two sites that serve every leaf", c.ID, first,
 			first+1)
 	}
-	core.Host = &gateway.HostConfig{Keepalive: keepalive}
+	core.Host = &gateway.HostConfig{}
 	return nil
 }
 
@@ -93,6 +96,12 @@ func (c Config) mayUseIPv6(listen netip.AddrPort) bool {
 	return false
 }
 
+// drops is the socket's count of them, when it was last read.
+type drops struct {
+	count  uint32
+	readAt base.Time
+}
+
 func (n *Node) isLeaf() bool { return n.coreConfig.Leaf != nil }
 
 // startRole follows the start of a core. A leaf's core is never driven, and stands for its lack of a table.
@@ -101,4 +110,16 @@ func (n *Node) startRole(config gateway.Config) {
 	if config.Leaf != nil {
 		n.role = gateway.NewLeaf(n.now, config, (*driver)(n))
 	}
+}
+
+// noticeDrops tells a host what its socket has had no room for.
+func (n *Node) noticeDrops() {
+	if n.coreConfig.Host == nil || n.now-n.drops.readAt < dropsEvery {
+		return
+	}
+	count := n.outlet.Socket().Dropped()
+	if count > n.drops.count { // A new socket counts from zero.
+		n.core.Dropped(int(count - n.drops.count))
+	}
+	n.drops = drops{count, n.now}
 }

@@ -55,6 +55,11 @@ func TestALeafOnRealSockets(t *testing.T) {
 	}
 	leaf := nodetest.Start(t, config)
 	awaitReady(t, leaf)
+	// This is what a blackout would leave of the member.
+	blackedOut := filepath.Join(t.TempDir(), "copy")
+	nodetest.Eventually(t, "its folder is copied", func() bool {
+		return errors.Join(os.RemoveAll(blackedOut), os.CopyFS(blackedOut, os.DirFS(memberConfig.DataDir))) == nil
+	})
 	nodetest.AwaitFound(t, member, leaf)
 	nodetest.AwaitFound(t, leaf, member)
 	if _, err := leaf.Watch([]skipplus.Range{skipplus.WholeLine}); !errors.Is(err, gateway.ErrLeafWatch) {
@@ -72,6 +77,7 @@ func TestALeafOnRealSockets(t *testing.T) {
 
 	// With every host off, a member knows from its disk which ids it cannot be sure of.
 	must(t, errors.Join(member.Close(), hosts[1].Close()))
+	memberConfig.DataDir = blackedOut
 	// so that it and a newcomer take themselves for the whole fleet
 	for _, name := range []string{"peers", "fleet", "roster"} {
 		must(t, os.RemoveAll(filepath.Join(memberConfig.DataDir, name)))

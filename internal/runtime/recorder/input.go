@@ -42,15 +42,11 @@ func (Resized) step(r *Recorder) {
 	r.savePeersSoon()
 }
 
-// LeavesChanged says that the list of leaves has. It is large, so only a gateway that Hosts them saves it at once.
-type LeavesChanged struct{ Hosts bool }
+// LeavesChanged says that the list of leaves has. The driver saves that by itself.
+type LeavesChanged struct{}
 
-func (c LeavesChanged) step(r *Recorder) {
+func (LeavesChanged) step(r *Recorder) {
 	r.feed.rosterGrewAt = r.now // A new leaf may still be joining.
-	r.planPeers()
-	if c.Hosts {
-		r.savePeersSoon()
-	}
 }
 
 // RosterLoaded gives the roster that the data folder has.

@@ -71,14 +71,10 @@ func (s *Saver) Save(next Snapshot) (failures error) {
 	if try(LinkFile, next.Rate != saved.Rate, func() error { return folder.SaveRate(next.Rate) }) {
 		saved.Rate, wrote = next.Rate, true
 	}
-	otherLeaves := next.LeafList.Sum() != saved.LeafList.Sum()
-	if try(LeavesFile, otherLeaves, func() error { return s.saveLeafList(next.LeafList) }) {
-		saved.LeafList, wrote = next.LeafList, true
-	}
 	if wrote {
 		s.Health.Saves.Add(1)
 	}
-	return errors.Join(failures, s.SaveSightings(next.Sightings))
+	return errors.Join(failures, s.SaveLeafList(next.LeafList), s.SaveSightings(next.Sightings))
 }
 
 // SaveSightings does nothing if they have no timeline, since no other run could use them.

@@ -99,5 +99,8 @@ func (s *Socket) Receive(deliver Receiver) { s.calls.receive(deliver, receiveDat
 // ReceiveFew is Receive for a caller that is short of time.
 func (s *Socket) ReceiveFew(deliver Receiver) { s.calls.receive(deliver, fewDatagrams) }
 
+// Dropped counts the datagrams that have found no room in the socket. Only Linux tells.
+func (s *Socket) Dropped() uint32 { return s.calls.dropped() }
+
 // Close releases the address.
 func (s *Socket) Close() error { return s.calls.close() }

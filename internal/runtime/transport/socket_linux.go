@@ -142,6 +142,15 @@ func (b *batch) clear(i int) {
 	b.headers[i].SetControllen(int(unsafe.Sizeof(b.stamps[i])))
 }
 
+// dropped is zero on a kernel before 4.12.
+func (c *systemCalls) dropped() uint32 {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(c.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info[unix.SK_MEMINFO_DROPS]
+}
+
 // close leaves no number behind that another file could take.
 func (c *systemCalls) close() error {
 	fd := c.fd

@@ -43,3 +43,16 @@ func TestASuccessorTakesOverAPortThatStaysClosedToOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestASocketCountsWhatItHadNoRoomFor(t *testing.T) {
+	const sent = 5000
+	from, to := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+	for range sent {
+		if err := from.Send(to.Address(), make([]byte, 1000)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if dropped := to.Dropped(); dropped < sent/4 || dropped >= sent {
+		t.Errorf("it has dropped %d of %d", dropped, sent)
+	}
+}

@@ -79,3 +79,5 @@ func (c *systemCalls) close() error { return c.conn.Close() }
 
 // Successor is only for Linux, as elsewhere a full socket waits.
 func (*Socket) Successor() (*Socket, error) { return nil, errors.ErrUnsupported }
+
+func (c *systemCalls) dropped() uint32 { return 0 }

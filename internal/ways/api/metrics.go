@@ -34,7 +34,6 @@ var (
 		base.WarnRelayed, base.WarnRepliesOnly, base.WarnLinkOutage, base.WarnSlowLink, base.WarnLossyLink, base.WarnShortOfCPU, node.WarnCrashLoop,
 		node.WarnTLSExpiry,
 		base.WarnHostMissing, base.WarnHostDeaf, base.WarnOneSite, base.WarnOlderMembers, base.WarnShortBinding,
-		base.WarnKeepaliveCut,
 	}
 )
 

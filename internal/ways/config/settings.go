@@ -90,7 +90,7 @@ func Declare(flags *pflag.FlagSet) *Settings {
 
 	flags.BoolVar(&s.Leaves.Leaf, "leaf", false, "only call out, to the hosts that --seed names: for NAT, a private APN or a small data plan")
 	flags.BoolVar(&s.Leaves.Host, "host", false, "serve leaves; the id must be a host's, such as fffffffe00000000")
-	flags.DurationVar(&s.Leaves.Keepalive, "keepalive", 0, "`TIME` between a leaf's keep-alives, or the longest that a host allows (default 25s)")
+	flags.DurationVar(&s.Leaves.Keepalive, "keepalive", 0, "`TIME` between a leaf's keep-alives (default 25s)")
 	flags.Float64Var(&s.Leaves.MonthlyMB, "monthly-mb", 0, "`MB` of a leaf's data plan, which caps the calls to it (default: no cap)")
 
 	flags.StringVar(&s.Name, "name", "", "`NAME` to publish")

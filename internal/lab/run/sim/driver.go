@@ -161,6 +161,8 @@ func (n *Node) handle(e event) {
 		if len(n.process.unread) < unreadDatagrams {
 			n.process.unread = append(n.process.unread, e)
 			n.wantTurn(n.now)
+		} else if g := n.current(); g != nil {
+			g.Dropped(1)
 		}
 	case !n.paused:
 		n.receive(*what)

@@ -320,31 +320,3 @@ func TestAStreamThatBeginsBeforeItsGatewayKnowsOfLeavesDeniesNone(t *testing.T) 
 		origin.await(call)
 	}
 }
-
-func TestHostsThatRestartWithAShorterKeepaliveWaitOutTheLongerOnce(t *testing.T) {
-	const long = 15 * time.Minute
-	f := unstartedLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 24})
-	slow := f.leaves[:6]
-	for _, n := range slow {
-		n.MakeLeaf(LeafSettings{Keepalive: long})
-	}
-	for _, n := range f.hosts {
-		n.MakeHost(long)
-	}
-	f.must(f.warmUpAll(slices.Concat(f.members, f.hosts), f.leaves))
-	restart := func() {
-		cutPower(f.hosts)
-		for _, n := range f.hosts {
-			n.MakeHost(keepalive)
-		}
-		f.start(f.hosts...)
-		f.RunFor(listensAfter)
-	}
-	restart()
-	f.mustNeverDeny(slow, f.scan(10*time.Second))
-	f.RunFor(long)
-	restart()
-	f.leaves[0].PowerCut()
-	f.RunFor(leaseLasts)
-	f.mustList(allLeaves, false, f.leaves[1:])
-}

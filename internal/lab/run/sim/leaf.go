@@ -14,7 +14,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/leaf"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/session"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -28,9 +27,7 @@ type LeafSettings = leaf.Settings
 func (n *Node) MakeLeaf(settings LeafSettings) { n.leaf, n.world.hasLeaves = &settings, true }
 
 // MakeHost has the node run as a host from its next start on.
-func (n *Node) MakeHost(keepalive time.Duration) {
-	n.Config.Host, n.world.hasLeaves = &host.Config{Keepalive: keepalive}, true
-}
+func (n *Node) MakeHost() { n.Config.Host, n.world.hasLeaves = &host.Config{}, true }
 
 // IsLeaf reports whether MakeLeaf was called.
 func (n *Node) IsLeaf() bool { return n.leaf != nil }
@@ -70,7 +67,7 @@ type leafDisk struct {
 func (d *leafDisk) recall(config *gateway.Config) {
 	config.LeafList = d.list
 	if config.Host != nil {
-		config.Host = &host.Config{Keepalive: config.Host.Keepalive, Address: config.Host.Address, Saved: d.hosting}
+		config.Host = &host.Config{Address: config.Host.Address, Saved: d.hosting}
 	}
 }
 
@@ -120,12 +117,12 @@ func GiveLeafLists(members, leaves []*Node) {
 			})
 		}
 	}
-	ids := make([]skipplus.ID, len(leaves))
+	entries := make([]leaflist.Leaf, len(leaves))
 	for i, n := range leaves {
-		ids[i] = n.ID()
+		entries[i] = leaflist.Leaf{ID: n.ID(), Keepalive: n.leaf.Keepalive}
 	}
-	slices.Sort(ids)
-	list := leaflist.Listing(hosts, ids)
+	slices.SortFunc(entries, func(a, b leaflist.Leaf) int { return cmp.Compare(a.ID, b.ID) })
+	list := leaflist.Listing(hosts, entries)
 	for _, n := range members {
 		n.disk.leaves.list = list
 	}
@@ -141,7 +138,10 @@ func (w *World) SettleLeaves(leaves []*Node) error {
 	unjoined := func(n *Node) bool { return !n.LeafStatus().Joined }
 	// One that has no leaf to hear never listens.
 	deaf := func(n *Node) bool { return len(leaves) > 0 && !n.HostStatus().Listening }
-	limit := listenLimit + 2*hosts[0].Config.Host.Keepalive
+	limit := listenLimit
+	for _, n := range leaves {
+		limit = max(limit, listenLimit+2*n.leaf.Keepalive)
+	}
 	for began := w.now; slices.ContainsFunc(hosts, deaf) && w.now-began < limit; {
 		w.RunFor(time.Second)
 	}

@@ -70,7 +70,7 @@ func unstartedLeafFleet(t *testing.T, shape leafShape) *leafFleet {
 func (f *leafFleet) addHost(id skipplus.ID) *Node {
 	n := f.Add(id, hostLink)
 	n.Config.Budget = 256
-	n.MakeHost(keepalive)
+	n.MakeHost()
 	f.hosts = append(f.hosts, n)
 	return n
 }

@@ -298,14 +298,13 @@ func TestOnlyOneSiteMakesALeafsSlowRequest(t *testing.T) {
 	}
 }
 
-func TestALeafWhoseKeepaliveIsCutSaysWhatThatCosts(t *testing.T) {
+func TestALeafKeepsToItsPlanAtHostsThatWereToldNothing(t *testing.T) {
 	const wanted = 5 * time.Minute
 	plan, _ := leaf.NewPlan(5, wanted, false)
 	equip := func(n *Node) { n.MakeLeaf(LeafSettings{Keepalive: wanted, Plan: plan}) }
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4, equip: equip})
-	f.mustWarn(f.leaves[0], base.WarnKeepaliveCut)
-	if now := f.leaves[0].LeafStatus().Plan; now.Reserved < 21e6 || now.CallEvery <= plan.CallEvery {
-		t.Errorf("its plan is %+v", now)
+	if used := f.monthlyMB(f.leaves, time.Hour); used > 5 {
+		t.Errorf("a leaf used %.1f MB a month", used)
 	}
 }
 

@@ -153,9 +153,9 @@ func TestALeafThatHearsNoHostDoesNotKeepAWatchStale(t *testing.T) {
 func TestAWatchAtAHostWithAnEmptyDiskWaitsForTheList(t *testing.T) {
 	const listed = 30_000 // so that the list takes a while to fetch
 	f := unstartedLeafFleet(t, leafShape{hostsPerSite: 1})
-	ids := make([]skipplus.ID, listed)
+	ids := make([]leaflist.Leaf, listed)
 	for i := range ids {
-		ids[i] = firstLeaf + skipplus.ID(i)<<40
+		ids[i] = leaflist.Leaf{ID: firstLeaf + skipplus.ID(i)<<40, Keepalive: keepalive}
 	}
 	for _, n := range slices.Concat(f.members, f.hosts) {
 		n.disk.leaves.list = leaflist.Listing(nil, ids)
@@ -167,12 +167,12 @@ func TestAWatchAtAHostWithAnEmptyDiskWaitsForTheList(t *testing.T) {
 	origin.SetDisk(nil)
 	f.Degrade([]*Node{origin}, link.Profile{KbitS: 64})
 	f.start(origin)
-	log := f.watchAt(origin, skipplus.Only(ids[listed-1]))
+	log := f.watchAt(origin, skipplus.Only(ids[listed-1].ID))
 	synced := func(word string) bool { return strings.HasPrefix(word, "synced") }
 	if !f.RunUntil(3*time.Minute, func() bool { return slices.ContainsFunc(log.words, synced) }) {
 		t.Fatalf("the watch was told %q", log.words)
 	}
-	if !origin.LeafList().Has(ids[listed-1]) {
+	if !origin.LeafList().Has(ids[listed-1].ID) {
 		t.Errorf("it was told %q before its gateway knew of the leaf", log.words)
 	}
 }

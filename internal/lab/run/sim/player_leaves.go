@@ -18,7 +18,7 @@ func (p *Player) giveRole(n *Node, role scenario.Role) (err error) {
 		return errors.New("leaves cannot have certificates yet")
 	}
 	if role == scenario.Host {
-		n.MakeHost(settings.Keepalive)
+		n.MakeHost()
 		p.addSeed(n)
 	}
 	if !role.IsLeaf() {

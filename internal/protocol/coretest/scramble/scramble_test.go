@@ -37,7 +37,7 @@ func busyGateway(t *testing.T) *gateway.Gateway {
 	g := gateway.New(0, gateway.Config{
 		ID: 1, Address: peer(1).Address, Keys: []wire.Key{{1}}, Round: gateway.DefaultRound, Budget: gateway.DefaultBudget,
 		Network: skipplus.DefaultNetwork, Credentials: issuer.New("fleet").Enroll(1),
-		Host:  &host.Config{Keepalive: time.Minute},
+		Host:  &host.Config{},
 		Seeds: []netip.AddrPort{peer(3).Address},
 	}, idle{})
 	g.Plant(0, []contact.Planted{{Pointer: peer(2)}}, false)
