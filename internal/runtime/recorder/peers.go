@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 // Peers and the roster are saved soon after the first change, which is when a gateway has most to lose. Then the pause grows, to spare the flash.
 const (
 	FirstSavePause  = time.Second
-	SavePauseGrowth = 8
+	savePauseGrowth = 8
 	LastSavePause   = time.Hour
 	// FailedSavePause is how far the pause grows while saves fail, which spares a full disk and the log.
 	FailedSavePause = time.Minute
@@ -28,9 +29,25 @@ const (
 	maxNewcomers = 64
 )
 
+// SavePlan is that growing pause.
+type SavePlan struct {
+	// DueAt is never unless a save is planned. Pause comes before the one after that.
+	DueAt, Pause base.Time
+}
+
+// NewSavePlan returns that of a run that has just begun.
+func NewSavePlan() SavePlan { return SavePlan{DueAt: base.Never, Pause: FirstSavePause} }
+
+// NoteChange plans a save, unless one is planned.
+func (p *SavePlan) NoteChange(now base.Time, random *rand.Rand) {
+	if p.DueAt == base.Never {
+		p.DueAt = now + p.Pause + base.Time(random.Int64N(int64(p.Pause/4)))
+		p.Pause = min(p.Pause*savePauseGrowth, LastSavePause)
+	}
+}
+
 type peerSaves struct {
-	// dueAt is never unless a save is planned. Pause comes before the one after that.
-	dueAt, pause base.Time
+	SavePlan
 	// retryPause is zero unless the last save failed.
 	retryPause base.Time
 	putOff     int
@@ -47,24 +64,22 @@ type peerSaves struct {
 }
 
 func newPeerSaves() peerSaves {
-	return peerSaves{dueAt: base.Never, newcomerAt: base.Never, pause: FirstSavePause}
+	return peerSaves{SavePlan: NewSavePlan(), newcomerAt: base.Never}
 }
 
-func (p *peerSaves) wakeAt() base.Time { return min(p.dueAt, p.newcomerAt) }
+func (p *peerSaves) wakeAt() base.Time { return min(p.DueAt, p.newcomerAt) }
 
 // planPeers notes that the peers or the roster may have changed.
 func (r *Recorder) planPeers() {
-	p := &r.peers
-	if r.HasFolder && p.dueAt == base.Never {
-		p.dueAt = r.now + p.pause + r.jitter(p.pause/4)
-		p.pause = min(p.pause*SavePauseGrowth, LastSavePause)
+	if r.HasFolder {
+		r.peers.NoteChange(r.now, r.Random)
 	}
 }
 
 func (r *Recorder) savePeersSoon() {
 	if r.HasFolder {
 		r.planPeers()
-		r.peers.dueAt = min(r.peers.dueAt, r.now+r.jitter(FirstSavePause))
+		r.peers.DueAt = min(r.peers.DueAt, r.now+r.jitter(FirstSavePause))
 	}
 }
 
@@ -72,7 +87,7 @@ func (r *Recorder) retryPeers() {
 	p := &r.peers
 	p.retryPause = min(max(2*p.retryPause, FirstSavePause), FailedSavePause)
 	r.planPeers()
-	p.dueAt = r.now + p.retryPause
+	p.DueAt = r.now + p.retryPause
 }
 
 // noticeRate saves a run's first news of the link's rate soon. The rest waits with the peers, as it may never end.
@@ -110,17 +125,17 @@ func (r *Recorder) peersDue(s Situation) bool {
 		p.newcomerAt, p.restsUntil, p.pressing = base.Never, r.now+newcomerPause, true
 		r.savePeersSoon()
 	}
-	if p.dueAt > r.now {
+	if p.DueAt > r.now {
 		return false
 	}
 	// A starved processor, or the last of the power, is left to the protocol for a while.
 	yields := s.Starved && !p.pressing
 	if p.putOff < maxPutOffs && (yields || s.Gasping) {
 		p.putOff++
-		p.dueAt = r.now + FirstSavePause + r.jitter(2*FirstSavePause)
+		p.DueAt = r.now + FirstSavePause + r.jitter(2*FirstSavePause)
 		return false
 	}
-	p.dueAt, p.putOff, p.pressing = base.Never, 0, false
+	p.DueAt, p.putOff, p.pressing = base.Never, 0, false
 	if s.Paused {
 		r.retryPeers()
 		return false

@@ -26,6 +26,10 @@ const Unlimited = math.MaxInt
 
 // Disk is a [files.System].
 type Disk struct {
+	// BeforeSync, unless nil, is where a writer waits for the disk.
+	BeforeSync func()
+	detached   bool
+
 	// Capacity is how many bytes all files may have.
 	Capacity int
 
@@ -50,8 +54,26 @@ func (d *Disk) FailAfter(changes int) { d.failsAt = d.changes + changes }
 // Failed reports whether that has happened.
 func (d *Disk) Failed() bool { return d.changes > d.failsAt }
 
+// Detach has every change fail during some work, which is what a killed process would have gone on to do.
+func (d *Disk) Detach(work func()) {
+	d.detached = true
+	defer func() { d.detached = false }()
+	work()
+}
+
+// sync comes before each.
+func (d *Disk) sync() error {
+	if d.BeforeSync != nil {
+		d.BeforeSync()
+	}
+	return d.change()
+}
+
 // change comes before each.
 func (d *Disk) change() error {
+	if d.detached {
+		return ErrNoPower
+	}
 	d.changes++
 	if d.Failed() {
 		return ErrNoPower
@@ -208,7 +230,7 @@ func (d *Disk) Replace(path string, write func(files.File) error) error {
 
 // Sync takes any path that is no file's for the folder's.
 func (d *Disk) Sync(path string) error {
-	if err := d.change(); err != nil {
+	if err := d.sync(); err != nil {
 		return err
 	}
 	if i, err := d.find(path); err == nil {

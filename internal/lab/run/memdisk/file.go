@@ -117,7 +117,7 @@ func (f *file) Seek(offset int64, whence int) (int64, error) {
 func (f *file) Truncate(size int64) error { return f.edit(edit{offset: int(size), truncates: true}) }
 
 func (f *file) Sync() error {
-	err := f.disk.change()
+	err := f.disk.sync()
 	if err == nil {
 		f.inode.sync()
 	}

@@ -1,6 +1,8 @@
 package recorded
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/memdisk"
@@ -9,21 +11,19 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/keeper"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
-	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
 const (
-	network, dataDir = "net", "/data"
+	dataDir = "/data"
 	// keptEvents is so few that a history is soon trimmed.
 	keptEvents = 40
 )
 
-var (
-	everyID = []skipplus.Range{skipplus.WholeLine}
-	lineage = store.Lineage{Tags: []uint32{1}}
-)
+var everyID = []skipplus.Range{skipplus.WholeLine}
 
 // Agent is one machine.
 type Agent struct {
@@ -33,6 +33,10 @@ type Agent struct {
 	Inventory []skipplus.ID
 	// ClockError is how far its time of day is ahead. It may change at any time.
 	ClockError time.Duration
+	// DiskWait is how long each sync takes, and each stretch of a job between two turns. It may change at any time.
+	DiskWait time.Duration
+	// Warnings has the message of each that it has logged.
+	Warnings []string
 
 	fleet  *Fleet
 	center bool
@@ -46,115 +50,105 @@ type Agent struct {
 // Running reports whether its process does.
 func (a *Agent) Running() bool { return a.run != nil }
 
-// Boots counts its machine's.
-func (a *Agent) Boots() uint32 { return a.boot }
+// Retirements returns a running agent's copy of that register.
+func (a *Agent) Retirements() register.Table { return a.run.core.Retirements() }
 
-// steady reads the machine's clock that nobody sets.
-func (a *Agent) steady() time.Time {
-	return time.Unix(0, 0).Add(a.fleet.Now() - a.bootedAt + time.Minute)
+// Synced returns the retirements that its disk would have after any power cut.
+func (a *Agent) Synced() register.Table { return a.synced(store.RetirementsName) }
+
+// SyncedRevocations is like Synced.
+func (a *Agent) SyncedRevocations() register.Table { return a.synced(store.RevocationsName) }
+
+// SyncedFolder returns what its disk would have after any power cut.
+func (a *Agent) SyncedFolder() *store.Folder {
+	folder, _ := store.OpenOn(a.Disk.Synced(), dataDir) // It has no lock, and no folder to make.
+	return folder
 }
 
-func (a *Agent) timeOfDay() time.Time { return epoch.Add(a.fleet.Now() + a.ClockError) }
+func (a *Agent) synced(name string) register.Table {
+	stored := a.SyncedFolder().Register(name, a.network())
+	_ = stored.Refresh() // What is damaged is missing.
+	return stored.Table()
+}
 
-// Start reads the data folder, and starts the gateway. It returns what could not be read.
-func (a *Agent) Start() error {
-	r := &run{Agent: a, ledger: ledger.New()}
-	r.setClock()
-	r.ledger.SetInventory(a.Inventory)
-	if a.center {
-		r.ledger.Chronicle(everyID)
-	}
-	saved, err := r.load()
-	r.remembers = len(saved.Remembered) > 0
-	unfetched := r.record.Unfetched(r.remembers)
-	if a.center {
-		r.watch = r.ledger.Open(everyID)
-	}
+func (a *Agent) network() string { return cmp.Or(a.Node.Config.Network, skipplus.DefaultNetwork) }
 
-	a.Node.Recall(saved)
-	a.Node.Start(a.fleet.Seeds...)
-	a.Node.Drive(func(now base.Time, core *gateway.Gateway) { r.core, r.coreAhead = core, now-a.fleet.Now() })
-	r.saver.Clock.Origin = -r.coreAhead
-	r.recorder = recorder.New(recorder.Config{Host: r, Random: a.fleet.random, HasFolder: true, Shared: true})
-	r.step(recorder.RosterLoaded{Roster: saved.Roster})
-	r.step(recorder.RecordLoaded{Unfetched: unfetched})
-	r.step(recorder.ListChanged{})
+// Keeper returns a running agent's.
+func (a *Agent) Keeper() *keeper.Keeper { return a.run.keeper }
+
+// Start starts the gateway once the data folder has been read. If that takes time, the fleet runs meanwhile.
+func (a *Agent) Start() {
+	r := newRun(a)
 	a.run = r
-	return err
+	read := r.begin(r.keeper.Folder.Open)
+	a.fleet.RunUntil(keeper.StartPatience, func() bool { return read() || r.killed })
+	if !r.killed {
+		r.startCore(r.keeper.Inherit)
+		r.keeper.Start()
+	}
 }
 
-// load reads the folder. The sightings go by the world's clock, which stands in for the machine's.
-func (r *run) load() (saved gateway.Config, err error) {
-	folder, _ := store.OpenOn(r.Disk, dataDir) // It has no lock, and no folder to make.
-	r.saver = store.Saver{Folder: folder, Network: network, Clock: store.MachineClock{Boot: r.boot}, Health: new(store.Health)}
-	s := &r.saver.Saved
-	s.Peers, _ = folder.Load() // A gateway goes on without any of these.
-	s.Fleet, _ = folder.LoadFleet()
-	s.Roster, _ = folder.LoadRoster(network)
-	s.Rate, s.Lineage = folder.LoadRate(), folder.LoadLineage()
-	saved = gateway.Config{Remembered: s.Peers.All, Heard: s.Peers.Heard, Fleet: s.Fleet, Roster: s.Roster, MeasuredRate: s.Rate}
-	saved.Witnessed, r.size = folder.LoadSightings(r.saver.Clock), s.Fleet
-
-	r.record = folder.Record(network, r.ledger, r.share)
-	r.record.History.Keep(keptEvents)
-	saved.Retirements, err = r.record.Load(r.setClock())
-	return saved, err
-}
-
-// Stop ends the process cleanly.
+// Stop ends the process cleanly, unless its disk takes too long. The fleet runs meanwhile.
 func (a *Agent) Stop() {
 	r := a.run
 	if r == nil {
 		return
 	}
 	r.leaving = true
-	if r.watch != nil {
-		r.watch.Close(a.steady())
-	}
-	r.saveRecord(r.recorder.RecordSave(), true, nil)
-	_ = r.saver.Save(r.snapshot()) // That costs only time at the next start.
-	a.end(a.Node.Stop)
+	r.keeper.Leave()
+	a.Node.Stop()
+	r.stopped = true
+	r.keeper.Stop()
+	saved := r.begin(r.keeper.Folder.SaveLast)
+	a.fleet.RunUntil(2*keeper.HungAfter, func() bool { return saved() || r.killed })
+	a.end()
 }
 
 // Kill ends the process at once. The machine stays on.
-func (a *Agent) Kill() { a.end(a.Node.PowerCut) }
+func (a *Agent) Kill() {
+	a.Node.PowerCut()
+	a.end()
+}
 
 // PowerCut also loses some of what was not synced, and begins another boot.
 func (a *Agent) PowerCut() {
+	if a.fleet.BeforePowerCut != nil {
+		a.fleet.BeforePowerCut(a)
+	}
 	a.Kill()
 	a.Disk.PowerCut()
 	a.boot, a.bootedAt = a.boot+1, a.fleet.Now()
 }
 
-func (a *Agent) end(stop func()) {
-	a.run = nil
-	stop()
+func (a *Agent) end() {
+	if r := a.run; r != nil {
+		a.run, r.stopped, r.killed = nil, true, true
+		r.abandonJob()
+	}
 	a.fleet.World.RunFor(0) // What it has said goes to no later run.
+}
+
+// SetKeys replaces those of the key file, for a running agent too.
+func (a *Agent) SetKeys(keys ...wire.Key) {
+	a.Node.Config.Keys = keys
+	if r := a.run; r != nil {
+		r.Drive(func(_ base.Time, core *gateway.Gateway) { core.SetKeys(keys) })
+		r.keeper.SetKeys(keys)
+	}
 }
 
 // List returns the gateways that a running agent has in a state, and whether its outage list is complete.
 func (a *Agent) List(state ledger.State) (deaths []ledger.Death, complete bool) {
-	r := a.run
-	r.feed(r.recorder.Feed(r.now()))
-	for d := range r.ledger.Deaths(state, 0, nil) {
-		deaths = append(deaths, d)
-	}
-	return deaths, r.ledger.Trust(everyID, r.setClock()).Complete()
+	k := a.run.keeper
+	now := k.CatchUp()
+	return slices.Collect(k.Ledger.Deaths(state, 0, nil)), k.Ledger.Trust(everyID, now).Complete()
 }
 
-// History returns the events that a running center has stored.
+// History returns the events that a running center has stored. If the disk is busy, the fleet runs meanwhile.
 func (a *Agent) History() ([]store.Event, error) {
 	const all = 1 << 16
-	return a.run.record.History.Read(store.Cursor{}, all, a.run.setClock())
-}
-
-// Retirements returns a running agent's copy of that register.
-func (a *Agent) Retirements() register.Table { return a.run.core.Retirements() }
-
-// Synced returns the retirements that its disk would have after any power cut.
-func (a *Agent) Synced() register.Table {
-	folder, _ := store.OpenOn(a.Disk.Synced(), dataDir)
-	stored := folder.Register(store.RetirementsName, network)
-	_ = stored.Refresh() // What is damaged is missing.
-	return stored.Table()
+	var page keeper.HistoryPage
+	r, err := a.run, keeper.ErrHung
+	a.fleet.RunUntil(keeper.HungAfter, r.begin(func() { page, err = r.keeper.Folder.ReadHistory(store.Cursor{}, all) }))
+	return page.Events, err
 }

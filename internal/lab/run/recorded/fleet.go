@@ -1,6 +1,6 @@
-// Package recorded gives simulated gateways the agent's own recorder, outage list and store, over data folders in memory.
+// Package recorded gives simulated gateways the agent's own keeper, recorder, outage list and store, over data folders in memory.
 //
-// It stands in for package node, and like that decides nothing. It leaves out certificates, and folders of another fleet.
+// It stands in for package node, and like that decides nothing.
 package recorded
 
 import (
@@ -12,11 +12,10 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
-// turnEvery is how often the recorders get a turn. A write takes no time.
+// turnEvery is how often the keepers get a turn.
 const turnEvery = 50 * time.Millisecond
 
 // epoch is the true time of day at which a world begins.
@@ -27,16 +26,18 @@ type Fleet struct {
 	*sim.World
 	Agents []*Agent
 	// Seeds are given to each that starts.
-	Seeds  []netip.AddrPort
-	random *rand.Rand
+	Seeds []netip.AddrPort
+	// BeforePowerCut may be nil.
+	BeforePowerCut func(*Agent)
+	random         *rand.Rand
 }
 
 // NewFleet returns one with no gateway.
 func NewFleet(seed uint64) *Fleet {
 	f := &Fleet{World: sim.NewWorld(sim.Settings{Seed: seed}), random: rand.New(rand.NewPCG(seed, 1))}
 	f.OnEvent = func(_ time.Duration, n *sim.Node, event base.Event) {
-		if r := f.Agents[n.Index()].run; r != nil {
-			r.notice(event)
+		if r := f.Agents[n.Index()].run; r != nil && !r.stopped {
+			r.keeper.Notice(event)
 		}
 	}
 	return f
@@ -46,15 +47,7 @@ func NewFleet(seed uint64) *Fleet {
 func (f *Fleet) Add(id skipplus.ID, profile link.Profile, center bool) *Agent {
 	a := &Agent{fleet: f, Node: f.World.Add(id, profile), center: center, boot: 1}
 	a.Node.Config.Center = true
-	a.Node.Config.Lineage = func() ([]uint32, bool) { return lineage.Tags, false }
 	a.ReplaceDisk()
-	if center {
-		a.Node.Watch(sim.Watch{Ranges: everyID, Told: func(_ time.Duration, event watch.Event) {
-			if a.run != nil {
-				a.run.note(event)
-			}
-		}})
-	}
 	f.Agents = append(f.Agents, a)
 	return a
 }

@@ -1,64 +1,59 @@
 package recorded
 
 import (
-	"cmp"
-	"errors"
+	"context"
+	"log/slog"
 
-	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
-var errNoWatch = errors.New("a simulated agent watches only from its start")
-
-// Request is an operator's. If the process ends first, it is never done.
+// Request is an operator's. If the process is killed first, it is never done.
 type Request struct {
-	recorder.Request
 	Done bool
-	// Count is set once the change is made, which the operator learns only when it is done.
+	// Count is set once a retirement or its undoing is made, which the operator learns only when it is done.
 	Count int
 	Err   error
-
-	decision *recorder.Decision
 }
 
 // Decide hands a running agent a request, which goes on as the fleet runs.
 func (a *Agent) Decide(request recorder.Request) *Request {
-	q := &Request{Request: request, decision: a.run.recorder.Decide(request)}
-	a.run.requests = append(a.run.requests, q)
+	q, r := new(Request), a.run
+	// This is asked just before the change is made, and so logged.
+	abandoned := func() bool {
+		r.changing = q
+		return false
+	}
+	r.keeper.Decide(request, abandoned, func(count int, err error) { q.Done, q.Count, q.Err = true, count, err })
 	return q
 }
 
-// advance reports whether a request has ended.
-func (r *run) advance(q *Request) bool {
-	d := q.decision
-	for !r.Disk.Failed() {
-		ready := d.Ready(r.now())
-		switch {
-		case ready.Done:
-			q.Done, q.Count, q.Err = true, ready.Count, ready.Err
-			return true
-		case ready.Watch && r.watch == nil:
-			d.Step(r.now(), recorder.Failed{Err: errNoWatch})
-		case ready.Look:
-			r.feed(r.recorder.Feed(r.now()))
-			d.Step(r.now(), recorder.Looked{Outdated: r.ledger.Outdated(q.IDs, r.steady())})
-		case ready.Make != nil:
-			var refusal error
-			updated := r.saveRecord(r.recorder.RecordSave(), false, func() { q.Count, refusal = ready.Make.Apply(r.ledger, r.setClock()) })
-			d.Step(r.now(), recorder.Made{Count: q.Count, Err: cmp.Or(refusal, updated.Err)})
-		default:
-			r.ask(d, ready)
-			return false
-		}
-	}
-	return false
+// Revoke is like Decide.
+func (a *Agent) Revoke(entries ...register.Entry) *Request {
+	q := new(Request)
+	a.run.keeper.Revoke(entries, func(err error) { q.Done, q.Err = true, err })
+	return q
 }
 
-func (r *run) ask(d *recorder.Decision, ready recorder.DecisionReady) {
-	for _, witness := range ready.Ask {
-		question := d.Subject().Question(witness)
-		r.Node.Ask(0, &sim.Call{Inquiry: &question, Timeout: question.Timeout, Done: func(call *sim.Call) {
-			d.Step(r.now(), recorder.Answered{Witness: witness, Condition: call.Answer.Condition})
-		}})
+// logHandler takes a run's log.
+type logHandler struct {
+	slog.Handler
+	run *run
+}
+
+func (logHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelWarn }
+
+func (h logHandler) Handle(_ context.Context, line slog.Record) error {
+	r := h.run
+	if r.killed {
+		return nil // It has been killed.
 	}
+	r.Warnings = append(r.Warnings, line.Message)
+	line.Attrs(func(a slog.Attr) bool {
+		if a.Key == "count" && r.changing != nil {
+			r.changing.Count, r.changing = int(a.Value.Int64()), nil
+		}
+		return true
+	})
+	return nil
 }

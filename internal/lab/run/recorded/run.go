@@ -1,138 +1,146 @@
 package recorded
 
 import (
-	"slices"
+	"log/slog"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
-	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
-	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/keeper"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
-// run is one process of an agent. It does what its recorder asks.
+// run is one process of an agent, and its keeper's driver.
 type run struct {
 	*Agent
+	keeper *keeper.Keeper
+	// core is nil until the start has read the folder, or has waited long enough.
 	core *gateway.Gateway
-	// coreAhead is how far the core's clock is ahead of the world's.
-	coreAhead time.Duration
-	recorder  *recorder.Recorder
-	ledger    *ledger.Ledger
-	record    *store.Record
-	saver     store.Saver
-	// size is the latest word on the fleet's.
-	size               gateway.FleetMemory
-	remembers, leaving bool
+	// Its clock is ahead of the world's by clockAhead, and the machine's steady one read origin at its zero.
+	clockAhead, origin       time.Duration
+	leaving, stopped, killed bool
 
-	// watch is nil but at a center. Unsearched: it has been synced since it was last compared with the roster.
-	watch      *ledger.Watch
-	unsearched bool
-	requests   []*Request
+	wakeAt base.Time
+	tasks  []func()
+	disk   disk
+	// changing is the request whose change is being made.
+	changing *Request
 }
 
-func (r *run) Core() *gateway.Gateway { return r.core }
-
-func (r *run) Situation() recorder.Situation {
-	return recorder.Situation{Leaving: r.leaving, Remembers: r.remembers, Inventoried: len(r.Inventory) > 0}
-}
-
-func (r *run) now() base.Time { return r.fleet.Now() + r.coreAhead }
-
-func (r *run) step(in recorder.Input) { r.recorder.Step(r.now(), in) }
-
-func (r *run) setClock() time.Time {
-	r.ledger.SetClock(r.boot, r.steady(), r.timeOfDay())
-	return r.steady()
-}
-
-func (r *run) notice(event base.Event) {
-	if event.Kind == base.EventRegisterChanged && r.watch != nil {
-		r.ledger.Follow(r.core.Retirements(), r.steady())
+func newRun(a *Agent) *run {
+	const bootTakes = time.Minute
+	now, settings := a.fleet.Now(), a.Node.Config
+	r := &run{Agent: a, clockAhead: time.Millisecond - now, origin: now - a.bootedAt + bootTakes, wakeAt: base.Never}
+	config := keeper.Config{
+		ID: settings.ID, Network: a.network(), Keys: settings.Keys, Credentials: settings.Credentials, Inventory: a.Inventory,
+		Open: func() (*store.Folder, error) { return store.OpenOn(a.Disk, dataDir) }, Shared: true, HistoryGrown: func() {},
+		Boot: a.boot, Clock: store.MachineClock{Boot: a.boot, Origin: r.origin},
+		Random: a.fleet.random, Log: slog.New(logHandler{slog.DiscardHandler, r}), KeptEvents: keptEvents,
 	}
-	r.step(recorder.Event(event))
-}
-
-func (r *run) note(event watch.Event) {
-	r.watch.Note(event, r.steady())
-	if event.Kind == watch.Synced || event.Kind == watch.Stale {
-		r.unsearched = event.Kind == watch.Synced
+	for _, seed := range a.fleet.Seeds {
+		config.Seeds = append(config.Seeds, seed.String())
 	}
+	if a.center {
+		config.Picture = everyID
+	}
+	a.Disk.BeforeSync = r.waitForDisk
+	r.keeper = keeper.New(config, r)
+	return r
 }
 
+func (r *run) startCore(complete func(*gateway.Config)) {
+	r.core = r.Node.StartWith(r.fleet.Seeds, r.clockAhead, complete)
+}
+
+// turn does all that is due.
 func (r *run) turn() {
-	size := r.core.Fleet()
-	if size != r.size && size != (gateway.FleetMemory{}) {
-		r.size = size
-		r.step(recorder.Resized{})
+	if r.core != nil && !r.stopped {
+		r.keeper.NoticeFleet()
 	}
-	for r.recorder.WakeAt() <= r.now() {
-		r.do(r.recorder.Ready(r.now()))
-	}
-	r.requests = slices.DeleteFunc(r.requests, r.advance)
-}
-
-func (r *run) do(ready recorder.Ready) {
-	if ready.SavePeers {
-		r.step(recorder.PeersSaved{Failed: r.saver.Save(r.snapshot()) != nil})
-	}
-	if ready.Sightings != nil && r.saver.SaveSightings(*ready.Sightings) != nil {
-		r.step(recorder.SightingsFailed{})
-	}
-	if ready.Tick != nil {
-		r.tick(*ready.Tick)
-	}
-	if ready.SaveRecord != nil {
-		r.saveRecord(*ready.SaveRecord, false, nil)
-	}
-}
-
-func (r *run) snapshot() store.Snapshot {
-	s := store.Snapshot{
-		Peers: store.Peers{All: r.core.Remembered(), Heard: r.core.Heard()}, Fleet: r.size, Roster: r.core.Roster(),
-		Rate: r.core.OwnLink().MeasuredRate, Lineage: lineage, Last: r.leaving,
-	}
-	if s.Last {
-		s.Sightings = r.core.Witnessed()
-	}
-	return s
-}
-
-func (r *run) feed(feed *recorder.Feed) {
-	r.core.SetDate(r.now(), r.timeOfDay().UnixMilli())
-	var unsearched []*ledger.Watch
-	if feed.Trusted && r.unsearched {
-		unsearched, r.unsearched = []*ledger.Watch{r.watch}, false
-	}
-	feed.Apply(r.ledger, unsearched, r.setClock())
-}
-
-func (r *run) tick(tick recorder.Tick) {
-	r.feed(tick.Feed)
-	if tick.Testify {
-		for _, tell := range recorder.Testimony(r.ledger, r.steady().Add(-r.now())) {
-			r.Node.Drive(tell)
+	for !r.Disk.Failed() {
+		switch {
+		case len(r.tasks) > 0:
+			task := r.tasks[0]
+			r.tasks = r.tasks[1:]
+			task()
+		case r.wakeAt <= r.Clock() && !r.stopped:
+			r.wakeAt = base.Never
+			r.keeper.Run()
+		case !r.advanceDisk():
+			return
 		}
 	}
-	r.step(recorder.Ticked{InUse: r.watch != nil || !r.ledger.Empty()})
 }
 
-func (r *run) saveRecord(save recorder.RecordSave, last bool, change func()) store.Updated {
-	updated := r.record.Update(save, last, r.setClock, change)
-	if updated.Stored != nil {
-		r.core.RetirementsStored(*updated.Stored)
+func (r *run) Clock() base.Time                             { return r.fleet.Now() + r.clockAhead }
+func (r *run) TurnBegan() base.Time                         { return r.Clock() }
+func (r *run) Steady(at base.Time) time.Time                { return time.Unix(0, 0).Add(r.origin + at) }
+func (r *run) TimeOfDay() time.Time                         { return epoch.Add(r.fleet.Now() + r.ClockError) }
+func (r *run) Go(work func())                               { r.tasks = append(r.tasks, work) }
+func (r *run) Wake(at base.Time)                            { r.wakeAt = at }
+func (r *run) Core() *gateway.Gateway                       { return r.core }
+func (r *run) Role() gateway.Role                           { return r.core }
+func (r *run) Situation() recorder.Situation                { return recorder.Situation{Leaving: r.leaving} }
+func (r *run) Drive(call func(base.Time, *gateway.Gateway)) { r.Node.Drive(call) }
+
+func (r *run) Turn(work func()) bool {
+	r.waitForDisk()
+	if r.stopped {
+		return false
 	}
-	r.step(updated.RecordSaved)
-	return updated
+	work()
+	return true
 }
 
-// share is a [store.Fleet].
-func (r *run) share(entries []register.Entry) register.Table {
-	if len(entries) > 0 {
-		aged := r.ledger.Aged(entries, r.steady())
-		r.Node.Drive(func(now base.Time, core *gateway.Gateway) { core.WriteAgedRetirements(now, aged...) })
+func (r *run) Hold(work func()) {
+	r.waitForDisk()
+	work()
+}
+
+func (r *run) Watch(request watch.Request) (err error) {
+	emit, recount := request.Emit, request.Recount
+	request.Emit = func(event watch.Event) { r.Node.Later(func() { emit(event) }) }
+	request.Recount = func(id skipplus.ID, run, returns uint32) { r.Node.Later(func() { recount(id, run, returns) }) }
+	r.Drive(func(now base.Time, core *gateway.Gateway) { err = core.Watch(now, request) })
+	return err
+}
+
+func (r *run) Rejoin(amend func(*gateway.Config)) {
+	r.keeper.Watches.EndAll()
+	r.startCore(func(config *gateway.Config) {
+		r.keeper.Carry(config)
+		amend(config)
+	})
+}
+
+func (r *run) Lookup(request search.LookupRequest, done func(search.Answer)) uint64 {
+	return r.ask(&sim.Call{Range: skipplus.Only(request.ID), Timeout: request.Timeout}, done)
+}
+
+func (r *run) Range(request search.RangeRequest, done func(search.Answer)) uint64 {
+	return r.ask(&sim.Call{IsRange: true, Range: request.Range, Limit: request.Limit, Timeout: request.Timeout}, done)
+}
+
+func (r *run) Inquire(request gateway.InquiryRequest, done func(search.Answer)) uint64 {
+	return r.ask(&sim.Call{Inquiry: &request, Timeout: request.Timeout}, done)
+}
+
+// Cancel lets the requests run out, since the keeper drops their answers.
+func (*run) Cancel([]uint64) {}
+
+func (r *run) ask(call *sim.Call, done func(search.Answer)) (tag uint64) {
+	call.Done = func(ended *sim.Call) {
+		if ended.Aborted {
+			done(search.Answer{Outcome: search.Retry, Reason: search.ReasonStopping})
+		} else {
+			done(ended.Answer)
+		}
 	}
-	return r.core.Retirements()
+	r.Node.Ask(0, call)
+	return 0
 }

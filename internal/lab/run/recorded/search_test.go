@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -42,15 +43,11 @@ type target struct {
 	agent *recorded.Agent
 	// mayBeRetired and mayBeDark are the states that it may end in. A decision that was not confirmed adds one, and anything else leaves one.
 	mayBeRetired, mayBeDark bool
-	// retiredInCut: it has been retired since the present cut began.
-	retiredInCut bool
-	// ranInCut: it has run after that.
-	ranInCut bool
-	// mayBeHidden: docs/limits.md says that no disk need show such a run.
-	mayBeHidden bool
-	// mayBeUnordered: it was retired in a cut in which another lost power, so that it may be listed with that reason.
-	mayBeUnordered bool
-	bootsAtCut     uint32
+	// endedAt is when it last stopped running.
+	endedAt time.Duration
+	inCut   cutHistory
+	// mayBeHidden and mayBeUnordered: a cut since the last judgment has met that excuse.
+	mayBeHidden, mayBeUnordered bool
 }
 
 type play struct {
@@ -63,9 +60,11 @@ type play struct {
 	// far is the side of the cut with the second center, and heal is nil unless there is one.
 	far  []*recorded.Agent
 	heal func()
-	// Since that began, centers have lost power so many times.
-	powerCuts int
-	boots     map[*recorded.Agent]uint32
+	truth
+	// faults are those that a step may draw.
+	faults []func(center *recorded.Agent)
+	// requestTakes is the longest that one may.
+	requestTakes time.Duration
 	// lostDisk: one has been lost since all were last in step, so no other may be.
 	lostDisk bool
 	log      []string
@@ -73,7 +72,8 @@ type play struct {
 
 func newPlay(t *testing.T, seed uint64) *play {
 	p := &play{Fleet: recorded.NewFleet(seed), t: t, random: rand.New(rand.NewPCG(seed, 0)), backups: map[*recorded.Agent][]map[string][]byte{}}
-	p.boots = map[*recorded.Agent]uint32{}
+	p.truth, p.BeforePowerCut, p.requestTakes = newTruth(), p.notePowerCut, apart
+	p.faults = []func(*recorded.Agent){p.restart, p.blackOut, p.fillDisk, p.backUp, p.restore, p.loseDisk, p.stepClock, p.churn}
 	inventory := []skipplus.ID{ghost}
 	for i := range fleetSize {
 		center := i == 0 || i == fleetSize-1
@@ -108,46 +108,61 @@ func pick[T any](p *play, from []T) T { return from[p.random.IntN(len(from))] }
 
 func (p *play) oneIn(n int) bool { return p.random.IntN(n) == 0 }
 
-// start demands that no power cut or full disk has damaged a record.
 func (p *play) start(agents ...*recorded.Agent) {
 	for _, a := range agents {
 		if a.Running() {
 			continue
 		}
-		if slices.Contains(p.centers, a) && a.Boots() != p.boots[a] {
-			p.boots[a] = a.Boots()
-			p.powerCuts++
-		}
-		if err := a.Start(); err != nil {
-			p.fail("%d cannot read its record: %v", a.Node.ID(), err)
-		}
+		a.Start()
+		p.mustBeUndamaged(a)
 	}
 }
 
-func TestNothingConfirmedIsLostAndNoOutageIsHidden(t *testing.T) {
+// mustBeUndamaged demands that no power cut or full disk has damaged a file.
+func (p *play) mustBeUndamaged(a *recorded.Agent) {
+	for _, warning := range a.Warnings {
+		if damage.MatchString(warning) {
+			p.fail("%d says: %s", a.Node.ID(), warning)
+		}
+	}
+	a.Warnings = nil
+}
+
+var damage = regexp.MustCompile(`damaged|(is|are) lost|file is set aside`)
+
+// search plays each seed.
+func search(t *testing.T, play func(t *testing.T, seed uint64)) {
 	t.Parallel()
 	for i := range *seedCount {
 		seed := *firstSeed + i
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			p := newPlay(t, seed)
-			for step := range steps {
-				p.step()
-				p.RunFor(apart)
-				if step%20 == 19 {
-					p.settle()
-					p.judge()
-				}
-			}
+			play(t, seed)
 		})
 	}
 }
 
+func TestNothingConfirmedIsLostAndNoOutageIsHidden(t *testing.T) {
+	search(t, func(t *testing.T, seed uint64) { newPlay(t, seed).run() })
+}
+
+func (p *play) run() {
+	for step := range steps {
+		p.step()
+		p.RunFor(apart)
+		if step%20 == 19 {
+			p.settle()
+			p.judge()
+		}
+	}
+}
+
 func (p *play) step() {
+	p.noteDisks()
 	center, g := pick(p, p.centers), pick(p, p.targets)
 	p.start(p.centers...)
 	p.start(p.witness...)
-	kind := p.random.IntN(24)
+	kind := p.random.IntN(16 + len(p.faults))
 	runs := g.agent != nil && g.agent.Running()
 	switch {
 	case kind < 2 && g.agent != nil, kind < 8 && runs:
@@ -157,8 +172,7 @@ func (p *play) step() {
 	case kind < 16:
 		p.cutOrHeal()
 	default:
-		faults := []func(*recorded.Agent){p.restart, p.blackOut, p.fillDisk, p.backUp, p.restore, p.loseDisk, p.stepClock, p.churn}
-		faults[kind-16](center)
+		p.faults[kind-16](center)
 	}
 }
 
@@ -170,7 +184,8 @@ func (p *play) comeOrGo(g *target) {
 		p.start(g.agent)
 	}
 	// Either way it has run until now, or from now.
-	g.mayBeRetired, g.mayBeDark, g.ranInCut = false, true, g.retiredInCut
+	g.mayBeRetired, g.mayBeDark, g.endedAt = false, true, p.Now()
+	g.inCut.ranAfter = g.inCut.retired
 }
 
 func (p *play) has(center *recorded.Agent, state ledger.State, id skipplus.ID) (death ledger.Death, has bool) {
@@ -190,7 +205,7 @@ func (p *play) decide(center *recorded.Agent, g *target) {
 		p.say("the power of %d is about to fail", victim.Node.ID())
 	}
 	q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id), Undo: undo})
-	if !p.RunUntil(apart, func() bool { return q.Done || !center.Running() }) {
+	if !p.RunUntil(p.requestTakes, func() bool { return q.Done || !center.Running() }) {
 		p.fail("a request does not end")
 	}
 	p.say("%d retires %d: %t; done: %t, count: %d, %v", center.Node.ID(), g.id, !undo, q.Done, q.Count, q.Err)
@@ -204,8 +219,8 @@ func (p *play) decide(center *recorded.Agent, g *target) {
 	default:
 		g.mayBeRetired, g.mayBeDark = g.mayBeRetired || !undo, g.mayBeDark || undo
 	}
-	if q.Count > 0 && !undo && p.heal != nil {
-		g.retiredInCut, g.ranInCut = true, runs
+	if q.Count > 0 && !undo && p.heal != nil && p.apart(center, g.agent) {
+		g.inCut.retired, g.inCut.ranAfter = true, runs
 	}
 	if confirmed && q.Count > 0 {
 		p.mustBeOnTwoDisks(center, g.id)
@@ -229,10 +244,7 @@ func (p *play) cutOrHeal() {
 		p.heal()
 		p.heal = nil
 		for _, g := range p.targets {
-			erased := p.powerCuts >= 2
-			g.mayBeHidden = g.mayBeHidden || g.retiredInCut && erased && g.ranInCut
-			g.mayBeUnordered = g.mayBeUnordered || g.retiredInCut && p.bootsBeside(g) > g.bootsAtCut
-			g.retiredInCut, g.ranInCut = false, false
+			p.excuse(g)
 		}
 		p.RunFor(settles)
 		return
@@ -240,22 +252,9 @@ func (p *play) cutOrHeal() {
 	p.cutOff(pick(p, []int{1, 4, 6, fleetSize - 1}))
 }
 
-// bootsBeside counts those of all other gateways.
-func (p *play) bootsBeside(g *target) (boots uint32) {
-	for _, a := range p.Agents {
-		if a != g.agent {
-			boots += a.Boots()
-		}
-	}
-	return boots
-}
-
 func (p *play) cutOff(count int) {
 	p.say("the last %d are cut off", count)
-	p.powerCuts = 0
-	for _, g := range p.targets {
-		g.bootsAtCut = p.bootsBeside(g)
-	}
+	p.blackouts = nil
 	p.far = p.Agents[fleetSize-count:]
 	p.heal = p.Partition(p.Nodes()[fleetSize-count:])
 }
@@ -345,7 +344,9 @@ func (p *play) churn(*recorded.Agent) {
 
 // settle ends all faults.
 func (p *play) settle() {
+	p.noteDisks()
 	for _, a := range p.Agents {
+		a.DiskWait = 0
 		a.Disk.Capacity = memdisk.Unlimited
 		a.Disk.FailAfter(memdisk.Unlimited / 2)
 	}
@@ -363,6 +364,7 @@ func (p *play) judge() {
 		if _, complete := center.List(ledger.Dark); !complete {
 			p.fail("%d has no complete list", center.Node.ID())
 		}
+		p.mustBeUndamaged(center)
 		if err := p.judgeHistory(center); err != nil {
 			p.fail("%d: %v", center.Node.ID(), err)
 		}
@@ -396,7 +398,7 @@ func (p *play) judgeTarget(g *target) {
 	case !retired && !g.mayBeDark:
 		p.fail("the retirement of %d is lost; unordered: %t", g.id, unordered)
 	}
-	*g = target{id: g.id, agent: g.agent, mayBeRetired: retired, mayBeDark: !retired}
+	*g = target{id: g.id, agent: g.agent, endedAt: g.endedAt, mayBeRetired: retired, mayBeDark: !retired}
 }
 
 // judgeHistory wants it to add up to the list.

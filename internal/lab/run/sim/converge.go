@@ -79,7 +79,7 @@ func (w *World) converge(nodes []*Node, settle func(*Expectation) error) error {
 	w.RunFor(calmPeriod)
 	w.eachOf(nodes, func(i int) {
 		nodes[i].Save()
-		nodes[i].disk.pause = recorder.LastSavePause
+		nodes[i].disk.saves.Pause = recorder.LastSavePause
 	})
 	return nil
 }

@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -19,26 +17,17 @@ type disk struct {
 	roster       gateway.Roster
 	retirements  register.Table
 	// witnessed goes by the world's clock.
-	witnessed     register.Witnessed
-	keyring       gateway.Keyring
-	leaves        leafDisk
-	keyringDue    bool
-	rate          int
-	saveAt, pause time.Duration
-}
-
-func (d *disk) boot() { d.saveAt, d.pause = never, recorder.FirstSavePause }
-
-func (d *disk) planSave(now time.Duration, random *rand.Rand) {
-	if d.saveAt == never {
-		d.saveAt = now + d.pause + time.Duration(random.Int64N(int64(d.pause/4)))
-		d.pause = min(d.pause*recorder.SavePauseGrowth, recorder.LastSavePause)
-	}
+	witnessed  register.Witnessed
+	keyring    gateway.Keyring
+	leaves     leafDisk
+	keyringDue bool
+	rate       int
+	saves      recorder.SavePlan
 }
 
 // Save writes the gateway's peers to disk now. Like the agent, it keeps old peers in place of none.
 func (n *Node) Save() {
-	n.disk.saveAt = never
+	n.disk.saves.DueAt = never
 	if n.core != nil {
 		n.disk.roster, n.disk.rate = n.core.Roster(), n.core.OwnLink().MeasuredRate
 	}

@@ -72,7 +72,7 @@ func (d driver) Answer(answer search.Answer) {
 }
 
 func (d driver) Notice(event base.Event) {
-	d.disk.planSave(d.now, d.random)
+	d.disk.saves.NoteChange(d.now, d.random)
 	d.disk.keyringDue = d.disk.keyringDue || event.Kind == base.EventRegisterChanged
 	if d.world.OnEvent != nil {
 		d.observe(observation{event: event})
@@ -214,12 +214,12 @@ func (n *Node) advance() {
 		n.halt()
 		return
 	}
-	if n.now >= n.disk.saveAt {
+	if n.now >= n.disk.saves.DueAt {
 		n.Save()
 	}
 	if next <= n.now {
 		next = n.now + timerSlack
 	}
-	n.wakeAt = min(next, n.disk.saveAt)
+	n.wakeAt = min(next, n.disk.saves.DueAt)
 	n.shard.wake(n, n.wakeAt)
 }

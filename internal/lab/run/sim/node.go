@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 const maxClockOrigin = 400 * 24 * time.Hour
@@ -101,7 +102,9 @@ func (n *Node) Start(seeds ...netip.AddrPort) {
 	n.boot(seeds)
 }
 
-func (n *Node) boot(seeds []netip.AddrPort) {
+func (n *Node) boot(seeds []netip.AddrPort) { n.startCore(n.bootConfig(seeds)) }
+
+func (n *Node) bootConfig(seeds []netip.AddrPort) gateway.Config {
 	config := n.Config
 	config.Address, config.Seeds, config.Remembered = cmp.Or(config.Address, n.address), slices.Clone(seeds), n.Disk()
 	config.Fleet, config.Roster, config.Workspace = n.disk.fleet, n.disk.roster, &n.shard.workspace
@@ -112,11 +115,15 @@ func (n *Node) boot(seeds []netip.AddrPort) {
 	// Half the clocks start at zero, as the agent's does, and the others anywhere.
 	n.clockOffset = time.Duration(n.random.Int64N(2)*n.random.Int64N(int64(maxClockOrigin))) - n.now
 	config.Witnessed, config.Heard = n.recallWitnessed(), n.disk.heard
+	n.disk.leaves.recall(&config)
+	return config
+}
+
+func (n *Node) startCore(config gateway.Config) {
 	previous := n.meter
 	n.restartMeter()
 	n.meter.Follow(&previous)
-	n.disk.boot()
-	n.disk.leaves.recall(&config)
+	n.disk.saves = recorder.NewSavePlan()
 	n.core = n.newCore(config)
 	n.openWatches()
 	n.advance()
@@ -146,7 +153,7 @@ func (n *Node) lastGasp(onGone func(at time.Duration)) {
 		return
 	}
 	n.onGone, n.world.expected = onGone, nil
-	n.leaving, n.powerFailsAt, n.disk.saveAt = true, n.world.now+scenario.GaspLength, never
+	n.leaving, n.powerFailsAt, n.disk.saves.DueAt = true, n.world.now+scenario.GaspLength, never
 	n.enqueue(n.newEvent(n.powerFailsAt, happening{kind: powerFails}))
 	n.control(func() { n.core.LastGasp(n.clock()) })
 }

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"net/netip"
+	"time"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -50,10 +53,18 @@ func (n *Node) SetDate(date int64) {
 	}
 }
 
-// Recall replaces all that the disk gives the next start, for a driver that keeps a data folder itself.
-// The timeline of its sightings must have begun by the world's clock.
-func (n *Node) Recall(saved gateway.Config) {
-	n.SetDisk(saved.Remembered)
-	n.disk.heard, n.disk.fleet, n.disk.roster, n.disk.rate = saved.Heard, saved.Fleet, saved.Roster, saved.MeasuredRate
-	n.disk.retirements, n.disk.witnessed, n.StaysOn = saved.Retirements, saved.Witnessed, true
+// StartWith is Start for a driver that keeps a data folder itself, and completes the core's settings from that.
+// It returns the core, whose clock is ahead of the world's by the given time.
+func (n *Node) StartWith(seeds []netip.AddrPort, clockAhead time.Duration, complete func(*gateway.Config)) *gateway.Gateway {
+	n.PowerCut()
+	n.SetDisk(nil)
+	n.listen()
+	config := n.bootConfig(seeds)
+	n.clockOffset = clockAhead
+	complete(&config)
+	n.startCore(config)
+	return n.current()
 }
+
+// Later has work done between windows, in order with the gateway's events. Its core may call that.
+func (n *Node) Later(work func()) { n.observe(observation{later: func(time.Duration) { work() }}) }

@@ -1,0 +1,118 @@
+package recorded_test
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/run/memdisk"
+	"fernmoor.example/fernmoor/internal/lab/run/recorded"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/keeper"
+)
+
+// This file adds to the search: writes that take time or hang, folders in doubt, crash loops and kept pictures.
+
+const hung = 24 * time.Hour
+
+var diskWaits = []time.Duration{0, 50 * time.Millisecond, 300 * time.Millisecond, hung}
+
+func TestNorWithSlowDisksAndFoldersInDoubt(t *testing.T) {
+	search(t, func(t *testing.T, seed uint64) {
+		p := newPlay(t, seed)
+		p.faults = append(p.faults, p.slowDisk, p.slowDisk, p.slowDisk, p.wrongKey, p.newKeyForAll, p.crashLoop, p.keepPicture)
+		p.requestTakes += keeper.HungAfter
+		p.run()
+	})
+}
+
+func (p *play) slowDisk(center *recorded.Agent) {
+	a := pick(p, []*recorded.Agent{center, center, pick(p, p.witness)})
+	a.DiskWait = pick(p, diskWaits)
+	p.say("the disk of %d takes %v", a.Node.ID(), a.DiskWait)
+}
+
+// giveKeys does so as the agent runs, or by a restart.
+func (p *play) giveKeys(a *recorded.Agent, keys ...wire.Key) {
+	restarts := a.Running() && p.oneIn(2)
+	if restarts {
+		a.Stop()
+	}
+	a.SetKeys(keys...)
+	if restarts {
+		p.start(a)
+	}
+}
+
+func (p *play) drawKey() wire.Key {
+	var key wire.Key
+	binary.BigEndian.PutUint64(key[:], p.random.Uint64())
+	return key
+}
+
+// wrongKey puts a center's folder in doubt, until it has its own back.
+func (p *play) wrongKey(center *recorded.Agent) {
+	p.say("%d has a wrong key for a while", center.Node.ID())
+	own := center.Node.Config.Keys
+	p.giveKeys(center, p.drawKey())
+	p.RunFor(apart)
+	p.giveKeys(center, own...)
+}
+
+// newKeyForAll puts every folder in doubt, and every backup.
+func (p *play) newKeyForAll(*recorded.Agent) {
+	if p.heal != nil {
+		return
+	}
+	p.say("all get a new key at once")
+	key := p.drawKey()
+	for _, a := range p.Agents {
+		p.giveKeys(a, key)
+	}
+}
+
+// soundWitness returns nil if the one that it draws has a disk that is full or slow.
+func (p *play) soundWitness() *recorded.Agent {
+	a := pick(p, p.witness)
+	if a.DiskWait != 0 || a.Disk.Capacity != memdisk.Unlimited || !a.Running() {
+		return nil
+	}
+	a.Disk.FailAfter(memdisk.Unlimited / 2)
+	return a
+}
+
+func (p *play) crashLoop(*recorded.Agent) {
+	a := p.soundWitness()
+	if a == nil {
+		return
+	}
+	crashes := 1 + p.random.IntN(4)
+	p.say("%d crashes %d times", a.Node.ID(), crashes)
+	a.Stop()
+	for range crashes {
+		p.start(a)
+		p.RunFor(3 * time.Second)
+		pick(p, []func(){a.Kill, a.PowerCut})()
+	}
+	p.start(a)
+	if a.Keeper().Looping() != (crashes >= 3) {
+		p.fail("it is in a crash loop: %t", a.Keeper().Looping())
+	}
+}
+
+func (p *play) keepPicture(*recorded.Agent) {
+	a := p.soundWitness()
+	if a == nil {
+		return
+	}
+	p.say("%d is asked for a picture, and restarts", a.Node.ID())
+	if _, _, err := a.Keeper().Keep(skipplus.WholeLine); err != nil {
+		p.fail("it refuses: %v", err)
+	}
+	a.Stop()
+	p.start(a)
+	if a.Keeper().Watches.Len() == 0 {
+		p.fail("it watches that no longer")
+	}
+}
