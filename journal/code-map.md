@@ -15,7 +15,8 @@ A test holds imports to pointing downward in these lists.
 | `internal/ways/...` | The agent, commands, audit, forwarder, list of outages, HTTP, DNS and status page |
 | root package, `client` | What other Go programs import: an embedded gateway, and the client of an agent |
 | `internal/runtime/...` | Socket, clock and disk around one core, and the loops that serve many |
-| `internal/runtime/recorder` | What is saved when, and when a decision is confirmed: [a state machine](recorder.md) like the core. `node` drives it, and so does `lab/run/recorded` in the simulator |
+| `internal/runtime/recorder`, `keeper` | What is saved when, whose the data folder is, and when a decision is confirmed. Like the core, [they have no goroutine, lock, clock or file](recorder.md). `node` drives them, and so does `lab/run/recorded` in the simulator |
+| `internal/runtime/watches`, `outlet`, `seat`, `resolve`, `clock` | Events for readers and the outage list; the socket and its uplinks; waiting for that and for timers; names of seeds; the machine's clocks |
 | `directory` | The public requests, answers and errors. It imports nothing of the core, so neither does `client` |
 | `internal/protocol/...` | The core: a state machine with no goroutine, lock, clock or socket |
 | `internal/base/...` | Small utilities |

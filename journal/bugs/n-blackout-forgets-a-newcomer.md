@@ -24,4 +24,4 @@ A save for each new neighbor, and at most one every 30 s. One that joins within 
 
 ## Test
 
-`TestANewNeighborIsSoonOnDiskHoweverLongThePeersWouldWait` in runtime/node.
+`TestANewNeighborIsSoonOnDiskHoweverLongThePeersWouldWait` in lab/run/recorded.

@@ -24,4 +24,4 @@ Up to one save of the roster for each new neighbor.
 
 ## Test
 
-`TestANewNeighborIsSoonOnDiskHoweverLongThePeersWouldWait` in runtime/node, which no longer ends the rest itself.
+`TestANewNeighborIsSoonOnDiskHoweverLongThePeersWouldWait` in lab/run/recorded.

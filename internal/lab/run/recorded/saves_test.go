@@ -13,8 +13,7 @@ import (
 )
 
 // aged returns a small fleet whose first agent would now wait an hour with its peers.
-func aged(t *testing.T) (*recorded.Fleet, *recorded.Agent) {
-	t.Helper()
+func aged() (*recorded.Fleet, *recorded.Agent) {
 	f := recorded.NewFleet(1)
 	first := f.Add(1, sim.FieldLink, false)
 	f.Seeds = append(f.Seeds, first.Node.Address())
@@ -31,7 +30,7 @@ func aged(t *testing.T) (*recorded.Fleet, *recorded.Agent) {
 
 func TestANewFleetSizeIsSavedThoughThePeersWouldWaitAnHour(t *testing.T) {
 	t.Parallel()
-	f, first := aged(t)
+	f, first := aged()
 	for id := range skipplus.ID(8) {
 		f.Add(3+id, sim.FieldLink, false).Start()
 	}
@@ -50,13 +49,13 @@ func TestANewFleetSizeIsSavedThoughThePeersWouldWaitAnHour(t *testing.T) {
 	}
 }
 
-// A larger fleet size is saved soon too, so the newcomer takes the place of one that has left.
+// A larger fleet size is saved soon too, but is counted only seconds later.
 func TestANewNeighborIsSoonOnDiskHoweverLongThePeersWouldWait(t *testing.T) {
 	t.Parallel()
-	f, first := aged(t)
+	f, first := aged()
 	f.Agents[1].Stop()
 	f.Add(3, sim.FieldLink, false).Start()
-	onDisk := f.RunUntil(10*time.Second, func() bool {
+	onDisk := f.RunUntil(2*recorder.FirstSavePause, func() bool {
 		roster, _ := first.SyncedFolder().LoadRoster(skipplus.DefaultNetwork)
 		return roster.Known.Has(3)
 	})

@@ -21,7 +21,8 @@ var diskWaits = []time.Duration{0, 50 * time.Millisecond, 300 * time.Millisecond
 func TestNorWithSlowDisksAndFoldersInDoubt(t *testing.T) {
 	search(t, func(t *testing.T, seed uint64) {
 		p := newPlay(t, seed)
-		p.faults = append(p.faults, p.slowDisk, p.slowDisk, p.slowDisk, p.wrongKey, p.newKeyForAll, p.crashLoop, p.keepPicture)
+		p.faults = append(p.faults, p.slowDisk, p.slowDisk, p.slowDisk, p.decideAsDiskHangs, p.decideOnSlowDisks)
+		p.faults = append(p.faults, p.wrongKey, p.newKeyForAll, p.crashLoop, p.keepPicture)
 		p.requestTakes += keeper.HungAfter
 		p.run()
 	})
@@ -31,6 +32,28 @@ func (p *play) slowDisk(center *recorded.Agent) {
 	a := pick(p, []*recorded.Agent{center, center, pick(p, p.witness)})
 	a.DiskWait = pick(p, diskWaits)
 	p.say("the disk of %d takes %v", a.Node.ID(), a.DiskWait)
+}
+
+// decideAsDiskHangs has the request come before the agent can know of that.
+func (p *play) decideAsDiskHangs(center *recorded.Agent) {
+	p.say("the disk of %d hangs for one request", center.Node.ID())
+	before := center.DiskWait
+	center.DiskWait = hung
+	p.decide(center, pick(p, p.targets))
+	p.noteDisks()
+	center.DiskWait = before
+}
+
+// decideOnSlowDisks leaves no witness whose quick disk would make up for another's early word.
+func (p *play) decideOnSlowDisks(center *recorded.Agent) {
+	p.say("all other disks are slow for one request")
+	for _, a := range p.Agents {
+		if a != center && a.DiskWait == 0 {
+			a.DiskWait = 200 * time.Millisecond
+			defer func() { a.DiskWait = 0 }()
+		}
+	}
+	p.decide(center, pick(p, p.targets))
 }
 
 // giveKeys does so as the agent runs, or by a restart.
