@@ -278,7 +278,7 @@ A model that had written none of them read every line that a test, checker or ge
 | Pinned bytes, the rollback's and packages' release, the status page's words, new fields | They follow the formats | Equal |
 | Late verdicts on a slow machine | Its `Always` became `Sometimes`, once they showed on only 5 shifts of 7 | Its bounds had stayed. The mark is now that rate, a third, and can fail |
 | `runRarely`, in the tests of slow machines | It tells the core how long its oldest datagram has waited | **An easier model,** but a truer one: agents on Linux have read that from the kernel since before b19cef47. Without it, 4 of 160 lagging ways still deny, by its author's count. No test has an agent that lacks those stamps |
-| The search of the recorder, which is new | It first excused `order_unknown` after a center's power cut in a partition, and now after any other gateway's | **Looser** than its first form, for a traced cost of r001's fix. It never excuses a hidden outage, or a listing without that reason |
+| The search of the recorder, which is new | It first excused `order_unknown` after a center's power cut in a partition, and now after any other gateway's | **Looser** than its first form, for a traced cost of r001's fix. It never excuses a hidden outage, or a listing without that reason. **Since tightened:** the power cut must be on the gateway's side, while it ran or before that could be saved, and the center on the other side |
 | A cut's first seconds | This reader's own new test retires at 6 s, not 5 | The first form was wrong: on 1 shift of 12 it had no verdict, and so retired nothing. It is still `Always`. The recorder's author checked that |
 | The lab's hosts | Their budget went from 2,048 to 4,096 | It follows the agent's default |
 | Forgotten replays | The mark became a plain demand, and another's replayed word has a new one | Stricter |

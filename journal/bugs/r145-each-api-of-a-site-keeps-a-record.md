@@ -16,7 +16,13 @@ A record goes by one gateway's watch.
 
 ## Fix
 
-None. It needs a record outside the rows' folders, that any row's watch can feed.
+None. A record outside the rows' folders was planned, and not built, because reading the code showed three obstacles:
+
+- **Each row's history has its own cursors.** One history for all would end the cursors that readers hold of the other rows. After a rollback, 0.6.1 would read each row's folder, which would lack every event since the upgrade. So each row must go on writing its own history, unless we give up one of those promises.
+- **The list has one point of view.** Whether it is cut off is one field, which every watch sets. A revoked row's watch would mark the others' list. So one row must feed it at a time, with a handover when that row fails, and all rows' watches must go through that row.
+- **A folder in doubt goes by its row's lineage.** A shared record would need its own.
+
+What would keep every promise is one list and one watch in memory, written to each row's files. The ledger would then have to track what is unsaved for each of them. That saves the memory, but no disk.
 
 ## Tried in vain
 
