@@ -40,7 +40,7 @@ var layers = [][]string{
 	{"internal/protocol/gateway"},
 	{"internal/protocol/leafwatch"},
 	{"internal/protocol/census", "internal/protocol/inquiry", "internal/protocol/watch", "internal/protocol/leaf", "internal/protocol/leafsearch", "internal/protocol/host"},
-	{"internal/protocol/search"},
+	{"internal/protocol/search", "internal/protocol/leafkey"},
 	{"internal/protocol/route"},
 	{"internal/protocol/leaflist", "internal/protocol/join", "internal/protocol/keyring", "internal/protocol/merge"},
 	{"internal/protocol/tenure", "internal/protocol/roster", "internal/protocol/register", "internal/protocol/reply", "internal/protocol/known"},

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/host"
+	"fernmoor.example/fernmoor/internal/protocol/leafkey"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/leafsearch"
 	"fernmoor.example/fernmoor/internal/protocol/leafwatch"
@@ -34,6 +35,8 @@ type leaves struct {
 	follower leafwatch.Follower
 	// host is nil unless the settings make this gateway one.
 	host *host.Host
+	// keys is nil unless it is a host with a certificate.
+	keys *leafkey.Leaves
 	// toSelf are the messages that wait to pass between the host and the layers that ask it.
 	toSelf [][]byte
 	// blindUntil is when the sign came, if leaves may have been acknowledged before.
@@ -106,9 +109,11 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 		l.host = host.New(host.Parts{
 			Self: &g.self, Port: &g.port, Pacer: &g.pacer, List: &l.list, Lookup: g.lookup, Range: g.list,
 			Spreading: func() bool { return !g.Isolated() && !g.mark.CutOff() },
+			SealerFor: l.sealerFor,
 			Retired:   func(id skipplus.ID) bool { return register.IsRetired(g.Retirements().Get(id).Version) },
 			Reply:     func(to wire.Pointer, m wire.Message) { l.send(pacer.Notices, to, m) },
 		}, *g.config.Host)
+		l.wireKeys()
 	}
 }
 
@@ -203,30 +208,6 @@ func (b *briefSenders) LastHeader(source netip.AddrPort) (wire.Header, bool) {
 	return header, known
 }
 
-// takeFromLeaf reports whether the datagram that is open is a leaf's, and has dealt with it.
-// No layer of the members may take a leaf for a peer.
-func (g *Gateway) takeFromLeaf(from *session.Sender) bool {
-	if !wire.FromLeaf(g.port.Unread()) {
-		return false
-	}
-	h := g.leaves.hosting()
-	if h == nil || g.farewell.begun {
-		return true
-	}
-	message, _ := g.port.NextBare()
-	switch m := message.(type) {
-	case *wire.Hold:
-		h.OnHold(from, m)
-	case *wire.Rung:
-		h.OnRung(from, m)
-	case *wire.Errand:
-		h.OnErrand(from, m)
-	default:
-		g.self.Counters.Malformed++
-	}
-	return true
-}
-
 // dispatchLeaves is shown each message of a member, and reports whether it concerns only these layers.
 // With fresh, the datagram has held a neighbor's newest Sync.
 func (g *Gateway) dispatchLeaves(from *session.Sender, message wire.Message, fresh bool) bool {
@@ -243,6 +224,10 @@ func (g *Gateway) dispatchLeaves(from *session.Sender, message wire.Message, fre
 	case *wire.Digest, *wire.Fetch, *wire.Excerpt:
 		l.list.Hear(from, m)
 		return false
+	case *wire.Tell:
+		if l.isFromHost(from) {
+			l.hearMember(from.Pointer, m)
+		}
 	case *wire.Fellow:
 		if l.host != nil {
 			l.host.OnFellow(from, m)
@@ -319,6 +304,9 @@ func (g *Gateway) answerAll() base.Time {
 func (l *leaves) advance() base.Time {
 	l.follower.Advance()
 	next := min(l.list.Advance(), l.searches.Advance())
+	if l.keys != nil {
+		next = min(next, l.keys.Advance())
+	}
 	if l.host != nil {
 		l.hearSelf()
 		l.host.Advance()
@@ -374,6 +362,9 @@ func (l *leaves) audit() {
 	}
 	l.list.Audit()
 	l.searches.Audit()
+	if l.keys != nil {
+		l.keys.Audit()
+	}
 	if l.host != nil {
 		l.host.Audit()
 	} else if l.g.self.Joined {

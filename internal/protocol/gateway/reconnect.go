@@ -20,7 +20,7 @@ func (g *Gateway) Ping(now base.Time, to netip.AddrPort) {
 	g.setClock(now)
 	if g.pacer.Admits(pacer.Lookups) {
 		g.port.Begin()
-		g.port.Bare()
+		g.port.Bare(nil)
 		g.port.Put(&wire.Direct{Step: 1})
 		g.pacer.Send(to, pacer.Lookups)
 	}

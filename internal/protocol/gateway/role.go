@@ -55,7 +55,7 @@ func NewLeaf(now base.Time, config Config, driver Driver) *Leaf {
 	own := leaf.Config{
 		ID: config.ID, Network: config.Network, Keys: config.Keys, Seeds: config.Seeds, Hosts: config.Remembered,
 		Advertise: config.Advertise, Machine: config.Machine, Settings: *config.Leaf, Profile: config.Profile,
-		Round: config.Round, Budget: config.Budget, Entropy: config.Entropy,
+		Round: config.Round, Budget: config.Budget, Entropy: config.Entropy, Credentials: config.Credentials,
 	}
 	kept := Config{ID: config.ID, Network: config.Network, Keys: config.Keys, Troubles: config.Troubles}
 	kept.Address, kept.Round, kept.Budget = config.Address, config.Round, config.Budget

@@ -71,6 +71,27 @@ func (h *Host) OnHold(from *session.Sender, m *wire.Hold) {
 	}
 }
 
+// Leased reports whether a leaf has a lease.
+func (h *Host) Leased(leaf skipplus.ID) bool {
+	e := h.leases.find(leaf)
+	return e != nil && h.Self.Now < e.until
+}
+
+// Expel ends the lease of a run that has been revoked, as its goodbye would.
+func (h *Host) Expel(leaf skipplus.ID, boot uint64) {
+	e := h.leases.find(leaf)
+	switch {
+	case e == nil:
+		return
+	case e.boot == boot:
+		e.left, e.until = true, min(e.until, h.Self.Now)
+	case e.former.boot == boot && !e.former.several:
+		e.former.until = base.LongAgo
+	}
+	e.seal()
+	h.noteChange(leaf)
+}
+
 // admit returns the lease with the sender as its run, or nil if the Hold is not to be heeded.
 func (h *Host) admit(from *session.Sender, m *wire.Hold) *entry {
 	e, now := h.leases.find(from.ID), h.Self.Now
@@ -219,7 +240,7 @@ func (h *Host) sendOwed() {
 // send sends a leaf one message. The caller has asked the gate.
 func (h *Host) send(to netip.AddrPort, message wire.Message, brief bool) {
 	h.Port.Begin()
-	h.Port.Bare()
+	h.Port.Bare(h.SealerFor(to))
 	if brief {
 		h.Port.Shorten()
 	}

@@ -40,6 +40,8 @@ type Parts struct {
 	List  *leaflist.List
 	// Spreading reports whether what is written to the list now reaches the fleet.
 	Spreading func() bool
+	// SealerFor returns that of the leaf at an address, or nil if it has the members' key.
+	SealerFor func(to netip.AddrPort) *wire.Sealer
 	// Retired reports whether an operator has retired a gateway.
 	Retired func(skipplus.ID) bool
 	// Lookup and Range start a request for a leaf.

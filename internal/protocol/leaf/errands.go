@@ -116,7 +116,7 @@ func (l *Leaf) send(e *errand) {
 	// A refusal says more than silence, so it should be back in time.
 	left := e.deadline - now
 	e.message.LeftMs = uint16(max(left-s.roundTrip*5/4, left/2) / time.Millisecond)
-	l.port.post(holder.address(), &e.message, false)
+	l.port.post(holder.reach(), &e.message, false)
 	e.dueAt = now + s.roundTrip + min(errandGap<<min(e.tries, 2), longestErrandGap)
 	e.tries, e.site, e.underWay = e.tries+1, s.number, false
 }

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leafkey"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -27,6 +28,8 @@ type host struct {
 
 // address prefers the one that has worked, as a seed's may where the listed one does not.
 func (h *host) address() netip.AddrPort { return cmp.Or(h.source, h.Address) }
+
+func (h *host) reach() wire.Pointer { return wire.Pointer{ID: h.ID, Address: h.address()} }
 
 func (all hosts) find(id skipplus.ID) *host {
 	for i := range all {
@@ -98,10 +101,18 @@ func (l *Leaf) knock() base.Time {
 	for _, seed := range l.config.Seeds {
 		known := slices.ContainsFunc(l.hosts, func(h host) bool { return h.Address == seed })
 		if seed.IsValid() && !known {
-			l.postInFull(seed, wire.Hold{Described: true, Unanswered: l.seedTries > quickSlowTries})
+			l.knockAt(wire.Pointer{Address: seed})
 		}
 	}
 	l.seedAt = now + l.self.Jitter(min(time.Second<<min(l.seedTries/2, 5), safety.SlowTryEvery*4/5))
 	l.seedTries = max(l.seedTries+1, l.seedTries)
 	return l.seedAt
+}
+
+func (l *Leaf) knockAt(seed wire.Pointer) {
+	eagerness := leafkey.IfNew
+	if l.seedTries%describeEvery != 0 {
+		eagerness = leafkey.Never
+	}
+	l.postInFull(seed, wire.Hold{Described: true, Unanswered: l.seedTries > quickSlowTries}, eagerness)
 }

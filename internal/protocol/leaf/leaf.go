@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -23,8 +24,9 @@ import (
 type Config struct {
 	ID      skipplus.ID
 	Network string
-	// Keys are all accepted, and the first one seals.
-	Keys []wire.Key
+	// Keys are all accepted, and the first one seals. With Credentials, they are only for hosts that have none.
+	Keys        []wire.Key
+	Credentials *credential.Credentials
 	// Seeds are addresses of hosts. Hosts is what Leaf.Hosts returned in an earlier run.
 	Seeds []netip.AddrPort
 	Hosts []wire.Pointer
@@ -89,6 +91,10 @@ type memory struct {
 	seedTries uint8
 	// listed: a host has said that every member knows of this leaf.
 	listed bool
+	// revoked: a host has shown that its certificate is. It then sends nothing more.
+	revoked bool
+	// located is its signature for an address.
+	located location
 }
 
 // New returns a leaf that has sent nothing yet.
@@ -97,6 +103,7 @@ func New(now base.Time, config Config, driver Driver) *Leaf {
 	l.entropy.Seed(config.Entropy)
 	l.self = base.NewSelf(now, config.ID, config.Network, config.Round, config.Budget, &l.entropy, driver.Notice)
 	l.port = newPort(&l.self, config.Keys, driver.Send)
+	l.makeBadge()
 	l.errands.serial = l.self.Random.Uint32()
 	l.forget()
 	l.seal()
@@ -112,7 +119,9 @@ func (l *Leaf) forget() {
 	for i := range l.sites {
 		l.sites[i].number = i
 	}
-	l.hosts = nil
+	if l.hosts = nil; l.port.keys != nil {
+		l.port.keys.Reset()
+	}
 	l.learnHosts(l.config.Hosts)
 }
 
@@ -124,12 +133,19 @@ func (l *Leaf) enter(now base.Time) {
 		l.self.Audit()
 		l.seal()
 	}
+	if keys := l.port.keys; keys != nil && keys.Boot() != l.port.header.Boot {
+		l.makeBadge()
+		l.seal()
+	}
 }
 
 func (l *Leaf) seal() { l.check = l.sum() }
 
 func (l *Leaf) sum() base.Check {
 	sum := base.CheckOf(l.memory)
+	if l.port.keys != nil {
+		sum += l.port.keys.Sum()
+	}
 	for _, h := range l.hosts {
 		sum = 31*sum + base.CheckOf(h)
 	}
@@ -141,8 +157,13 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	l.enter(now)
 	defer l.seal()
 	source = base.Unmapped(source)
-	header, message := l.port.open(source, datagram, l.hosts.lastHeader)
-	if message == nil || l.leaving || !hostid.Valid(header.Sender) {
+	opened, message := l.port.open(source, datagram, l.hosts.lastHeader)
+	header := opened.Header
+	if l.leaving || l.revoked || !hostid.Valid(header.Sender) {
+		return
+	}
+	if message == nil {
+		l.onGreeting(wire.Pointer{ID: header.Sender, Address: source}, opened)
 		return
 	}
 	if held, ok := message.(*wire.Held); ok && len(held.Hosts) > 0 {
@@ -157,11 +178,11 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	switch m := message.(type) {
 	case *wire.Held:
 		if m.Stamp != 0 {
-			l.port.post(source, &wire.Rung{Stamp: m.Stamp}, true)
+			l.port.post(from.reach(), &wire.Rung{Stamp: m.Stamp}, true)
 		}
 		l.onHeld(from.ID, m)
 	case *wire.Ring:
-		l.port.post(source, &wire.Rung{Stamp: m.Stamp}, wire.IsBrief(datagram))
+		l.port.post(from.reach(), &wire.Rung{Stamp: m.Stamp}, wire.IsBrief(datagram))
 		if s := l.siteOf(from.ID); s.state == lost {
 			l.renew(s)
 		}
@@ -175,7 +196,9 @@ func (l *Leaf) Advance(now base.Time) base.Time {
 	l.enter(now)
 	defer l.seal()
 	next := now + l.config.Keepalive
-	if !l.leaving {
+	if l.revoked {
+		next = min(next, l.runErrands())
+	} else if !l.leaving {
 		for i := range l.sites {
 			l.review(&l.sites[i])
 		}
@@ -228,7 +251,7 @@ func (l *Leaf) SetSeeds(now base.Time, seeds []netip.AddrPort) {
 }
 
 // SetKeys replaces Config.Keys.
-func (l *Leaf) SetKeys(keys []wire.Key) { l.port.sealer.SetKeys(keys) }
+func (l *Leaf) SetKeys(keys []wire.Key) { l.port.setKeys(keys) }
 
 // Leave ends all requests and starts saying goodbye. Keep driving the leaf until Left.
 func (l *Leaf) Leave(now base.Time) { l.leave(now, false) }
@@ -247,7 +270,7 @@ func (l *Leaf) leave(now base.Time, power bool) {
 	for range 2 {
 		for _, s := range l.sites {
 			if holder := l.hosts.find(s.holder); holder != nil {
-				l.port.post(holder.address(), &wire.Hold{Goodbye: true, Power: power}, false)
+				l.port.post(holder.reach(), &wire.Hold{Goodbye: true, Power: power}, false)
 			}
 		}
 	}

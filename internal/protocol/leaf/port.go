@@ -1,10 +1,13 @@
 package leaf
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/leafkey"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -13,8 +16,10 @@ const maxWaiting = 64
 
 // port seals and opens a leaf's datagrams, each of one message, and holds them to the budget.
 type port struct {
-	self     *base.Self
+	self *base.Self
+	// sealer is that of a key file, and keys go with a certificate. Either may be nil.
 	sealer   *wire.Sealer
+	keys     *leafkey.Hosts
 	header   wire.Header
 	transmit func(to netip.AddrPort, datagram []byte)
 	waiting  []letter
@@ -28,6 +33,7 @@ type port struct {
 
 type letter struct {
 	to      netip.AddrPort
+	sealer  *wire.Sealer
 	payload []byte
 	brief   bool
 }
@@ -39,7 +45,8 @@ type sending struct {
 
 // newPort counts the first round as spent, since it cannot know what the last run has just sent.
 func newPort(self *base.Self, keys []wire.Key, transmit func(netip.AddrPort, []byte)) port {
-	p := port{self: self, sealer: wire.NewSealer(self.Network, keys), transmit: transmit}
+	p := port{self: self, transmit: transmit}
+	p.setKeys(keys)
 	p.header.Sender = self.ID
 	p.reboot()
 	p.recent = []sending{{self.Now, p.roundBytes()}}
@@ -56,40 +63,100 @@ func (p *port) reboot() {
 
 func (p *port) roundBytes() int { return base.DefaultRoundBytes * p.self.Budget / base.DefaultBudget }
 
-// open returns no message for a datagram that has none to read.
-func (p *port) open(source netip.AddrPort, datagram []byte,
-	lastHeader func(netip.AddrPort) (wire.Header, bool)) (wire.Header, wire.Message) {
+func (p *port) setKeys(keys []wire.Key) {
+	switch {
+	case len(keys) == 0:
+		p.sealer = nil
+	case p.sealer == nil:
+		p.sealer = wire.NewSealer(p.self.Network, keys)
+	default:
+		p.sealer.SetKeys(keys)
+	}
+}
+
+// sealerFor prefers a host's own key to the key file. It returns nil if there is neither.
+func (p *port) sealerFor(host wire.Pointer) *wire.Sealer {
+	if p.keys == nil {
+		return p.sealer
+	}
+	return cmp.Or(p.keys.SealerFor(host), p.sealer)
+}
+
+// allowKeyFile is for a host that has long been silent, and may have lost its certificate.
+func (p *port) allowKeyFile(host skipplus.ID) {
+	if p.keys != nil && p.sealer != nil {
+		p.keys.Forget(host)
+	}
+}
+
+// lastHeaders returns that of the last datagram from a host's address.
+type lastHeaders func(netip.AddrPort) (wire.Header, bool)
+
+// open returns no message for a greeting, or a datagram that has none to read.
+func (p *port) open(source netip.AddrPort, datagram []byte, last lastHeaders) (leafkey.Opened, wire.Message) {
 	counters := &p.self.Counters
 	p.count(source, datagram)
 	counters.ReceivedDatagrams++
 	counters.ReceivedBytes += uint64(len(datagram))
-	header, payload, err := wire.Header{}, []byte(nil), wire.ErrStale
-	if !wire.IsBrief(datagram) {
-		header, payload, err = p.sealer.Open(nil, datagram)
-	} else if last, ok := lastHeader(source); ok {
-		header, payload, err = p.sealer.OpenBrief(nil, datagram, last)
-	}
+	opened, err := p.unseal(source, datagram, last)
 	var message wire.Message
-	if err == nil {
-		message, _, err = new(wire.Decoder).Next(payload)
+	if err == nil && opened.Payload != nil {
+		message, _, err = new(wire.Decoder).Next(opened.Payload)
 	}
 	switch {
 	case err == nil:
+		return opened, message
+	case errors.Is(err, leafkey.ErrUntrusted):
+		counters.WrongKey++
+		p.self.Warn(base.WarnUntrusted, source)
 	case errors.Is(err, wire.ErrWrongKey), errors.Is(err, wire.ErrRetiredKey):
 		counters.WrongKey++
 		p.self.Warn(base.WarnWrongKey, source)
 	default:
 		counters.Damaged++
 	}
-	return header, message
+	return leafkey.Opened{}, nil
 }
 
-func (p *port) post(to netip.AddrPort, message wire.Message, brief bool) {
+func (p *port) unseal(source netip.AddrPort, datagram []byte, last lastHeaders) (opened leafkey.Opened, err error) {
+	if wire.IsBrief(datagram) {
+		header, known := last(source)
+		sealer := p.sealerFor(wire.Pointer{ID: header.Sender})
+		if !known || sealer == nil {
+			return opened, wire.ErrStale
+		}
+		opened.Header, opened.Payload, err = sealer.OpenBrief(nil, datagram, header)
+		return opened, err
+	}
+	if p.keys != nil {
+		if opened, err = p.keys.Open(source, datagram); !errors.Is(err, wire.ErrForeign) || p.sealer == nil {
+			return opened, err
+		}
+	}
+	opened.Header, opened.Payload, err = p.sealer.Open(nil, datagram)
+	if err == nil && p.sealerFor(wire.Pointer{ID: opened.Sender}) != p.sealer {
+		err = wire.ErrStale // Whoever has the file could speak for a host that has shown a certificate.
+	}
+	return opened, err
+}
+
+// post drops a message for a host that there is no key for yet.
+func (p *port) post(to wire.Pointer, message wire.Message, brief bool) {
+	if sealer := p.sealerFor(to); sealer != nil {
+		p.enqueue(letter{to.Address, sealer, new(wire.Encoder).Append(nil, message), brief})
+	}
+}
+
+func (p *port) postSealed(to netip.AddrPort, sealer *wire.Sealer, payload []byte) {
+	p.enqueue(letter{to: to, sealer: sealer, payload: payload})
+}
+
+func (p *port) enqueue(l letter) {
 	if len(p.waiting) >= maxWaiting {
 		p.self.Counters.Shed++
 		return
 	}
-	p.waiting = append(p.waiting, letter{to, new(wire.Encoder).Append(nil, message), brief})
+	p.waiting = append(p.waiting, l)
 }
 
 // flush sends what the budget allows, and returns when it allows more, if more is waiting.
@@ -113,9 +180,9 @@ func (p *port) flush() base.Time {
 }
 
 func (p *port) send(l letter) {
-	seal := p.sealer.Seal
+	seal := l.sealer.Seal
 	if l.brief {
-		seal = p.sealer.SealBrief
+		seal = l.sealer.SealBrief
 	}
 	p.header.Advance(&p.self.Random)
 	datagram := seal(make([]byte, 0, len(l.payload)+wire.SealBytes), p.header, l.payload)

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leafkey"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -122,6 +123,7 @@ func (l *Leaf) lose(s *site) {
 	s.state, s.tries, s.dueAt, s.told, s.tested = lost, 0, l.self.Now, wire.Terms{}, true
 	for _, id := range l.ranked(s) {
 		l.hosts.find(id).source = netip.AddrPort{}
+		l.port.allowKeyFile(id)
 	}
 	switch other := l.other(s); {
 	case other.state == held && !s.failing:
@@ -162,52 +164,71 @@ func (s *site) gapAfter(now base.Time) base.Time {
 // header unless the NAT keeps forgetting.
 func (l *Leaf) try(s *site) {
 	holder, ranked := l.hosts.find(s.holder), l.ranked(s)
-	hold := wire.Hold{Turn: s.turn, Alone: l.other(s).failing}
-	full := hold
-	full.Described = true
+	full, eagerness := l.fullHold(s), leafkey.IfNew
+	if s.tries == wideTry {
+		eagerness = leafkey.Always
+	}
 	s.telling = l.terms(holder.address())
 	switch {
 	case s.tries == 0 && s.telling == s.told:
-		l.port.post(holder.address(), &hold, s.moves == 0)
+		l.port.post(holder.reach(), &wire.Hold{Turn: full.Turn, Alone: full.Alone}, s.moves == 0)
 	case s.tries < wideTry:
-		l.postInFull(holder.address(), full)
+		l.postInFull(holder.reach(), full, eagerness)
 	default:
 		for _, id := range ranked {
-			l.postInFull(l.hosts.find(id).address(), full)
+			l.postInFull(l.hosts.find(id).reach(), full, eagerness)
 		}
 	}
 	if s.tries == 0 && s.better && s.holder != ranked[0] && l.self.Now >= s.betterAt {
 		s.betterGap = min(max(2*s.betterGap, l.config.Keepalive), longestBetterGap)
 		s.betterAt = l.self.Now + s.betterGap - tryGap
-		l.postInFull(l.hosts.find(ranked[0]).address(), full)
+		l.postInFull(l.hosts.find(ranked[0]).reach(), full, eagerness)
 	}
+}
+
+// fullHold is a try in the site's present state, but for the terms and the profile.
+func (l *Leaf) fullHold(s *site) wire.Hold {
+	hold, other := wire.Hold{Turn: s.turn, Described: true, Slow: s.state == lost}, l.other(s)
+	if hold.Alone = other.failing; hold.Slow {
+		hold.Alone = other.state == lost || other.state == empty
+	}
+	return hold
 }
 
 // trySlowly tries each host in turn, or all at once if the leaf has no other site.
 func (l *Leaf) trySlowly(s *site) {
 	hosts, gap := l.ranked(s), safety.SlowTryEvery
-	alone := l.other(s).state == lost || l.other(s).state == empty
+	hold := l.fullHold(s)
 	switch {
 	case s.tries < quickSlowTries:
 		hosts, gap = []skipplus.ID{s.holder}, tryGap
-	case alone:
+	case hold.Alone:
 		gap = min(max((l.self.Now-s.since)/strandedSlowing, strandedGap), gap)
 	default:
 		hosts = hosts[s.tries%len(hosts):][:1]
 	}
-	hold := wire.Hold{Turn: s.turn, Slow: true, Alone: alone}
-	hold.Described = s.tries%describeEvery == 0 || len(l.config.Profile) == 0
+	eagerness := leafkey.Always
+	if s.tries%describeEvery != 0 {
+		hold.Described, eagerness = len(l.config.Profile) == 0, leafkey.Never
+	}
 	for _, id := range hosts {
-		l.postInFull(l.hosts.find(id).address(), hold)
+		l.postInFull(l.hosts.find(id).reach(), hold, eagerness)
 	}
 	s.tries, s.dueAt = s.tries+1, l.self.Now+gap
 }
 
 // postInFull adds the terms, and the profile if the Hold is to have that.
-func (l *Leaf) postInFull(to netip.AddrPort, hold wire.Hold) {
-	hold.Terms = l.terms(to)
+// With certificates, a greeting may go first.
+func (l *Leaf) postInFull(to wire.Pointer, hold wire.Hold, eagerness leafkey.Eagerness) {
+	hold.Terms = l.terms(to.Address)
 	if hold.Described {
 		hold.Profile = l.config.Profile
+	}
+	if l.port.keys != nil {
+		l.port.keys.Greet(to, eagerness)
+		if eagerness != leafkey.Never {
+			hold.Located = l.signFor(hold.Terms.Address)
+		}
 	}
 	l.port.post(to, &hold, false)
 }
@@ -243,6 +264,7 @@ func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
 	}
 	s.state, s.holder, s.told, s.tested, s.better = held, holder, s.telling, true, m.Better
 	s.failing = false
+	l.prepareFellows(s)
 	s.dueAt = s.since + period - ((s.since-l.phase)%period+period)%period
 	if !l.listed {
 		s.dueAt = min(s.dueAt, now+unlistedGap)

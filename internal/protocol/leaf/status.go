@@ -47,7 +47,9 @@ func (l *Leaf) Status(now base.Time) Status {
 	if moving {
 		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnShortBinding})
 	}
-	if l.Isolated() {
+	if l.revoked {
+		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnRevoked})
+	} else if l.Isolated() {
 		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnIsolated})
 	}
 	return status

@@ -29,6 +29,8 @@ func (g *Guard) Admit(from *session.Sender, message wire.Message, unread, rest [
 		}
 	case *wire.Update:
 		g.needUpdate(&h, m)
+	case *wire.Tell:
+		g.needLeases(&h, m)
 	case *wire.Twin:
 		if m.Witnessed {
 			g.need(&h, answer{Pointer: wire.Pointer{ID: g.Self.ID, Address: m.Address}})

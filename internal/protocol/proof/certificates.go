@@ -1,19 +1,15 @@
 package proof
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"net/netip"
-	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
-
-const pieceBytes = credential.MaxChainBytes / wire.MaxPieces
 
 // ErrNotShown says that a certificate has not come whole.
 var ErrNotShown = errors.New("the certificate has not been shown")
@@ -27,9 +23,8 @@ type Certificates struct {
 	// chains are kept to be passed on.
 	chains Cache[credential.Number, []byte]
 	// lastAt has the certificate that was last shown at an address.
-	lastAt Cache[netip.AddrPort, holding]
-	// partial has the pieces that have come, by the holder's id and the sender's address.
-	partial Cache[wire.Pointer, [][]byte]
+	lastAt  Cache[netip.AddrPort, holding]
+	partial Chains
 }
 
 // holder has a check, since junk under a true number would keep its certificate from being read again.
@@ -50,18 +45,7 @@ func (h holder) sum() uint32 {
 }
 
 // Take takes in a piece.
-func (c *Certificates) Take(from netip.AddrPort, m *wire.Certificate) {
-	if m.Piece > m.Last || len(m.Bytes) > pieceBytes {
-		return
-	}
-	key := wire.Pointer{ID: m.ID, Address: from}
-	pieces, _ := c.partial.Get(key, aFew)
-	if len(pieces) != int(m.Last)+1 {
-		pieces = make([][]byte, m.Last+1)
-	}
-	pieces[m.Piece] = slices.Clone(m.Bytes)
-	c.partial.Put(key, pieces, aFew)
-}
+func (c *Certificates) Take(from netip.AddrPort, m *wire.Certificate) { c.partial.Take(from, m) }
 
 // Holder returns what a certificate says, but for its issuer, if it has been checked.
 func (c *Certificates) Holder(number credential.Number) (credential.Holder, bool) {
@@ -124,14 +108,7 @@ func (c *Certificates) Superseded(number credential.Number) bool {
 
 // shown returns the chain that has come from an address, or nil if it is not whole.
 func (c *Certificates) shown(id skipplus.ID, from netip.AddrPort) []byte {
-	pieces, _ := c.partial.Get(wire.Pointer{ID: id, Address: from}, aFew)
-	switch {
-	case len(pieces) == 0 || slices.ContainsFunc(pieces, func(piece []byte) bool { return len(piece) == 0 }):
-		return nil
-	case len(pieces) == 1:
-		return pieces[0]
-	}
-	return bytes.Join(pieces, nil)
+	return c.partial.Whole(wire.Pointer{ID: id, Address: from})
 }
 
 // keep remembers the chain that has come from an address, to pass it on. Its next receiver checks it.
@@ -142,20 +119,17 @@ func (c *Certificates) keep(id skipplus.ID, number credential.Number, from netip
 }
 
 func (c *Certificates) chainsKept(like []byte) int {
-	if len(like) > pieceBytes {
+	if IsLong(like) {
 		return aFew
 	}
 	return aPage
 }
 
 // Pieces returns a chain as messages, or none if it is not kept.
-func (c *Certificates) Pieces(id skipplus.ID, number credential.Number) (pieces []wire.Message) {
+func (c *Certificates) Pieces(id skipplus.ID, number credential.Number) []wire.Message {
 	chain := c.own.Chain
 	if number != c.own.Number {
 		chain, _ = c.chains.Get(number, c.chainsKept(chain))
 	}
-	for piece := range slices.Chunk(chain, pieceBytes) {
-		pieces = append(pieces, &wire.Certificate{ID: id, Piece: uint8(len(pieces)), Last: uint8((len(chain) - 1) / pieceBytes), Bytes: piece})
-	}
-	return pieces
+	return PiecesOf(id, chain)
 }

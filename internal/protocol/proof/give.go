@@ -169,6 +169,9 @@ func (g *Guard) addFarewell(d *datagram, gone run) {
 }
 
 func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
+	if g.answersForLeaf(from, m) {
+		return
+	}
 	var proof *wire.Proof
 	switch own := g.isOwn(m.Pointer); {
 	case g.declines(from):

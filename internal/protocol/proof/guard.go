@@ -53,6 +53,8 @@ type Parts struct {
 	Raises func(*wire.Update) bool
 	// Watched yields the gateways that a watcher lists.
 	Watched iter.Seq[wire.Pointer]
+	// Hosted returns the proof of a leaf's address and its chain, if this gateway is a host that has them.
+	Hosted func(leaf wire.Pointer) (*wire.Proof, []byte)
 	// Read takes in the messages that the port has been reopened with.
 	Read func(*session.Sender)
 }
@@ -134,7 +136,7 @@ type challenge struct {
 // Init readies a guard where it lies.
 func (g *Guard) Init(parts Parts) {
 	*g = Guard{Parts: parts, decoder: new(wire.Decoder), agedAt: parts.Self.Now}
-	parts.Self.LongChain = len(parts.Own.Chain) > pieceBytes
+	parts.Self.LongChain = IsLong(parts.Own.Chain)
 	g.outbox = NewOutbox(parts.Self, parts.Port, parts.Pacer)
 	g.Certificates = Certificates{self: parts.Self, own: parts.Own}
 	g.Renew()
@@ -190,12 +192,21 @@ func (g *Guard) keepWatched() {
 
 // statement is what a proof's signature covers.
 func (g *Guard) statement(m *wire.Proof, token wire.Token) credential.Statement {
+	return statementOf(g.Self.Network, m, token)
+}
+
+// Location is what a gateway signs for an address.
+func Location(network string, gateway wire.Pointer) credential.Statement {
+	return statementOf(network, &wire.Proof{Step: wire.Located, Pointer: gateway}, wire.Token{})
+}
+
+func statementOf(network string, m *wire.Proof, token wire.Token) credential.Statement {
 	at := spotOf(m.Pointer)
 	content := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(m.ID))
 	content = binary.BigEndian.AppendUint16(append(content, at.ip[:]...), at.port)
 	content = append(binary.BigEndian.AppendUint64(content, m.Boot), token[:]...)
 	purposes := [...]string{wire.Located: "address", wire.Answered: "answer", wire.Left: "goodbye"}
-	return credential.Statement{Purpose: purposes[m.Step], Network: g.Self.Network, Content: content}
+	return credential.Statement{Purpose: purposes[m.Step], Network: network, Content: content}
 }
 
 // Barred reports whether a run is known to be under a revoked certificate, or one that is not trusted.

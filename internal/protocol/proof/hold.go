@@ -47,6 +47,8 @@ type held struct {
 	// leaves: it needs the goodbye of gone, which nobody is asked for.
 	leaves bool
 	gone   run
+	// hosted: its needs are about leaves, so only its sender is asked.
+	hosted bool
 }
 
 type demands struct {
@@ -119,7 +121,7 @@ func (g *Guard) demandAll(since base.Time) (made int) {
 			if h.since > since || g.outbox.crowded() && !g.strained() || made == slowBatch && g.Pacer.Slowed() {
 				return made
 			}
-			if !g.proves(need) && g.demand(&h.from, need) {
+			if !g.proves(need) && g.demand(&h, need) {
 				made++
 			}
 		}
@@ -128,7 +130,7 @@ func (g *Guard) demandAll(since base.Time) (made int) {
 }
 
 // demand asks the gateway itself and whoever spoke for it in turn. The first spreads a crowd's load, and the second saves a slow link's.
-func (g *Guard) demand(from *session.Sender, a answer) (made bool) {
+func (g *Guard) demand(h *held, a answer) (made bool) {
 	d, _ := g.waiting.asked.Get(a, maxHeld*base.DefaultBudget)
 	since := (g.Self.Now - d.lastAt).Abs()
 	if since > holdFor {
@@ -140,8 +142,8 @@ func (g *Guard) demand(from *session.Sender, a answer) (made bool) {
 	m, to := &wire.Proof{Step: wire.Demand, Pointer: a.Pointer, Nonce: a.nonce, Number: g.knownAt(a.Address)}, a.Address
 	if a.nonce != 0 {
 		m.Token = g.token(0, a.nonce)
-	} else if (d.count%2 == 0) == g.Pacer.Slowed() {
-		to = from.Address
+	} else if h.hosted || (d.count%2 == 0) == g.Pacer.Slowed() {
+		to = h.from.Address
 	}
 	g.outbox.Post(to, m)
 	g.waiting.asked.Put(a, demands{d.count + 1, g.Self.Now}, maxHeld*base.DefaultBudget)

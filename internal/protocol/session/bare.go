@@ -3,11 +3,12 @@ package session
 import "fernmoor.example/fernmoor/internal/protocol/wire"
 
 // Bare has the datagram under way go directly, and state no address. A leaf answers to where a datagram came from, and pays for each byte.
-func (p *Port) Bare() { p.bare = true }
+// A sealer, if given, takes the place of the port's own.
+func (p *Port) Bare(sealer *wire.Sealer) { p.bare, p.bareSealer = true, sealer }
 
-// NextBare returns the first message of a datagram that is open, and learns nothing from it.
-func (p *Port) NextBare() (wire.Message, error) {
-	message, _, err := p.work.decoder.Next(p.unread)
+// First returns the first message of a leaf's payload, and learns nothing from it.
+func (p *Port) First(payload []byte) wire.Message {
+	message, _, _ := p.work.decoder.Next(payload)
 	p.unread = nil
-	return message, err
+	return message
 }

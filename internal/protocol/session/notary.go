@@ -18,6 +18,9 @@ func (p *Port) SetNotary(notary Notary) { p.notary = notary }
 
 // notarize returns the sealer for the datagram under way. No relay could open one under another than the port's own.
 func (p *Port) notarize(to netip.AddrPort) (sealer *wire.Sealer) {
+	if p.bareSealer != nil {
+		return p.bareSealer
+	}
 	if p.notary != nil {
 		p.payload, sealer = p.notary(to, p.payload, p.RoomTo(to)-len(p.payload))
 	}

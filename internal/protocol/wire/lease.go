@@ -30,6 +30,8 @@ type Hold struct {
 	// Described: Profile is given.
 	Described bool
 	Profile   []byte
+	// Located, if the leaf has a certificate, may be its signature for the address of its terms.
+	Located []byte
 }
 
 // Terms are what a host must know of a leaf's run.
@@ -53,6 +55,7 @@ func (m *Hold) fields(c *codec) {
 	c.address(&m.Terms.Address)
 	c.profile(&m.Profile)
 	integer(c, &m.Terms.CallEveryMs, 4)
+	c.blob(&m.Located, maxSignatureBytes)
 }
 
 // Held answers a Hold.

@@ -132,16 +132,27 @@ func (s *Sealer) Seal(buffer []byte, header Header, payload []byte) []byte {
 	return out
 }
 
-// Open puts a datagram's payload in buffer, which must not overlap it.
-func (s *Sealer) Open(buffer, datagram []byte) (Header, []byte, error) {
+// Peek returns the header that a datagram of this network claims to have.
+func (s *Sealer) Peek(datagram []byte) (Header, error) {
 	if err := s.screen(datagram); err != nil {
-		return Header{}, nil, err
+		return Header{}, err
 	}
-	header := Header{
+	return Header{
 		Sender:   skipplus.ID(binary.BigEndian.Uint64(datagram[senderAt:])),
 		Boot:     binary.BigEndian.Uint64(datagram[bootAt:]) >> (64 - 8*BootBytes),
 		Counter:  binary.BigEndian.Uint32(datagram[counterAt:]),
 		Revision: datagram[0] >> versionBits,
+	}, nil
+}
+
+// SealsWith reports whether a key is the one that seals.
+func (s *Sealer) SealsWith(key Key) bool { return len(s.held) > 0 && s.held[0].key == key }
+
+// Open puts a datagram's payload in buffer, which must not overlap it.
+func (s *Sealer) Open(buffer, datagram []byte) (Header, []byte, error) {
+	header, err := s.Peek(datagram)
+	if err != nil {
+		return Header{}, nil, err
 	}
 	s.setNonce(header)
 	sealed, prefix := datagram[headerBytes:], datagram[:checkAt]

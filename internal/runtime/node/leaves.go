@@ -50,8 +50,6 @@ func (c Config) applyLeaves(core *gateway.Config) error {
 		return invalid.Errorf("only a leaf has a monthly plan")
 	case !l.Leaf && !l.Host:
 		return invalid.Errorf("only a leaf or a host has a keep-alive")
-	case c.Credentials != nil:
-		return invalid.Errorf("a leaf or a host cannot have a certificate yet: give it the fleet's key")
 	case keepalive < leaf.MinKeepalive || keepalive > leaf.MaxKeepalive:
 		return invalid.Errorf("keep-alive %s is not from %s to %s", keepalive, leaf.MinKeepalive, leaf.MaxKeepalive)
 	case l.Leaf:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaf"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -51,8 +52,14 @@ func newLeafFleet(t *testing.T, shape leafShape) *leafFleet {
 }
 
 func unstartedLeafFleet(t *testing.T, shape leafShape) *leafFleet {
+	return unstartedLeafFleetUnder(t, nil, shape)
+}
+
+// unstartedLeafFleetUnder gives each gateway a certificate, unless the authority is nil.
+func unstartedLeafFleetUnder(t *testing.T, authority *issuer.Authority, shape leafShape) *leafFleet {
 	t.Parallel()
-	f := &leafFleet{fleet: fleet{NewWorld(Settings{Seed: 1}), t}}
+	f := &leafFleet{fleet: fleet{NewWorld(Settings{Seed: 1, Certificates: authority != nil}), t}}
+	f.Authority = authority
 	for i := range 8 + 4*shape.hostsPerSite {
 		f.members = append(f.members, f.Add(skipplus.ID((i+1)*idSpacing), FieldLink))
 	}

@@ -14,9 +14,6 @@ import (
 // giveRole makes a node the leaf or host that its row says.
 func (p *Player) giveRole(n *Node, role scenario.Role) (err error) {
 	settings := p.scenario.Leaves.WithDefaults()
-	if role != scenario.Member && p.options.Certificates {
-		return errors.New("leaves cannot have certificates yet")
-	}
 	if role == scenario.Host {
 		n.MakeHost()
 		p.addSeed(n)

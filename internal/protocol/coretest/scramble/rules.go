@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -18,6 +19,7 @@ const (
 	clients   = "it is what clients have asked for or been told, and ends with them"
 	sent      = "what has been sent is a fact, and forgetting it would break the budget"
 	anyIsGood = "any state is as good as another"
+	derived   = "each is held against its key when it is used"
 	reported  = "it is only reported"
 )
 
@@ -37,14 +39,15 @@ var spared = map[string]string{
 	"base.Self.Random":   anyIsGood,
 	"base.Self.Counters": reported,
 
-	"session.Port.listen":    setting,
-	"session.Port.advertise": setting,
-	"session.Port.work":      scratch,
-	"session.Port.payload":   scratch,
-	"session.Port.via":       scratch,
-	"session.Port.brief":     scratch,
-	"session.Port.bare":      scratch,
-	"session.Port.unread":    scratch,
+	"session.Port.listen":     setting,
+	"session.Port.advertise":  setting,
+	"session.Port.work":       scratch,
+	"session.Port.payload":    scratch,
+	"session.Port.via":        scratch,
+	"session.Port.brief":      scratch,
+	"session.Port.bare":       scratch,
+	"session.Port.bareSealer": scratch,
+	"session.Port.unread":     scratch,
 
 	"pacer.timing.floor":    setting,
 	"pacer.capacity.most":   setting,
@@ -84,12 +87,16 @@ var spared = map[string]string{
 	"keyring.Keyring.fileKeys": setting,
 	"keyring.exchange.sending": scratch,
 
-	"leaf.Leaf.config":  setting,
-	"leaf.Leaf.entropy": anyIsGood,
-	"leaf.Leaf.errands": clients,
-	"leaf.Leaf.leaving": "it is the driver's order",
-	"leaf.port.recent":  sent,
-	"leaf.port.waiting": "it is sent within a few rounds",
+	"leaf.Leaf.config":       setting,
+	"leaf.Leaf.entropy":      anyIsGood,
+	"leaf.Leaf.errands":      clients,
+	"leaf.Leaf.leaving":      "it is the driver's order",
+	"leaf.port.recent":       sent,
+	"leafkey.Hosts.own":      setting,
+	"leafkey.Hosts.sealers":  derived,
+	"leafkey.Leaves.own":     setting,
+	"leafkey.Leaves.sealers": derived,
+	"leaf.port.waiting":      "it is sent within a few rounds",
 
 	"gateway.Gateway.watches":      clients,
 	"leafwatch.Follower.clients":   wiring,
@@ -144,6 +151,7 @@ func init() {
 		"roster.Set":           idSet,
 		"wire.Note":            drawn(func(s Scrambler) wire.Note { return wire.Note(make([]byte, s.IntN(8))) }),
 		"credential.PublicKey": func(s Scrambler, v reflect.Value) { v.SetString(string(make([]byte, anyOf(s, 0, 32, 65)))) },
+		"credential.Signer":    drawn(func(s Scrambler) credential.Signer { return credential.Signer(make([]byte, s.IntN(8))) }),
 		"peer.State":           below(3), // a neighbor leaves the table as it enters a later one
 	}
 	fieldRules = map[string]rule{
@@ -153,6 +161,9 @@ func init() {
 		"pacer.parcel.payload":        payload,
 		"gateway.Gateway.identity":    ifAny,
 		"gateway.Gateway.leaves":      ifAny,
+		"gateway.leaves.keys":         ifAny,
+		"leaf.port.keys":              ifAny,
+		"leafkey.reply.payload":       payload,
 		"gateway.leaves.host":         ifAny,
 		"proof.parcel.payload":        payload,
 		"proof.held.messages":         payload,

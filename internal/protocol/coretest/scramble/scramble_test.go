@@ -93,7 +93,8 @@ func TestEveryFieldOfAGatewayIsScrambledOrSparedWithAReason(t *testing.T) {
 		g := busyGateway(t)
 		Scrambler{rand.New(rand.NewPCG(seed, 0)), time.Hour, []wire.Pointer{peer(7), peer(8), peer(9)}}.Scramble(g)
 		seen.note(reflect.ValueOf(g))
-		l := leaf.New(0, leaf.Config{ID: 1, Keys: []wire.Key{{1}}, Settings: leaf.Settings{Keepalive: time.Minute}}, idle{})
+		config := leaf.Config{ID: 1, Credentials: issuer.New("fleet").Enroll(1), Settings: leaf.Settings{Keepalive: time.Minute}}
+		l := leaf.New(0, config, idle{})
 		Scrambler{rand.New(rand.NewPCG(seed, 0)), time.Hour, []wire.Pointer{peer(7), peer(8), peer(9)}}.Scramble(l)
 		seen.note(reflect.ValueOf(l))
 	}

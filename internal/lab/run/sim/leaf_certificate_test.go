@@ -1,0 +1,252 @@
+package sim
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/link"
+)
+
+// newCertifiedLeafFleet has every second leaf on a private APN.
+func newCertifiedLeafFleet(t *testing.T, authority *issuer.Authority, hostsPerSite, leaves int) *leafFleet {
+	t.Helper()
+	f := unstartedLeafFleetUnder(t, authority, leafShape{hostsPerSite: hostsPerSite, leaves: leaves})
+	for i := 0; i < leaves; i += 2 {
+		f.leaves[i].nat = nil
+	}
+	f.must(f.warmUpAll(slices.Concat(f.members, f.hosts), f.leaves))
+	return f
+}
+
+// withEachChain runs a test with the fleet's own authority, and with a CA whose chains take many datagrams.
+func withEachChain(t *testing.T, test func(*testing.T, *issuer.Authority)) {
+	t.Run("short", func(t *testing.T) { test(t, issuer.New("fleet")) })
+	t.Run("long", func(t *testing.T) { test(t, issuer.NewCA(2000).Revoker("first")) })
+}
+
+func (f *leafFleet) revoke(n *Node) {
+	f.members[0].Revoke(f.Authority.Cutoff(n.ID())...)
+	f.members[0].Revoke(f.Authority.Revocation(n.Config.Credentials.Number))
+}
+
+func TestCertifiedLeavesAreFoundAndAskAndOutlastHostsAndNATs(t *testing.T) {
+	withEachChain(t, func(t *testing.T, authority *issuer.Authority) {
+		f := newCertifiedLeafFleet(t, authority, 2, 12)
+		f.mustList(allLeaves, false, f.leaves)
+		if answer := f.members[1].Lookup(f.leaves[0].ID()); answer.Gateway != f.leaves[0].Pointer() {
+			t.Errorf("the leaf on the APN: %+v", answer)
+		}
+		if answer := f.leaves[1].Lookup(f.members[2].ID()); answer.Outcome != search.Found {
+			t.Errorf("a leaf's own lookup: %+v", answer)
+		}
+		for _, fault := range []func(){
+			func() { f.start(f.hosts...) },
+			func() { f.start(f.leaves...) },
+			func() { cutPower(f.hosts[:2]) },
+			func() {
+				for _, n := range f.leaves {
+					n.ResetNAT()
+				}
+			},
+		} {
+			fault()
+			f.mustNeverDeny(f.leaves, f.scan(keepalive))
+			f.RunFor(5 * time.Second)
+			f.mustList(allLeaves, false, f.leaves)
+		}
+	})
+}
+
+func TestARevokedLeafIsShutOutAndTheOthersPayNothingForTheNewKey(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 20)
+	const period = 4 * keepalive
+	stolen, others := f.leaves[1], f.leaves[2:]
+	_, oldKeys := f.hosts[0].Keyring()
+	idle := f.monthlyMB(others, period)
+	f.revoke(stolen)
+	if used := f.monthlyMB(others, period); used > idle {
+		t.Errorf("the others used %.2f MB a month, and %.2f before", used, idle)
+	}
+	if _, keys := f.hosts[0].Keyring(); slices.Contains(keys, oldKeys[0]) {
+		t.Fatal("the group key has not changed")
+	}
+	f.mustWarn(stolen, base.WarnRevoked)
+	f.mustList(allLeaves, false, except(f.leaves, stolen))
+
+	// Neither its restart nor that of the hosts, with empty disks, lets it in.
+	for _, n := range f.hosts {
+		n.PowerCut()
+		n.SetDisk(nil)
+	}
+	f.start(append(f.hosts, stolen)...)
+	f.RunFor(listensAfter)
+	f.mustList(allLeaves, false, except(f.leaves, stolen))
+	if used := f.monthlyMB(f.leaves[1:2], time.Minute); used > 0 {
+		t.Errorf("it still uses %.1f MB a month", used)
+	}
+}
+
+func TestARevokedLeafIsDeniedWithinSecondsAndItsSpareFound(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 20)
+	n := f.leaves[0]
+	f.revoke(n)
+	f.RunFor(3 * time.Second)
+	f.mustDeny(n, false)
+	n.PowerCut()
+	n.Config.Credentials = f.Authority.Enroll(n.ID())
+	f.start(n)
+	f.RunFor(2 * time.Second)
+	f.mustList(allLeaves, false, f.leaves)
+}
+
+func TestALeafThatWasOffThroughManyKeysAndNewHostsNeedsNothing(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 12)
+	n := f.leaves[1]
+	n.Stop()
+	for _, host := range f.hosts {
+		f.revoke(host)
+		f.RunFor(time.Minute)
+		host.PowerCut()
+		host.SetDisk(nil)
+		host.Config.Credentials = f.Authority.Enroll(host.ID())
+		f.start(host)
+		f.RunFor(time.Minute)
+	}
+	f.start(n)
+	f.RunFor(2 * time.Second)
+	f.mustList(allLeaves, false, f.leaves)
+}
+
+func TestALeafCannotSpeakForAnotherID(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 12)
+	victim, thief := f.leaves[0], f.leaves[1]
+	cutPower(f.leaves[:2])
+	f.RunFor(leaseLasts)
+	own := *thief.Config.Credentials
+	own.ID = victim.ID()
+	_, groupKeys := f.hosts[0].Keyring()
+	thief.Config.ID = victim.ID()
+	for name, equip := range map[string]func(){
+		"its own certificate": func() { thief.Config.Credentials, thief.Config.Keys = &own, nil },
+		"the group key":       func() { thief.Config.Credentials, thief.Config.Keys = nil, groupKeys },
+		"another authority's": func() {
+			thief.Config.Credentials, thief.Config.Keys = issuer.New("other").Enroll(victim.ID()), nil
+		},
+	} {
+		equip()
+		f.start(thief)
+		f.RunFor(time.Minute)
+		if thief.LeafStatus().Joined {
+			t.Errorf("it has joined with %s", name)
+		}
+		f.mustDeny(victim, false)
+		if used := f.monthlyMB(f.leaves[1:2], time.Minute); used > 120 {
+			t.Errorf("with %s it uses %.0f MB a month", name, used)
+		}
+	}
+}
+
+func TestALeafOfAnotherAuthoritySaysSo(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 2)
+	n := f.leaves[0]
+	n.Config.Credentials = issuer.New("other").Enroll(n.ID())
+	f.start(n)
+	f.RunFor(5 * time.Second)
+	f.mustWarn(n, base.WarnUntrusted)
+}
+
+func TestAMemberCannotPassForAHost(t *testing.T) {
+	f := unstartedLeafFleetUnder(t, issuer.New("fleet"), leafShape{})
+	f.must(f.Converge(f.members))
+	origin, thief, absent := f.members[0], f.members[1], firstLeaf
+	fake := wire.Pointer{ID: hostid.Reserved.From, Address: thief.Address()}
+	origin.control(func() {
+		hosts := []leaflist.Host{{Pointer: fake, ForLeaves: fake.Address}}
+		origin.current().RecallLeafList(origin.clock(), leaflist.Listing(hosts, []leaflist.Leaf{{ID: absent}}))
+	})
+	f.mustNotFindForged(origin, fake, wire.Pointer{ID: absent})
+}
+
+func TestAHostCannotGiveALeafAnAddressThatItHasNotSigned(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 2)
+	f.mustList(allLeaves, false, f.leaves)
+	f.leaves[0].PowerCut()
+	forged := wire.Pointer{ID: f.leaves[0].ID(), Address: f.members[1].Address()}
+	f.mustNotFindForged(f.members[0], f.hosts[hostid.FirstSite(forged.ID)].Pointer(), forged)
+}
+
+// mustNotFindForged answers an origin's question in a host's name, under the group key.
+func (f *leafFleet) mustNotFindForged(origin *Node, host, forged wire.Pointer) {
+	_, keys := origin.Keyring()
+	sealer := wire.NewSealer(origin.Config.Network, keys)
+	var tickets []wire.Ticket
+	origin.OnSend = func(_ netip.AddrPort, datagram []byte) {
+		_, payload, _ := sealer.Open(nil, datagram)
+		for message := range new(wire.Decoder).All(payload) {
+			if m, ok := message.(*wire.Ask); ok {
+				tickets = append(tickets, m.Ticket)
+			}
+		}
+	}
+	calls := f.schedule(time.Second, 1, []*Node{origin}, *LookupCall(forged.ID))
+	if !f.RunUntil(5*time.Second, func() bool { return len(tickets) > 0 }) {
+		f.t.Fatal("it has asked no host")
+	}
+	tell := wire.Tell{Ticket: tickets[0], Leases: []wire.Lease{{ID: forged.ID, State: wire.Running}}}
+	tell.Leases[0].Address = forged.Address
+	header := wire.Header{Sender: host.ID, Boot: 1, Counter: 1}
+	origin.Inject(host.Address, sealer.Seal(nil, header, new(wire.Encoder).Append(nil, &tell)))
+	if answer := f.finish(calls)[0].Answer; answer.Outcome == search.Found {
+		f.t.Errorf("it has found %v", answer.Gateway)
+	}
+}
+
+func TestLeavesMoveFromAKeyFileToCertificatesAndAreNeverDenied(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+	f.Authority = issuer.New("fleet")
+	last := f.leaves[11]
+	// Some leaves come before their hosts, and some after.
+	for _, group := range [][]*Node{f.leaves[:6], f.site(0), f.members[:6], f.members[6:], f.site(1), f.leaves[6:11]} {
+		for _, n := range group {
+			n.Stop()
+			f.RunFor(time.Second)
+			n.Config.Credentials = f.Authority.Enroll(n.ID())
+			f.start(n)
+			f.mustJoin(n)
+		}
+		f.mustNeverDeny(f.leaves, f.scan(listensAfter))
+		f.mustList(allLeaves, false, f.leaves)
+	}
+	f.members[0].Revoke(f.Authority.Revocation(credential.FleetKey))
+	f.mustNeverDeny(except(f.leaves, last), f.scan(2*time.Minute))
+	f.mustList(allLeaves, false, except(f.leaves, last))
+}
+
+func TestCertifiedLeavesOnTheWorstLinksMoveToAnotherHostInTime(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 2, 40)
+	rough := f.leaves[:16]
+	f.Degrade(rough, link.Profile{DelayMs: 1400, Loss: 0.3})
+	cutPower(f.site(1))
+	f.RunFor(2 * time.Minute)
+	f.sever(rough, f.hosts[:1])
+	f.scanEach(rough, 2*time.Minute)
+}
+
+func TestJunkInTheKeysOfLeavesAndHostsEnds(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 20)
+	for _, n := range slices.Concat(f.hosts, f.leaves) {
+		n.Scramble(pointersTo(slices.Concat(f.members, f.leaves[:4])))
+	}
+	f.leaves[0].PowerCut()
+	f.RunFor(listensAfter + time.Minute)
+	f.mustList(allLeaves, false, f.leaves[1:])
+}

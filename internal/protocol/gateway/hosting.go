@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/leafkey"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// This is the way in for leaves' datagrams. No layer of the members may take a leaf for a peer.
+
+func (l *leaves) wireKeys() {
+	g := l.g
+	if g.identity == nil {
+		return
+	}
+	l.keys = leafkey.NewLeaves(leafkey.HostParts{
+		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Own: g.config.Credentials, Revocations: g.Keyring,
+		Leased: l.host.Leased, Expel: l.host.Expel,
+	})
+	g.identity.guard.Hosted = l.keys.Location
+}
+
+func (l *leaves) sealerFor(to netip.AddrPort) *wire.Sealer {
+	if l.keys == nil {
+		return nil
+	}
+	return l.keys.SealerFor(to)
+}
+
+// admitsKeyFile reports whether the members' key is enough to speak for an id.
+func (g *Gateway) admitsKeyFile() bool { return g.identity == nil || g.identity.keyring.Lenient() }
+
+// isFromHost reports whether a word on leaves may be heeded. With certificates, the guard has had the sender's
+// address proved, and that must be where the questions went.
+func (l *leaves) isFromHost(from *session.Sender) bool {
+	listed, _ := l.list.Hosts().Find(from.ID)
+	return l.g.admitsKeyFile() || listed.Pointer == from.Pointer
+}
+
+// takeFromLeaf reports whether the datagram that the members' key has opened is a leaf's, and has dealt with it.
+func (g *Gateway) takeFromLeaf(from *session.Sender) bool {
+	if !wire.FromLeaf(g.port.Unread()) {
+		return false
+	}
+	if g.leaves.hosting() != nil && g.admitsKeyFile() {
+		if g.leaves.keys != nil {
+			g.leaves.keys.Forget(from.Source)
+		}
+		g.leaves.hearLeaf(from, g.port.First(g.port.Unread()))
+	}
+	return true
+}
+
+// takeFromCertifiedLeaf is the same for a datagram that the members' key does not open.
+func (g *Gateway) takeFromCertifiedLeaf(source netip.AddrPort, datagram []byte) bool {
+	l := g.leaves
+	if l == nil || l.keys == nil {
+		return false
+	}
+	header, payload, ours := l.keys.Open(source, datagram)
+	if payload == nil {
+		return ours
+	}
+	from := session.Sender{Boot: header.Boot, Counter: header.Counter, Revision: header.Revision, Source: source}
+	from.Pointer = wire.Pointer{ID: header.Sender, Address: source}
+	message := g.port.First(payload)
+	if m, holds := message.(*wire.Hold); holds && !l.locates(&from, m) {
+		m.Terms.Address, m.Terms.Advertised = netip.AddrPort{}, false
+	}
+	l.hearLeaf(&from, message)
+	return true
+}
+
+// locates reports whether a Hold has an address that answers may give, and for which origins can be shown a proof.
+func (l *leaves) locates(from *session.Sender, m *wire.Hold) bool {
+	works := m.Terms.Advertised || m.Terms.Address == from.Source
+	return works && l.keys.Locates(wire.Pointer{ID: from.ID, Address: m.Terms.Address}, from.Boot, m.Located)
+}
+
+func (l *leaves) hearLeaf(from *session.Sender, message wire.Message) {
+	if l.g.farewell.begun {
+		return
+	}
+	switch m := message.(type) {
+	case *wire.Hold:
+		l.host.OnHold(from, m)
+	case *wire.Rung:
+		l.host.OnRung(from, m)
+	case *wire.Errand:
+		l.host.OnErrand(from, m)
+	default:
+		l.g.self.Counters.Malformed++
+	}
+}

@@ -1,0 +1,75 @@
+package leaf
+
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/leafkey"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// This is what only a leaf with a certificate does.
+
+// location is the leaf's signature for an address. Its hosts pass that on to those who find it there.
+type location struct {
+	address   netip.AddrPort
+	signature string
+}
+
+func (l *Leaf) signFor(address netip.AddrPort) []byte {
+	if l.located.address != address {
+		statement := proof.Location(l.self.Network, wire.Pointer{ID: l.self.ID, Address: address})
+		l.located = location{address, string(l.config.Credentials.Sign(statement))}
+	}
+	return []byte(l.located.signature)
+}
+
+// makeBadge follows each new boot number.
+func (l *Leaf) makeBadge() {
+	if l.config.Credentials == nil {
+		return
+	}
+	var seed [32]byte
+	_, _ = l.entropy.Read(seed[:]) // It never fails.
+	l.port.keys = leafkey.NewHosts(&l.self, l.config.Credentials, l.port.header.Boot, seed, l.port.postSealed)
+}
+
+// prepareFellows gets the keys for the hosts of a site that the leaf may have to move to.
+func (l *Leaf) prepareFellows(s *site) {
+	if l.port.keys == nil {
+		return
+	}
+	for _, id := range l.ranked(s) {
+		l.port.keys.Prepare(l.hosts.find(id).reach(), longestBetterGap)
+	}
+}
+
+func (l *Leaf) onGreeting(from wire.Pointer, opened leafkey.Opened) {
+	if opened.Revoked {
+		l.endRevoked()
+		return
+	}
+	s, known := l.siteOf(from.ID), l.hosts.find(from.ID) != nil
+	switch {
+	case known && s.state == held:
+		if opened.Forgotten && s.holder == from.ID {
+			s.told = wire.Terms{}
+			l.renew(s)
+		}
+		return
+	case !opened.Again:
+		return
+	case known:
+		l.postInFull(from, l.fullHold(s), leafkey.IfNew)
+	case !l.isHeld():
+		l.postInFull(from, wire.Hold{Described: true}, leafkey.IfNew)
+	}
+	l.port.keys.Answered(from.ID)
+}
+
+func (l *Leaf) endRevoked() {
+	l.revoked, l.port.waiting = true, nil
+	for i := range l.sites {
+		l.sites[i] = site{number: i}
+	}
+}

@@ -1,0 +1,112 @@
+package leafkey
+
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// Greetings may take one datagram in greetingShare of the budget, and so may the prompts for them.
+	greetingShare = 4
+	// checkCosts so many datagrams. With a host's default budget, checks then take at most half a core.
+	checkCosts = 4
+)
+
+// desk answers the leaves that a host has no key with.
+type desk struct {
+	// Anybody can draw a prompt, so those cannot use up the share of greetings.
+	greetings, prompts share
+	chains             proof.Chains
+	waiting            []reply
+}
+
+type reply struct {
+	to      netip.AddrPort
+	payload []byte
+}
+
+// share is a part of the budget. It is spent until a time.
+type share struct{ spentUntil base.Time }
+
+// open reports whether less than a round has been spent ahead.
+func (s *share) open(self *base.Self) bool {
+	s.spentUntil = min(max(s.spentUntil, self.Now), self.Now+base.Soon)
+	return s.spentUntil-self.Now < self.Round
+}
+
+func (s *share) spend(self *base.Self, datagrams int) {
+	s.spentUntil += self.Round * base.Time(datagrams*greetingShare) / base.Time(self.Budget)
+}
+
+// attend takes a datagram that no leaf's key opens. A host that has not joined may lack revocations.
+func (l *Leaves) attend(source netip.AddrPort, header wire.Header, datagram []byte) {
+	if !l.Self.Joined || !l.desk.greetings.open(l.Self) {
+		return
+	}
+	_, payload, err := l.own.greeter.Open(nil, datagram)
+	if err != nil {
+		if l.desk.prompts.open(l.Self) {
+			l.reply(&l.desk.prompts, source, pack(&wire.Badge{Boot: header.Boot}))
+		}
+		return
+	}
+	if badge := greeting(&l.desk.chains, source, payload); badge != nil && badge.Boot != 0 {
+		l.onBadge(wire.Pointer{ID: header.Sender, Address: source}, badge)
+	}
+}
+
+func (l *Leaves) onBadge(from wire.Pointer, m *wire.Badge) {
+	share := &l.desk.greetings
+	known := l.find(from.ID, m.Boot)
+	if len(m.Public) > 0 && (known == nil || known.tag != tagOf(m.Public)) {
+		share.spend(l.Self, checkCosts)
+		chain := l.desk.chains.Whole(from)
+		holder, key, ok := l.own.agree(l.Self, from, chain, m)
+		if !ok {
+			return
+		}
+		if ending := l.Revocations().Ending(holder); len(ending) > 0 {
+			l.reply(share, from.Address, pack(&wire.Badge{Boot: m.Boot, Ending: ending}))
+			return
+		}
+		l.add(certified{boot: m.Boot, holder: holder, key: key, tag: tagOf(m.Public), chain: string(chain)})
+		known = l.find(from.ID, m.Boot)
+	}
+	if m.Has == l.own.tag() {
+		return
+	}
+	var has uint32
+	if known != nil {
+		has = known.tag
+	}
+	l.reply(share, from.Address, l.own.show(m.Boot, has))
+}
+
+func (l *Leaves) reply(from *share, to netip.AddrPort, payloads [][]byte) {
+	if len(l.desk.waiting) >= l.Self.Budget {
+		return
+	}
+	from.spend(l.Self, len(payloads))
+	for _, payload := range payloads {
+		l.desk.waiting = append(l.desk.waiting, reply{to, payload})
+	}
+}
+
+// Advance sends what the budget allows, and returns when it is next needed.
+func (l *Leaves) Advance() base.Time {
+	l.follow()
+	for d := &l.desk; len(d.waiting) > 0; d.waiting = d.waiting[1:] {
+		if !l.Pacer.Admits(pacer.Lookups) {
+			return l.Pacer.OpensAt(pacer.Lookups)
+		}
+		l.Port.Begin()
+		l.Port.Bare(l.own.greeter)
+		l.Port.PutEncoded(d.waiting[0].payload)
+		l.Pacer.Send(d.waiting[0].to, pacer.Lookups)
+	}
+	return base.Never
+}

@@ -1,0 +1,264 @@
+package leafkey
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/keyring"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// maxHosts has room for a leaf's own, and for as many seeds that are not.
+	maxHosts = 2 * hostid.Sites * hostid.PerSite
+	// longChainGap is the least time between two greetings that bring the same long chain.
+	longChainGap = safety.LongestRoundTrip
+	// A host that goes on prompting after so many badges does not accept them, and is shown one each refusedGap.
+	refusedAfter, refusedGap = 12, 2 * time.Minute
+)
+
+// ErrUntrusted says that a host has no authority in common with the leaf.
+var ErrUntrusted = errors.New("datagram is of a host under another authority")
+
+// Hosts are the keys that one run of a leaf has with its hosts. Junk in them changes [Hosts.Sum].
+type Hosts struct {
+	self    *base.Self
+	own     *own
+	chains  proof.Chains
+	all     []host
+	sealers sealers
+	// post queues a greeting.
+	post func(to netip.AddrPort, sealer *wire.Sealer, payload []byte)
+}
+
+type host struct {
+	// Pointer has the address that its badge came from.
+	wire.Pointer
+	// tag is that of its badge, or zero if there is no key.
+	tag uint32
+	key wire.Key
+	// knows: it has this run's badge, as far as can be told. prompts: it has asked for that.
+	knows, prompts bool
+	// answerable: it has been tried since the leaf last answered a prompt. So no two can keep each other talking.
+	answerable       bool
+	askedAt, shownAt base.Time
+	// inVain counts the prompts that have been answered since it last knew the badge.
+	inVain uint8
+}
+
+// NewHosts returns the keys of a run, of which it has none yet. The seed must be fresh and secret.
+func NewHosts(self *base.Self, credentials *credential.Credentials, boot uint64, seed [32]byte,
+	post func(netip.AddrPort, *wire.Sealer, []byte)) *Hosts {
+	h := &Hosts{self: self, own: newOwn(credentials, boot, seed), post: post}
+	h.Reset()
+	return h
+}
+
+// Boot returns the run that the badge is for.
+func (h *Hosts) Boot() uint64 { return h.own.badge.Boot }
+
+// Reset drops all that has been learned.
+func (h *Hosts) Reset() {
+	h.all, h.sealers = nil, make(sealers, 4*maxHosts)
+	h.chains = proof.Chains{}
+}
+
+// Sum covers all that has been.
+func (h *Hosts) Sum() (sum base.Check) {
+	for _, known := range h.all {
+		sum = 31*sum + base.CheckOf(known)
+	}
+	return sum
+}
+
+// find goes by the address for a seed, which has no id. It returns nil for one that is not known.
+func (h *Hosts) find(p wire.Pointer) *host {
+	i := slices.IndexFunc(h.all, func(known host) bool { return known.ID == p.ID || p.ID == 0 && known.Address == p.Address })
+	if i < 0 {
+		return nil
+	}
+	return &h.all[i]
+}
+
+// enter makes room by dropping the oldest, which is greeted again if it is still needed.
+func (h *Hosts) enter(p wire.Pointer) *host {
+	if known := h.find(p); known != nil {
+		return known
+	}
+	h.all = append(h.all[max(len(h.all)+1-maxHosts, 0):], host{Pointer: p, askedAt: base.LongAgo, shownAt: base.LongAgo})
+	return &h.all[len(h.all)-1]
+}
+
+// SealerFor returns that of a host, or nil if there is no key yet.
+func (h *Hosts) SealerFor(p wire.Pointer) *wire.Sealer {
+	if known := h.find(p); known != nil && known.tag != 0 {
+		return h.sealers.of(h.own.network, known.key)
+	}
+	return nil
+}
+
+// Forget drops the key with a host.
+func (h *Hosts) Forget(id skipplus.ID) {
+	h.all = slices.DeleteFunc(h.all, func(known host) bool { return known.ID == id })
+}
+
+// Eagerness says when a leaf shows its badge unasked. That spares a round trip, and takes three times a try's bytes.
+type Eagerness uint8
+
+// The degrees.
+const (
+	// Never: it at most asks for the host's.
+	Never Eagerness = iota
+	// IfNew: unless the host is known to have it.
+	IfNew
+	// Always: the host may have restarted, and its prompts may be lost.
+	Always
+)
+
+// Greet comes before each try of a host in full, and sends what the two still lack. A long chain is shown only when asked for.
+func (h *Hosts) Greet(to wire.Pointer, eagerness Eagerness) {
+	known := h.find(to)
+	switch {
+	case known == nil && to.ID == 0:
+		known = &host{askedAt: base.LongAgo, shownAt: base.LongAgo}
+	case known == nil:
+		known = h.enter(to)
+	}
+	known.answerable = true
+	unasked := eagerness == Always || eagerness == IfNew && !known.knows
+	if known.prompts || unasked && !h.long() {
+		h.show(to.Address, known)
+	} else if known.tag == 0 {
+		h.ask(to.Address, known, h.gap())
+	}
+}
+
+// Prepare asks for the badge of a host that is not needed yet, unless that was done within some time.
+// A leaf that must move there then needs no round trip first.
+func (h *Hosts) Prepare(to wire.Pointer, gap base.Time) {
+	if known := h.enter(to); known.tag == 0 {
+		h.ask(to.Address, known, gap)
+	}
+}
+
+// long takes the hosts' chains to be as long as the leaf's own.
+func (h *Hosts) long() bool { return proof.IsLong(h.own.credentials.Chain) }
+
+func (h *Hosts) gap() base.Time {
+	if h.long() {
+		return longChainGap
+	}
+	return 0
+}
+
+func (h *Hosts) ask(to netip.AddrPort, known *host, gap base.Time) {
+	if h.self.Now-known.askedAt >= gap {
+		known.askedAt = h.self.Now
+		h.post(to, h.own.greeter, pack(&wire.Badge{Boot: h.own.badge.Boot})[0])
+	}
+}
+
+func (h *Hosts) mayShow(known *host) bool {
+	if known.inVain == refusedAfter {
+		return h.self.Now-known.shownAt >= refusedGap
+	}
+	return h.self.Now-known.shownAt >= h.gap()
+}
+
+func (h *Hosts) show(to netip.AddrPort, known *host) {
+	if !h.mayShow(known) {
+		return
+	}
+	if known.prompts {
+		known.inVain = min(known.inVain+1, refusedAfter)
+	}
+	known.shownAt, known.prompts = h.self.Now, false
+	for _, payload := range h.own.show(h.own.badge.Boot, known.tag) {
+		h.post(to, h.own.greeter, payload)
+	}
+}
+
+// Opened is what a datagram has brought.
+type Opened struct {
+	wire.Header
+	// Payload is nil for a greeting.
+	Payload []byte
+	// Again: the last try of its sender has failed for lack of a key, and one more should be made at once.
+	Again bool
+	// Forgotten: the sender has no key with this run, and so no lease.
+	Forgotten bool
+	// Revoked: the leaf's certificate is.
+	Revoked bool
+}
+
+// Open takes a datagram in full. Its error is [wire.ErrForeign] for one that is not of a host with a certificate.
+func (h *Hosts) Open(source netip.AddrPort, datagram []byte) (Opened, error) {
+	header, err := h.own.greeter.Peek(datagram)
+	if err != nil || !hostid.Valid(header.Sender) {
+		return Opened{}, wire.ErrForeign
+	}
+	from := wire.Pointer{ID: header.Sender, Address: source}
+	if sealer := h.SealerFor(from); sealer != nil {
+		if _, payload, err := sealer.Open(nil, datagram); err == nil {
+			known := h.find(from)
+			known.knows, known.prompts, known.inVain = true, false, 0
+			return Opened{Header: header, Payload: payload}, nil
+		}
+	}
+	_, payload, err := h.own.greeter.Open(nil, datagram)
+	if err != nil {
+		return Opened{}, ErrUntrusted
+	}
+	opened := Opened{Header: header}
+	badge := greeting(&h.chains, source, payload)
+	// The boot number keeps out a badge that was recorded for another run, and may be a revoked host's.
+	if badge != nil && badge.Boot == h.own.badge.Boot {
+		if opened.Revoked = h.endsOwn(badge.Ending); !opened.Revoked {
+			h.onBadge(from, badge, &opened)
+		}
+	}
+	return opened, nil
+}
+
+func (h *Hosts) onBadge(from wire.Pointer, m *wire.Badge, opened *Opened) {
+	if known := h.find(from); len(m.Public) > 0 && (known == nil || known.tag != tagOf(m.Public)) {
+		_, key, ok := h.own.agree(h.self, from, h.chains.Whole(from), m)
+		if !ok {
+			return
+		}
+		known = h.enter(from)
+		known.Address, known.tag, known.key = from.Address, tagOf(m.Public), key
+		opened.Again = true
+	}
+	known := h.find(from)
+	if known == nil {
+		return
+	}
+	known.knows = m.Has == h.own.tag()
+	if !known.knows {
+		opened.Forgotten, opened.Again = true, opened.Again || known.answerable && h.mayShow(known)
+		known.prompts = true
+	}
+}
+
+// Answered follows the try that [Opened.Again] has called for.
+func (h *Hosts) Answered(id skipplus.ID) {
+	if known := h.find(wire.Pointer{ID: id}); known != nil {
+		known.answerable = false
+	}
+}
+
+func (h *Hosts) endsOwn(revocations []wire.Entry) bool {
+	signed := slices.DeleteFunc(revocations, func(e wire.Entry) bool { return !h.own.credentials.Trust.Admits(e) })
+	table, _ := register.Table{}.With(slices.Values(signed))
+	return len(keyring.Saved{Revocations: table}.Ending(h.own.credentials.Holder)) > 0
+}

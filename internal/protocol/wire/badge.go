@@ -1,0 +1,29 @@
+package wire
+
+// Badge is what a leaf and a host with certificates show each other, after their chains, to have a key of their own.
+type Badge struct {
+	// Boot is the leaf's run, whichever of the two sends it.
+	Boot uint64
+	// Has is the tag of the receiver's badge that the sender has, or zero. If that is not its own, the receiver shows that.
+	Has uint32
+	// Public is the sender's key for X25519, which it has signed. Without one, the message only asks.
+	Public, Signature []byte
+	// Ending are the revocations for which a host refuses the leaf.
+	Ending []Entry
+}
+
+func (m *Badge) fields(c *codec) {
+	const publicBytes = 32
+	integer(c, &m.Boot, BootBytes)
+	integer(c, &m.Has, 4)
+	c.blob(&m.Public, publicBytes)
+	c.blob(&m.Signature, maxSignatureBytes)
+	for i := range count(c, &m.Ending) {
+		e := &m.Ending[i]
+		note := []byte(e.Note)
+		c.id(&e.Key)
+		c.varying(&e.Version)
+		c.blob(&note, MaxNoteBytes)
+		e.Note = Note(note)
+	}
+}
