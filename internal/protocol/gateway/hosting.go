@@ -53,30 +53,57 @@ func (g *Gateway) takeFromLeaf(from *session.Sender) bool {
 	return true
 }
 
-// takeFromCertifiedLeaf is the same for a datagram that the members' key does not open.
-func (g *Gateway) takeFromCertifiedLeaf(source netip.AddrPort, datagram []byte) bool {
+// takeUnopened is the same for a datagram that the members' key does not open.
+func (g *Gateway) takeUnopened(source netip.AddrPort, datagram []byte) bool {
 	l := g.leaves
-	if l == nil || l.keys == nil {
+	if l.hosting() == nil {
 		return false
 	}
+	if mark, ticks := wire.TickMark(datagram); ticks {
+		l.takeTick(source, mark, datagram)
+		return true
+	}
+	return l.keys != nil && l.takeCertified(source, datagram)
+}
+
+func (l *leaves) takeTick(source netip.AddrPort, mark wire.RunMark, datagram []byte) {
+	last, known := l.host.Ticker(source, mark)
+	var header wire.Header
+	var sealer *wire.Sealer
+	if known && l.keys != nil {
+		header, sealer = l.keys.OpenTick(source, datagram, last)
+	}
+	if known && sealer == nil && l.g.admitsKeyFile() {
+		if header, known = l.g.port.Sealer().OpenTick(datagram, last); known {
+			sealer = l.g.port.Sealer()
+		}
+	}
+	if sealer == nil {
+		l.g.self.Counters.Stale++
+	} else if !l.g.farewell.begun {
+		l.host.OnTick(new(senderOf(header, source)), sealer)
+	}
+}
+
+func senderOf(header wire.Header, source netip.AddrPort) session.Sender {
+	return session.Sender{
+		Pointer: wire.Pointer{ID: header.Sender, Address: source}, Source: source,
+		Boot: header.Boot, Counter: header.Counter, Revision: header.Revision,
+	}
+}
+
+func (l *leaves) takeCertified(source netip.AddrPort, datagram []byte) bool {
 	header, payload, ours := l.keys.Open(source, datagram)
 	if payload == nil {
 		return ours
 	}
-	from := session.Sender{Boot: header.Boot, Counter: header.Counter, Revision: header.Revision, Source: source}
-	from.Pointer = wire.Pointer{ID: header.Sender, Address: source}
-	message := g.port.First(payload)
-	if m, holds := message.(*wire.Hold); holds && !l.locates(&from, m) {
-		m.Terms.Address, m.Terms.Advertised = netip.AddrPort{}, false
-	}
-	l.hearLeaf(&from, message)
+	l.hearLeaf(new(senderOf(header, source)), l.g.port.First(payload))
 	return true
 }
 
-// locates reports whether a Hold has an address that answers may give, and for which origins can be shown a proof.
-func (l *leaves) locates(from *session.Sender, m *wire.Hold) bool {
-	works := m.Terms.Advertised || m.Terms.Address == from.Source
-	return works && l.keys.Locates(wire.Pointer{ID: from.ID, Address: m.Terms.Address}, from.Boot, m.Located)
+// locates reports whether origins will believe that a run has an address.
+func (l *leaves) locates(leaf wire.Pointer, boot uint64, signature []byte) bool {
+	return l.keys == nil || l.keys.Locates(leaf, boot, signature)
 }
 
 func (l *leaves) hearLeaf(from *session.Sender, message wire.Message) {

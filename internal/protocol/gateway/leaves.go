@@ -110,6 +110,7 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 			Self: &g.self, Port: &g.port, Pacer: &g.pacer, List: &l.list, Lookup: g.lookup, Range: g.list,
 			Spreading: func() bool { return !g.Isolated() && !g.mark.CutOff() },
 			SealerFor: l.sealerFor,
+			Locates:   l.locates,
 			Retired:   func(id skipplus.ID) bool { return register.IsRetired(g.Retirements().Get(id).Version) },
 			Reply:     func(to wire.Pointer, m wire.Message) { l.send(pacer.Notices, to, m) },
 		}, *g.config.Host)

@@ -21,6 +21,8 @@ const (
 	longestRingGap = time.Second
 	// After hopelessRings, the leaf is dead or its NAT has forgotten it. Either way, it is rung each hopelessGap.
 	hopelessRings, hopelessGap = 12, 3 * time.Second
+	// briefWithin is too short for the counter to outrun a brief header.
+	briefWithin = time.Minute
 	// burstCalls is how many a metered leaf's plan saves up.
 	burstCalls = 20
 	// askersPerDatagram caps the askers by the budget.
@@ -149,8 +151,8 @@ func (h *Host) ringWhatIsDue() {
 
 func (h *Host) ring(e *entry) {
 	now := h.Self.Now
-	// A leaf that has not heard this run cannot open a brief datagram.
-	h.send(e.source, &wire.Ring{Stamp: h.stamp()}, e.rings == 0)
+	// A leaf that has not lately had a header of this run cannot open a brief datagram.
+	h.send(e.source, &wire.Ring{Stamp: h.stamp()}, e.rings == 0 && now-e.rungAt < briefWithin)
 	e.rungAt, e.rings = now, max(e.rings+1, e.rings)
 	if e.callEvery() > 0 {
 		e.paidUntil = max(e.paidUntil, now) + e.callEvery()

@@ -25,7 +25,8 @@ const (
 type owed struct {
 	to      netip.AddrPort
 	message wire.Message
-	brief   bool
+	// tock takes the place of the message.
+	tock []byte
 }
 
 func (h *Host) mostOwed() int { return owedRounds * h.Self.Budget }
@@ -35,17 +36,40 @@ func (h *Host) LastHeader(source netip.AddrPort) (wire.Header, bool) {
 	return h.leases.lastHeader(source)
 }
 
-// OnHold takes in a keep-alive or a goodbye.
-func (h *Host) OnHold(from *session.Sender, m *wire.Hold) {
-	if hostid.Reserved.Contains(from.ID) || from.Boot == 0 {
+// Ticker returns the last header of the run that a tick from an address may be of.
+func (h *Host) Ticker(source netip.AddrPort, mark wire.RunMark) (wire.Header, bool) {
+	return h.leases.ticker(source, mark)
+}
+
+// OnTick takes in a keep-alive that says nothing new. Its answer is sealed as it was.
+func (h *Host) OnTick(from *session.Sender, sealer *wire.Sealer) {
+	held := h.hold(from, &wire.Hold{})
+	if held == nil {
 		return
+	}
+	// If there is more to say, the leaf's next try asks for it.
+	if tock, enough := sealer.Tock(wire.Header{Sender: from.ID, Boot: from.Boot, Counter: from.Counter}, held); enough {
+		h.owe(&h.helds, owed{to: from.Source, tock: tock})
+	}
+}
+
+// OnHold takes in any other keep-alive, or a goodbye.
+func (h *Host) OnHold(from *session.Sender, m *wire.Hold) {
+	if held := h.hold(from, m); held != nil {
+		h.owe(&h.helds, owed{to: from.Source, message: held})
+	}
+}
+
+// hold returns the answer, if any is due.
+func (h *Host) hold(from *session.Sender, m *wire.Hold) (held *wire.Held) {
+	if hostid.Reserved.Contains(from.ID) || from.Boot == 0 {
+		return nil
 	}
 	if !m.Goodbye && h.leases.justWoke(h.Self.Now) {
-		return // Its leaf may have died since, and otherwise tries again.
+		return nil // Its leaf may have died since, and otherwise tries again.
 	}
 	if !hostid.Serves(h.Self.ID, from.ID) {
-		h.refer(from, m)
-		return
+		return h.refer(from, m)
 	}
 	var before face
 	if e := h.leases.find(from.ID); e != nil {
@@ -53,7 +77,7 @@ func (h *Host) OnHold(from *session.Sender, m *wire.Hold) {
 	}
 	e := h.admit(from, m)
 	if e == nil {
-		return
+		return nil
 	}
 	moved := e.source.IsValid() && e.source != from.Source
 	if m.Goodbye {
@@ -62,13 +86,21 @@ func (h *Host) OnHold(from *session.Sender, m *wire.Hold) {
 		h.renew(e, m)
 	}
 	h.hear(e, from)
-	if !m.Goodbye {
-		h.answer(e, m, moved)
+	if address := e.address(); address.IsValid() {
+		e.located = netip.AddrPort{}
+		if h.Locates(wire.Pointer{ID: e.id, Address: address}, e.boot, m.Located) {
+			e.located = address
+		}
+	}
+	// A leaf that gets no answer states its terms, and signs for its address.
+	if !m.Goodbye && (e.placed() || m.Terms.Seconds != 0) {
+		held = h.answer(e, m, moved)
 	}
 	e.seal()
 	if e.face(h.Self.Now) != before {
 		h.noteChange(e.id)
 	}
+	return held
 }
 
 // Leased reports whether a leaf has a lease.
@@ -128,6 +160,7 @@ func (h *Host) add(id skipplus.ID) *entry {
 // hear notes any datagram of a lease's run that is newer than the last.
 func (h *Host) hear(e *entry, from *session.Sender) {
 	h.leases.setSource(e, from.Source)
+	h.leases.setMark(e)
 	e.counter, e.heardAt, e.rings = from.Counter, h.Self.Now, 0
 	// Only a lease can go overdue, and so show if this was the last sign.
 	if h.Self.Now < e.until {
@@ -178,7 +211,7 @@ func (r *run) keepalive() base.Time {
 	return min(base.Time(r.terms.Seconds)*time.Second, safety.LongestKeepalive)
 }
 
-func (h *Host) answer(e *entry, m *wire.Hold, moved bool) {
+func (h *Host) answer(e *entry, m *wire.Hold, moved bool) *wire.Held {
 	held := wire.Held{Turn: m.Turn, Moved: moved, Unlisted: !h.listed(e)}
 	if !e.proved {
 		held.Stamp, e.rungAt = h.stamp(), h.Self.Now
@@ -190,16 +223,16 @@ func (h *Host) answer(e *entry, m *wire.Hold, moved bool) {
 	if ranked := ranking.In(hostid.Site(h.Self.ID)); len(ranked) > 0 {
 		held.Better = ranked[0] != h.Self.ID && !h.misses(ranked[0])
 	}
-	// A leaf that leaves out its terms has heard this run, which has them.
-	h.owe(&h.helds, owed{to: e.source, message: &held, brief: m.Terms.Seconds == 0})
+	return &held
 }
 
 // refer tells a leaf of another region who its hosts are.
-func (h *Host) refer(from *session.Sender, m *wire.Hold) {
+func (h *Host) refer(from *session.Sender, m *wire.Hold) *wire.Held {
 	hosts := h.hostsOf(from.ID)
-	if len(hosts) > 0 && !m.Goodbye {
-		h.owe(&h.helds, owed{to: from.Source, message: &wire.Held{Turn: m.Turn, Unlisted: true, Hosts: hosts}})
+	if len(hosts) == 0 || m.Goodbye {
+		return nil
 	}
+	return &wire.Held{Turn: m.Turn, Unlisted: true, Hosts: hosts}
 }
 
 // hostsOf returns a leaf's hosts. It has only those that every member knows, or a lease there could be overlooked.
@@ -232,7 +265,13 @@ func (h *Host) sendOwed() {
 	for _, queue := range [...]*[]owed{&h.helds, &h.outcomes} {
 		for ; len(*queue) > 0 && h.Pacer.Admits(pacer.Lookups); *queue = (*queue)[1:] {
 			next := (*queue)[0]
-			h.send(next.to, next.message, next.brief)
+			if next.tock == nil {
+				h.send(next.to, next.message, false)
+				continue
+			}
+			h.Port.Begin()
+			h.Port.PutSealed(next.tock)
+			h.Pacer.Send(next.to, pacer.Lookups)
 		}
 	}
 }

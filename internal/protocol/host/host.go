@@ -42,6 +42,8 @@ type Parts struct {
 	Spreading func() bool
 	// SealerFor returns that of the leaf at an address, or nil if it has the members' key.
 	SealerFor func(to netip.AddrPort) *wire.Sealer
+	// Locates takes a leaf's signature for an address, if any, and reports whether origins will believe that.
+	Locates func(leaf wire.Pointer, boot uint64, signature []byte) bool
 	// Retired reports whether an operator has retired a gateway.
 	Retired func(skipplus.ID) bool
 	// Lookup and Range start a request for a leaf.

@@ -38,6 +38,8 @@ type run struct {
 	source  netip.AddrPort
 	terms   wire.Terms
 	profile string
+	// located is the address for which origins can be shown its signature.
+	located netip.AddrPort
 	// described: the profile has been given. left: it has said goodbye, and power: for lack of that.
 	// slow and alone are as in its last Hold.
 	described, left, power, slow, alone bool
@@ -92,6 +94,8 @@ func (e *entry) seal() { e.check = base.CheckOf(e.lease) }
 type table struct {
 	byID     map[skipplus.ID]*entry
 	bySource map[netip.AddrPort]skipplus.ID
+	// byMark has the leaf of each run's mark. One that shares it with another sends a full header after a NAT's change.
+	byMark map[wire.RunMark]skipplus.ID
 	// size is that of byID. It holds nothing once a lease has been lost, to junk or for lack of room.
 	size base.Checked[int]
 	// stall is the last one, in which datagrams may have lain in the socket.
@@ -102,6 +106,7 @@ type stall struct{ from, to base.Time }
 
 func newTable() table {
 	t := table{byID: map[skipplus.ID]*entry{}, bySource: map[netip.AddrPort]skipplus.ID{}}
+	t.byMark = map[wire.RunMark]skipplus.ID{}
 	t.size.Set(0)
 	return t
 }
@@ -129,13 +134,13 @@ func (t *table) find(id skipplus.ID) *entry {
 
 // face is all of a lease that a watcher tells.
 type face struct {
-	boot              uint64
-	address           netip.AddrPort
-	leased, described bool
+	boot                      uint64
+	address                   netip.AddrPort
+	leased, described, placed bool
 }
 
 func (e *entry) face(now base.Time) face {
-	return face{e.boot, e.address(), now < e.until, e.described}
+	return face{e.boot, e.address(), now < e.until, e.described, e.placed()}
 }
 
 // address is not valid if a NAT hides the leaf.
@@ -145,6 +150,9 @@ func (r *run) address() netip.AddrPort {
 	}
 	return netip.AddrPort{}
 }
+
+// placed reports whether an answer may give the address, or the lack of one.
+func (r *run) placed() bool { return !r.address().IsValid() || r.address() == r.located }
 
 func (l *lease) hasTwin(now base.Time) bool { return l.former.twin && now < l.former.until }
 
@@ -186,6 +194,22 @@ func (t *table) lastHeader(source netip.AddrPort) (wire.Header, bool) {
 	return wire.Header{Sender: id, Boot: e.boot, Counter: e.counter}, true
 }
 
+func (t *table) setMark(e *entry) {
+	if len(t.byMark) < 2*MaxLeases {
+		t.byMark[wire.MarkOf(e.boot)] = e.id
+	}
+}
+
+// ticker returns the last header of the run with a mark. That at the same address comes first.
+func (t *table) ticker(source netip.AddrPort, mark wire.RunMark) (wire.Header, bool) {
+	for _, id := range [...]skipplus.ID{t.bySource[source], t.byMark[mark]} {
+		if e := t.find(id); e != nil && e.boot != 0 && wire.MarkOf(e.boot) == mark {
+			return wire.Header{Sender: id, Boot: e.boot, Counter: e.counter}, true
+		}
+	}
+	return wire.Header{}, false
+}
+
 func (t *table) noteStall(now, late base.Time) { t.stall.Set(stall{now - late, now}) }
 
 // justWoke reports whether a datagram that is read now may have lain in the socket for longer than a renewal lasts.
@@ -213,6 +237,10 @@ func (t *table) audit(now base.Time, isOwn func(skipplus.ID) bool) {
 	if len(t.byID) > MaxLeases/8*7 {
 		t.dropLapsed(now)
 	}
+	maps.DeleteFunc(t.byMark, func(mark wire.RunMark, id skipplus.ID) bool {
+		e := t.byID[id]
+		return e == nil || wire.MarkOf(e.boot) != mark
+	})
 	maps.DeleteFunc(t.bySource, func(source netip.AddrPort, id skipplus.ID) bool {
 		e := t.byID[id]
 		return e == nil || e.source != source

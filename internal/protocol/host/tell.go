@@ -36,7 +36,7 @@ func (h *Host) stateOf(e *entry, a *asker) wire.LeaseState {
 }
 
 func (e *entry) leasedState(now base.Time, a *asker) wire.LeaseState {
-	known := e.described || !a.detailed
+	known := (e.described || !a.detailed) && e.placed()
 	switch {
 	case known && a.watched && e.onTime(now):
 		return wire.Running

@@ -157,6 +157,10 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	l.enter(now)
 	defer l.seal()
 	source = base.Unmapped(source)
+	if len(datagram) == wire.TockBytes {
+		l.onTock(source, datagram)
+		return
+	}
 	opened, message := l.port.open(source, datagram, l.hosts.lastHeader)
 	header := opened.Header
 	if l.leaving || l.revoked || !hostid.Valid(header.Sender) {
@@ -182,12 +186,19 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 		}
 		l.onHeld(from.ID, m)
 	case *wire.Ring:
-		l.port.post(from.reach(), &wire.Rung{Stamp: m.Stamp}, wire.IsBrief(datagram))
+		l.port.post(from.reach(), &wire.Rung{Stamp: m.Stamp}, true)
 		if s := l.siteOf(from.ID); s.state == lost {
 			l.renew(s)
 		}
 	case *wire.Outcome:
 		l.onOutcome(from.ID, m)
+	}
+}
+
+func (l *Leaf) onTock(source netip.AddrPort, datagram []byte) {
+	if from, held := l.port.openTock(source, datagram); held != nil && !l.leaving {
+		l.config.Machine.Reached(source)
+		l.onHeld(from, held)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // The range of the time between keep-alives. Carriers' NATs forget a mapping after as little as 30 s.
@@ -19,14 +20,12 @@ const (
 const (
 	month    = 30 * 24 * time.Hour
 	megabyte = 1e6
-	// These are the sizes of the brief datagrams, and what a full header adds, without those of IP and UDP.
-	holdBytes, ringBytes, fullHeaderBytes = 23, 26, 16
-	ipv4Bytes, ipv6Bytes                  = 28, 48
+	// ringBytes is the size of a brief ring or its answer, without the headers of IP and UDP.
+	ringBytes, fullHeaderBytes = 26, 16
+	ipv4Bytes, ipv6Bytes       = 28, 48
 	// retryShare is kept for tries that are repeated, and spareBytes for joins, goodbyes and
 	// the calls that hosts save up.
-	retryShare, spareBytes = 0.06, 100_000
-	// forgetsAfter is how soon a NAT may forget. Each keep-alive then needs a full header.
-	forgetsAfter = 30 * time.Second
+	retryShare, spareBytes = 0.12, 100_000
 )
 
 // Plan divides a month's data, counted both ways with IP and UDP headers. Its zero value allows any.
@@ -56,10 +55,7 @@ func (p Plan) at(keepalive time.Duration) Plan {
 	if p.ipv6 {
 		headers = ipv6Bytes
 	}
-	exchange := 2 * (holdBytes + headers)
-	if keepalive >= forgetsAfter {
-		exchange += fullHeaderBytes
-	}
+	exchange := wire.TickBytes + wire.TockBytes + 2*headers
 	reserved := hostid.Sites*exchange*float64(month/keepalive)*(1+retryShare) + spareBytes
 	callBytes := 2*(ringBytes+headers) + fullHeaderBytes
 	calls := max((float64(p.Bytes)-reserved)/callBytes/hostid.Sites, 1)

@@ -9,7 +9,7 @@ import (
 
 func TestAPlanReservesKeepalivesFirst(t *testing.T) {
 	plan, err := NewPlan(50, DefaultKeepalive, false)
-	if err != nil || plan.Reserved > 23e6 || plan.Reserved < 22e6 {
+	if err != nil || plan.Reserved > 18.5e6 || plan.Reserved < 18e6 {
 		t.Fatalf("%+v, %v", plan, err)
 	}
 	if calls := 2 * float64(month/plan.CallEvery); calls*108 > float64(plan.Bytes-plan.Reserved) || calls < 200_000 {
@@ -18,16 +18,16 @@ func TestAPlanReservesKeepalivesFirst(t *testing.T) {
 }
 
 func TestAPlanThatKeepalivesDoNotFitIsAnError(t *testing.T) {
-	for _, monthlyMB := range []float64{22, 0, -1, math.NaN()} {
+	for _, monthlyMB := range []float64{18, 0, -1, math.NaN()} {
 		_, err := NewPlan(monthlyMB, DefaultKeepalive, false)
-		if err == nil || !strings.Contains(err.Error(), "need 22.6 MB") {
+		if err == nil || !strings.Contains(err.Error(), "need 18.3 MB") {
 			t.Errorf("%v MB: %v", monthlyMB, err)
 		}
 	}
 	if _, err := NewPlan(25, DefaultKeepalive, true); err == nil {
 		t.Error("IPv6 fits what IPv4 just does")
 	}
-	if _, err := NewPlan(2.5, 5*time.Minute, false); err != nil {
+	if _, err := NewPlan(1.7, 5*time.Minute, false); err != nil {
 		t.Error(err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leafkey"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -23,6 +24,8 @@ type port struct {
 	header   wire.Header
 	transmit func(to netip.AddrPort, datagram []byte)
 	waiting  []letter
+	// ticks are the last that went to each site.
+	ticks [hostid.Sites]tick
 	// recent are the datagrams of the last round, the oldest first.
 	recent []sending
 	// used is the bytes of this run, both ways and with IP and UDP headers.
@@ -36,6 +39,15 @@ type letter struct {
 	sealer  *wire.Sealer
 	payload []byte
 	brief   bool
+	// tick, unless it has no host, takes the place of the payload.
+	tick tick
+}
+
+// tick is the first try of a renewal that has nothing new to say.
+type tick struct {
+	host   skipplus.ID
+	turn   uint8
+	header wire.Header
 }
 
 type sending struct {
@@ -95,9 +107,7 @@ type lastHeaders func(netip.AddrPort) (wire.Header, bool)
 // open returns no message for a greeting, or a datagram that has none to read.
 func (p *port) open(source netip.AddrPort, datagram []byte, last lastHeaders) (leafkey.Opened, wire.Message) {
 	counters := &p.self.Counters
-	p.count(source, datagram)
-	counters.ReceivedDatagrams++
-	counters.ReceivedBytes += uint64(len(datagram))
+	p.countReceived(source, datagram)
 	opened, err := p.unseal(source, datagram, last)
 	var message wire.Message
 	if err == nil && opened.Payload != nil {
@@ -143,8 +153,37 @@ func (p *port) unseal(source netip.AddrPort, datagram []byte, last lastHeaders) 
 // post drops a message for a host that there is no key for yet.
 func (p *port) post(to wire.Pointer, message wire.Message, brief bool) {
 	if sealer := p.sealerFor(to); sealer != nil {
-		p.enqueue(letter{to.Address, sealer, new(wire.Encoder).Append(nil, message), brief})
+		p.enqueue(letter{to: to.Address, sealer: sealer, payload: new(wire.Encoder).Append(nil, message), brief: brief})
 	}
+}
+
+func (p *port) postTick(to wire.Pointer, turn uint8) {
+	if sealer := p.sealerFor(to); sealer != nil {
+		p.enqueue(letter{to: to.Address, sealer: sealer, tick: tick{host: to.ID, turn: turn}})
+	}
+}
+
+// openTock returns the host that has answered a tick, or no Held.
+func (p *port) openTock(source netip.AddrPort, datagram []byte) (skipplus.ID, *wire.Held) {
+	p.countReceived(source, datagram)
+	for _, sent := range p.ticks {
+		sealer := p.sealerFor(wire.Pointer{ID: sent.host})
+		if sealer == nil {
+			continue
+		}
+		if held := sealer.OpenTock(datagram, sent.header); held != nil {
+			held.Turn = sent.turn
+			return sent.host, held
+		}
+	}
+	p.self.Counters.Stale++
+	return 0, nil
+}
+
+func (p *port) countReceived(source netip.AddrPort, datagram []byte) {
+	p.count(source, datagram)
+	p.self.Counters.ReceivedDatagrams++
+	p.self.Counters.ReceivedBytes += uint64(len(datagram))
 }
 
 func (p *port) postSealed(to netip.AddrPort, sealer *wire.Sealer, payload []byte) {
@@ -179,13 +218,22 @@ func (p *port) flush() base.Time {
 	return base.Never
 }
 
-func (p *port) send(l letter) {
-	seal := l.sealer.Seal
-	if l.brief {
-		seal = l.sealer.SealBrief
-	}
+func (p *port) seal(l letter) []byte {
 	p.header.Advance(&p.self.Random)
-	datagram := seal(make([]byte, 0, len(l.payload)+wire.SealBytes), p.header, l.payload)
+	buffer := make([]byte, 0, len(l.payload)+wire.SealBytes)
+	switch {
+	case l.tick.host != 0:
+		l.tick.header = p.header
+		p.ticks[hostid.Site(l.tick.host)] = l.tick
+		return l.sealer.Tick(p.header)
+	case l.brief:
+		return l.sealer.SealBrief(buffer, p.header, l.payload)
+	}
+	return l.sealer.Seal(buffer, p.header, l.payload)
+}
+
+func (p *port) send(l letter) {
+	datagram := p.seal(l)
 	p.recent = append(p.recent, sending{p.self.Now, len(datagram)})
 	p.peak = max(p.peak, len(p.recent))
 	p.self.Counters.SentDatagrams++

@@ -160,8 +160,7 @@ func (s *site) gapAfter(now base.Time) base.Time {
 	return tryGap / 2
 }
 
-// try sends the least that is likely to do at first: no terms that the holder has, and a brief
-// header unless the NAT keeps forgetting.
+// try sends the least that is likely to do: at first a tick, unless there is something new to say.
 func (l *Leaf) try(s *site) {
 	holder, ranked := l.hosts.find(s.holder), l.ranked(s)
 	full, eagerness := l.fullHold(s), leafkey.IfNew
@@ -170,8 +169,10 @@ func (l *Leaf) try(s *site) {
 	}
 	s.telling = l.terms(holder.address())
 	switch {
+	case s.tries == 0 && s.telling == s.told && l.listed && !full.Alone:
+		l.port.postTick(holder.reach(), s.turn)
 	case s.tries == 0 && s.telling == s.told:
-		l.port.post(holder.reach(), &wire.Hold{Turn: full.Turn, Alone: full.Alone}, s.moves == 0)
+		l.port.post(holder.reach(), &wire.Hold{Turn: full.Turn, Alone: full.Alone}, false)
 	case s.tries < wideTry:
 		l.postInFull(holder.reach(), full, eagerness)
 	default:

@@ -139,6 +139,21 @@ func (l *Leaves) Open(source netip.AddrPort, datagram []byte) (header wire.Heade
 	return header, nil, true
 }
 
+// OpenTick returns the header of a tick that is later than a run's last datagram, and that run's sealer, or nil.
+func (l *Leaves) OpenTick(source netip.AddrPort, datagram []byte, last wire.Header) (wire.Header, *wire.Sealer) {
+	r := l.find(last.Sender, last.Boot)
+	if r == nil {
+		return last, nil
+	}
+	sealer := l.sealerOf(r)
+	header, ok := sealer.OpenTick(datagram, last)
+	if !ok {
+		return last, nil
+	}
+	l.hear(r, source, header)
+	return header, sealer
+}
+
 func (l *Leaves) sealerOf(r *run) *wire.Sealer { return l.sealers.of(l.own.network, r.key) }
 
 // hear takes no replay for the run's last word.
@@ -215,11 +230,12 @@ func (l *Leaves) Audit() {
 	maps.DeleteFunc(l.bySource, func(source netip.AddrPort, _ skipplus.ID) bool { return l.at(source) == nil })
 }
 
-// Locates reports whether a run has signed for an address. It takes in a signature that has just come, if any.
+// Locates reports whether a run has signed for an address, or has no certificate to do so with.
+// It takes in a signature that has just come, if any.
 func (l *Leaves) Locates(leaf wire.Pointer, boot uint64, signature []byte) bool {
 	r := l.find(leaf.ID, boot)
 	if r == nil {
-		return false
+		return true
 	}
 	if r.address != leaf.Address && proof.Location(l.Self.Network, leaf).SignedBy(r.holder.Key, signature) {
 		r.address, r.located = leaf.Address, string(signature)

@@ -12,3 +12,11 @@ func (p *Port) First(payload []byte) wire.Message {
 	p.unread = nil
 	return message
 }
+
+// PutSealed makes the datagram under way one that has been sealed already, and goes directly.
+func (p *Port) PutSealed(datagram []byte) {
+	p.payload, p.sealed = append(p.payload[:0], datagram...), true
+}
+
+// Sealer returns that of the members' keys.
+func (p *Port) Sealer() *wire.Sealer { return p.sealer }

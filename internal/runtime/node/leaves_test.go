@@ -104,7 +104,7 @@ func TestBadSettingsOfLeavesAndHostsAreRefused(t *testing.T) {
 		"among the ids of hosts": {ID: host, Seeds: seeds, Leaves: leaf},
 		"needs seeds":            {ID: 1, Leaves: leaf},
 		"cannot watch":           {ID: 1, Seeds: seeds, Leaves: leaf, Picture: []skipplus.Range{skipplus.WholeLine}},
-		"need 22.6 MB":           {ID: 1, Seeds: seeds, Leaves: node.Leaves{Leaf: true, MonthlyMB: 20}},
+		"need 18.3 MB":           {ID: 1, Seeds: seeds, Leaves: node.Leaves{Leaf: true, MonthlyMB: 18}},
 	} {
 		config.Keys = []wire.Key{nodetest.Key(t)}
 		if err := config.Check(); err == nil || !strings.Contains(err.Error(), want) {

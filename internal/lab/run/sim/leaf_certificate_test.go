@@ -250,3 +250,16 @@ func TestJunkInTheKeysOfLeavesAndHostsEnds(t *testing.T) {
 	f.RunFor(listensAfter + time.Minute)
 	f.mustList(allLeaves, false, f.leaves[1:])
 }
+
+func TestANATThatForgetsCostsACertifiedLeafNothing(t *testing.T) {
+	equip := func(n *Node) {
+		n.MakeLeaf(LeafSettings{Keepalive: 5 * time.Minute})
+		n.link.Profile.Loss = 0.01
+	}
+	f := unstartedLeafFleetUnder(t, issuer.New("fleet"), leafShape{hostsPerSite: 1, leaves: 100, equip: equip})
+	f.must(f.warmUpAll(slices.Concat(f.members, f.hosts), f.leaves))
+	if used := f.monthlyMB(f.leaves, time.Hour); used > 1.6 {
+		t.Errorf("a leaf used %.2f MB a month", used)
+	}
+	f.mustWarn(f.leaves[0], base.WarnShortBinding)
+}

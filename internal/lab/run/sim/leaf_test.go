@@ -68,7 +68,7 @@ func TestPagesOfMembersAndLeavesTogetherMissNobody(t *testing.T) {
 
 func TestIdleLeavesKeepToTheirData(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 2, leaves: 40, equip: func(n *Node) { n.link.Profile.Loss = 0.01 }})
-	if used := f.monthlyMB(f.leaves, 20*time.Minute); used > 23 || used < 20 {
+	if used := f.monthlyMB(f.leaves, 20*time.Minute); used > 17.5 || used < 16 {
 		t.Errorf("a leaf used %.1f MB a month", used)
 	}
 }
@@ -287,7 +287,7 @@ func TestOnlyOneSiteMakesALeafsSlowRequest(t *testing.T) {
 	f.leaves[1].PowerCut()
 	asked := map[netip.AddrPort]bool{}
 	f.leaves[0].OnSend = func(to netip.AddrPort, datagram []byte) {
-		if !wire.IsBrief(datagram) { // as keep-alives are
+		if len(datagram) > wire.SealBytes { // as neither keep-alives nor the answers to rings are
 			asked[to] = true
 		}
 	}

@@ -47,6 +47,7 @@ var spared = map[string]string{
 	"session.Port.brief":      scratch,
 	"session.Port.bare":       scratch,
 	"session.Port.bareSealer": scratch,
+	"session.Port.sealed":     scratch,
 	"session.Port.unread":     scratch,
 
 	"pacer.timing.floor":    setting,
