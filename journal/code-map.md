@@ -28,6 +28,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `gateway` | The wiring, and the API that a driver calls |
 | `leaf`, `host` | The whole core of [a leaf](leaves.md); the part of a member that serves leaves |
 | `leafwatch`, `leafsearch` | The leaves in watches; in lookups and ranges, with their rule for not-found |
+| `leafkey` | The key that a leaf and a host with certificates have with each other |
 | `leaflist`, `hostid` | Who the hosts are and which ids are leaves; which hosts serve a leaf |
 | `watch` | Watches, at both ends, and the callers who make roll calls for them |
 | `census`, `inquiry` | How much of the fleet is in reach; a far gateway's status |
