@@ -20,6 +20,8 @@ const (
 	allInSight = safety.SiteSize / 2
 	// The views of slow neighbors can be done without if they are one in slowOneIn at most.
 	slowOneIn = 3
+	// A span mostly narrows once three gateways have come into it. After mostDue, that is overdue.
+	mostDue = 6
 )
 
 // latest is the last count, and the fingerprint that the table had then.
@@ -133,9 +135,10 @@ func count(self *base.Self, table *overlay.Table, leftOut absence) int {
 	if living <= allInSight {
 		return living
 	}
-	right := countBeyond(sight, own)
+	large := self.Listed > maxChecked
+	right := countBeyond(sight, own, large)
 	slices.Reverse(sight)
-	return max(living, int(math.Round(1+right+countBeyond(sight, len(sight)-1-own))))
+	return max(living, int(math.Round(1+right+countBeyond(sight, len(sight)-1-own, large))))
 }
 
 // sighted is a gateway that this one knows of.
@@ -201,7 +204,8 @@ func lookingOut(table *overlay.Table) func(*overlay.Neighbor) bool {
 }
 
 // countBeyond estimates how many gateways lie past the one at a place in a list.
-func countBeyond(sight []sighted, own int) (sum float64) {
+// In a large fleet, it allows for gaps in the views.
+func countBeyond(sight []sighted, own int, large bool) (sum float64) {
 	watching := make(lookouts, 0, maxLookouts)
 	chance := uint32(0) // zero while it is out of date
 	for i, g := range sight {
@@ -212,6 +216,7 @@ func countBeyond(sight []sighted, own int) (sum float64) {
 		noticed, narrowed := watching.pass(g.top)
 		if noticed && counts {
 			sum += allTops / float64(chance)
+			narrowed = large && watching.closeGaps(chance) || narrowed
 		}
 		if narrowed {
 			chance = 0
@@ -228,7 +233,20 @@ type lookout struct {
 	top, span uint32
 	// from is where the first span begins, of this lookout's and the later ones'.
 	from uint32
+	// due is how many gateways should have come into the span, by the estimate.
+	due  float32
 	walk skipplus.Walk
+}
+
+// pass reports whether the span has narrowed.
+func (l *lookout) pass(top uint16) bool {
+	l.walk.Pass(bitsOf(top))
+	span := uint32(overlay.TopBits(l.walk.Spread())) + 1
+	if span == l.span {
+		return false
+	}
+	l.span, l.due = span, 0
+	return true
 }
 
 func (l *lookout) notices(top uint16) bool { return l.top^uint32(top) < l.span }
@@ -247,12 +265,29 @@ func (ls lookouts) with(top uint16) lookouts {
 func (ls lookouts) pass(top uint16) (noticed, narrowed bool) {
 	for i := range ls {
 		if l := &ls[i]; l.notices(top) {
-			l.walk.Pass(bitsOf(top))
-			span := uint32(overlay.TopBits(l.walk.Spread())) + 1
-			l.span, noticed, narrowed = span, true, narrowed || span != l.span
+			noticed, narrowed = true, l.pass(top) || narrowed
 		}
 	}
 	return noticed, narrowed
+}
+
+// closeGaps follows a gateway that was counted with this chance. It halves each span that is overdue, as if a gateway
+// had come into either half, and reports whether there was one.
+//
+// A lookout that has dropped a dead neighbor, and has yet to find the next, seems to watch a wide span for the rest of
+// the line. One such can take two thirds off the count. To rely on it for less leaves the estimate fair in any case.
+func (ls lookouts) closeGaps(chance uint32) (narrowed bool) {
+	share := 1 / float32(chance)
+	for i := range ls {
+		l := &ls[i]
+		if l.due += float32(float32(l.span) * share); l.due > mostDue {
+			top, span := l.top, l.span
+			l.pass(uint16(top ^ span/2))
+			l.pass(uint16(top ^ span/4))
+			narrowed = true
+		}
+	}
+	return narrowed
 }
 
 // covered is how many top bits some lookout would notice. Of two spans, either one holds the other or they do not overlap.
