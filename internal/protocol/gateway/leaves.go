@@ -181,6 +181,9 @@ func (l *leaves) send(lane pacer.Lane, to wire.Pointer, m wire.Message) bool {
 		l.toSelf = append(l.toSelf, slices.Clone(l.g.port.Encode(m)))
 		return true
 	}
+	if _, toHost := l.list.Hosts().Find(to.ID); toHost && l.host != nil {
+		lane = pacer.Gathered
+	}
 	return l.g.pacer.Post(lane, to.Address, m)
 }
 

@@ -23,13 +23,16 @@ const (
 	hopelessRings, hopelessGap = 12, 3 * time.Second
 	// briefWithin is too short for the counter to outrun a brief header.
 	briefWithin = time.Minute
+	// Who waits for a leaf asks again after askGap, in case a Tell was lost.
+	// Once silentRings are unanswered it is unlikely that there was one, so that is after silentAskGap.
+	askGap, silentRings, silentAskGap = time.Second, 6, safety.WordLasts * 7 / 10
 	// burstCalls is how many a metered leaf's plan saves up.
 	burstCalls = 20
 	// askersPerDatagram caps the askers by the budget.
 	askersPerDatagram = 32
 )
 
-// calls are the questions that wait for leaves to answer. Each ends within about a second.
+// calls are the questions that wait for leaves to answer. Each ends within a few seconds.
 type calls struct {
 	byLeaf map[skipplus.ID]*call
 	// rings has each call once, and tells each asker at least once.
@@ -52,7 +55,7 @@ type asker struct {
 	to                wire.Pointer
 	ticket            wire.Ticket
 	detailed, watched bool
-	// A leaf is found if it has run since then. The asker is forgotten at until.
+	// A leaf is found if it has run since then. The asker is forgotten at until, which its first Tell sets.
 	since, until base.Time
 	// open are the leaves that it has not had a final word on, and ringing counts those that have yet to answer.
 	open    []skipplus.ID
@@ -81,7 +84,7 @@ func (h *Host) OnAsk(from wire.Pointer, m *wire.Ask) {
 	}
 	a := &asker{
 		to: from, ticket: m.Ticket, detailed: m.Detailed, watched: m.Watched, open: slices.Clone(m.IDs),
-		since: now - base.Time(m.WithinMs)*time.Millisecond, until: now + wire.AskLasts,
+		since: now - base.Time(m.WithinMs)*time.Millisecond, until: base.Never,
 	}
 	for _, id := range a.open {
 		if h.stateOf(h.leases.find(id), a) == wire.Calling {
@@ -115,6 +118,15 @@ func (l *lease) affords(now base.Time) bool {
 }
 
 func (l *lease) callEvery() base.Time { return base.Time(l.terms.CallEveryMs) * time.Millisecond }
+
+// askAgainIn is how long a word of this lease should stand.
+func (e *entry) askAgainIn(now base.Time) base.Time {
+	gap := askGap
+	if e.rings >= silentRings {
+		gap = silentAskGap
+	}
+	return min(gap, max(e.until, e.former.until)-now+time.Millisecond)
+}
 
 // repeatAfter is how long the last ring is given.
 func (e *entry) repeatAfter() base.Time {
@@ -189,4 +201,13 @@ func (h *Host) OnRung(from *session.Sender, m *wire.Rung) {
 		}
 		return true
 	})
+}
+
+// noteGoodbye has those told who wait for a leaf.
+func (c *calls) noteGoodbye(now base.Time, leaf skipplus.ID) {
+	if call := c.byLeaf[leaf]; call != nil {
+		for _, a := range call.askers {
+			c.tellAt(now, a)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"net/netip"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
@@ -18,6 +19,8 @@ const (
 	errandLimit, outcomeRoom = 64, session.MaxMessageBytes - 24
 	// The living are gathered for gatherFor, so that a stream takes few datagrams.
 	gatherFor = 200 * time.Millisecond
+	// Refusals take one in refusalOneIn of the budget's datagrams at most.
+	refusalOneIn = 16
 )
 
 // errands are the requests that are under way for leaves. The searches cap them, and end each by its deadline.
@@ -27,6 +30,8 @@ type errands struct {
 	// reports has each errand at the time of its next Partial, among others that are out of date.
 	reports agenda.Queue[*errand]
 	serial  uint64
+	// refusedAt is when a leaf was last told that this host is swamped.
+	refusedAt base.Time
 }
 
 type errandName struct {
@@ -37,6 +42,7 @@ type errandName struct {
 
 type errand struct {
 	errandName
+	began base.Time
 	// living are those that its stream has named. The leaf has been sent so many.
 	living []wire.Gateway
 	sent   int
@@ -63,9 +69,13 @@ func (h *Host) OnErrand(from *session.Sender, m *wire.Errand) {
 		all.reportBy(h.Self.Now, repeated)
 		return
 	}
+	if h.swamped() {
+		h.shed(name)
+		return
+	}
 	all.serial++
 	tag := TagBit | all.serial
-	e := &errand{errandName: name, reportAt: base.Never}
+	e := &errand{errandName: name, began: h.Self.Now, reportAt: base.Never}
 	all.byTag[tag], all.byName[name] = e, e
 	all.reportBy(h.Self.Now+wire.PartialWithin, e)
 	timeout, maxAge := base.Time(m.LeftMs)*time.Millisecond, base.Time(m.MaxAgeMs)*time.Millisecond
@@ -80,6 +90,23 @@ func (h *Host) OnErrand(from *session.Sender, m *wire.Errand) {
 	}
 }
 
+// swamped reports whether the work in hand already waits for the budget.
+// More would make all answers so late that origins ask more hosts, which adds to it.
+func (h *Host) swamped() bool {
+	return h.calls.rings.Earliest() < h.Self.Now-h.Self.Round || len(h.outcomes) > h.Self.Budget
+}
+
+// shed leaves an errand to the leaf's next try, which goes to the other site.
+// Refusals take budget too, so only a few are told why.
+func (h *Host) shed(name errandName) {
+	h.Self.Counters.Shed++
+	h.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
+	if now := h.Self.Now; now-h.errands.refusedAt >= h.Self.Round*refusalOneIn/base.Time(h.Self.Budget) {
+		h.errands.refusedAt = now
+		h.sendOutcome(&errand{errandName: name}, &wire.Outcome{Reason: []byte(search.ReasonHostBusy)})
+	}
+}
+
 // OnAnswer takes in an answer whose tag has TagBit. It starts no search.
 func (h *Host) OnAnswer(answer *search.Answer) {
 	all := &h.errands
@@ -91,6 +118,9 @@ func (h *Host) OnAnswer(answer *search.Answer) {
 		delete(all.byName, e.errandName)
 		e.reportAt = base.Never
 		h.sendOutcome(e, &m)
+		if m.Definite && h.Self.Now-e.began >= wire.PartialWithin {
+			h.sendOutcome(e, &m) // The leaf has been told to wait, so its repeat would come late.
+		}
 	case len(m.Gateways) > 0:
 		e.living = append(e.living, m.Gateways...)
 		all.reportBy(h.Self.Now+gatherFor, e)

@@ -82,6 +82,7 @@ func (h *Host) hold(from *session.Sender, m *wire.Hold) (held *wire.Held) {
 	moved := e.source.IsValid() && e.source != from.Source
 	if m.Goodbye {
 		e.left, e.power, e.until = true, m.Power, h.Self.Now
+		h.calls.noteGoodbye(h.Self.Now, e.id)
 	} else {
 		h.renew(e, m)
 	}

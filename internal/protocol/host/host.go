@@ -21,8 +21,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// sweepEvery is how often a host looks at all its leases, and speaks to its fellows.
-const sweepEvery = time.Second
+const (
+	// sweepEvery is how often a host looks at all its leases, and speaks to its fellows.
+	sweepEvery = time.Second
+	// gatherGap is the least time between two sendings of what has gathered for other hosts.
+	gatherGap = 10 * time.Millisecond
+)
 
 // Config is a host's settings. The driver validates it.
 type Config struct {
@@ -69,6 +73,8 @@ type Host struct {
 	// leavesFirst takes turns, so that neither leaves nor origins can shut the others out.
 	leavesFirst bool
 	sweepAt     base.Time
+	// gatheredAt is when the lane of that name was last emptied.
+	gatheredAt base.Time
 }
 
 // New returns a host that is not listening yet.
@@ -77,7 +83,7 @@ func New(parts Parts, config Config) *Host {
 	h.listening.begin(parts.Self.Now)
 	h.fellows = fellows{byID: map[skipplus.ID]fellow{}, wokeAt: parts.Self.Now}
 	h.calls.byLeaf = map[skipplus.ID]*call{}
-	h.errands = errands{byTag: map[uint64]*errand{}, byName: map[errandName]*errand{}}
+	h.errands = errands{byTag: map[uint64]*errand{}, byName: map[errandName]*errand{}, refusedAt: base.LongAgo}
 	return h
 }
 
@@ -95,14 +101,36 @@ func (h *Host) Advance() {
 	}
 	h.tellWhatIsDue()
 	h.spreadNews()
+	h.sendGathered()
 	h.Pacer.Drain(pacer.Notices, pacer.Lookups)
 	h.sendOwed()
 	h.ringWhatIsDue()
 }
 
+// sendGathered sends a lone question at once. Under load, it has many share each datagram.
+func (h *Host) sendGathered() {
+	if h.gatheredDueAt() > h.Self.Now {
+		return
+	}
+	h.Pacer.Drain(pacer.Gathered, pacer.Lookups)
+	if h.Pacer.Waiting(pacer.Gathered) == 0 {
+		h.gatheredAt = h.Self.Now
+	}
+}
+
+func (h *Host) gatheredDueAt() base.Time {
+	switch {
+	case h.Pacer.Waiting(pacer.Gathered) == 0:
+		return base.Never
+	case h.gatheredAt > h.Self.Now: // junk
+		return h.Self.Now
+	}
+	return h.gatheredAt + gatherGap
+}
+
 // DueAt returns when Advance is next needed.
 func (h *Host) DueAt() base.Time {
-	next := h.calls.rings.Earliest()
+	next := min(h.calls.rings.Earliest(), h.gatheredDueAt())
 	if len(h.helds)+len(h.outcomes) > 0 {
 		next = h.Self.Now
 	}

@@ -152,7 +152,7 @@ func (h *Host) reviewListening(seen *survey) {
 	l.gone = seen.own.gone + unheard
 	l.expected = max(l.listed-l.gone, l.own)
 
-	dwindled := l.expected >= fewLeaves && 2*l.own < l.expected
+	dwindled := l.expected >= fewLeaves && 2*(l.own-seen.own.overdue) < l.expected
 	l.deaf = l.silent || dwindled || mostlyOverdue(seen)
 	overflowed := l.overflow.review(h.Self.Counters.ReceivedDatagrams)
 	l.ageSigns(now)

@@ -66,6 +66,9 @@ func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {
 		return word
 	}
 	word.HeardMs = uint32(min((now-e.heardAt)/time.Millisecond+1, math.MaxUint32))
+	if word.State == wire.Calling || word.State == wire.Metered {
+		word.AgainMs = uint16(e.askAgainIn(now) / time.Millisecond)
+	}
 	switch {
 	case word.State == wire.Running:
 		e.describe(now, a, &word)
@@ -91,7 +94,7 @@ func (e *entry) describe(now base.Time, a *asker, word *wire.Lease) {
 	}
 }
 
-// tellWhatIsDue first gives an asker a word on each of its leaves, and later one on each that has answered since.
+// tellWhatIsDue first gives an asker a word on each of its leaves, and later one on each whose call has ended.
 func (h *Host) tellWhatIsDue() {
 	c, now := &h.calls, h.Self.Now
 	for c.tells.Earliest() <= now {
@@ -102,7 +105,7 @@ func (h *Host) tellWhatIsDue() {
 		var words []wire.Lease
 		a.open = slices.DeleteFunc(a.open, func(id skipplus.ID) bool {
 			word := h.wordOn(id, a)
-			if !a.told || word.State == wire.Running {
+			if !a.told || word.State != wire.Calling {
 				words = append(words, word)
 			}
 			return word.State != wire.Calling
@@ -112,10 +115,20 @@ func (h *Host) tellWhatIsDue() {
 			a.ended = true
 			c.askers--
 		} else if !a.told {
+			a.until = now + asksAgainIn(words)
 			c.tellAt(a.until, a)
 		}
 		a.told = true
 	}
+}
+
+// asksAgainIn returns by when an asker's next questions about all of some leaves will have come.
+func asksAgainIn(words []wire.Lease) base.Time {
+	var longest uint16
+	for _, word := range words {
+		longest = max(longest, word.AgainMs)
+	}
+	return base.Time(longest)*time.Millisecond + wire.TellWithin
 }
 
 func (h *Host) tell(a *asker, words []wire.Lease) {

@@ -14,9 +14,10 @@ import (
 
 const (
 	maxErrands = 32
-	// An errand is repeated after errandGap and a round trip, and then each time twice as
-	// late, up to longestErrandGap.
+	// An errand is repeated after errandGap and a round trip.
+	// Once a host has answered, or quickTries have failed, that is longestErrandGap.
 	errandGap, longestErrandGap = wire.PartialWithin + 100*time.Millisecond, 2 * time.Second
+	quickTries                  = 4
 )
 
 // errands are the requests of this leaf's own clients, which its holders make.
@@ -117,7 +118,10 @@ func (l *Leaf) send(e *errand) {
 	left := e.deadline - now
 	e.message.LeftMs = uint16(max(left-s.roundTrip*5/4, left/2) / time.Millisecond)
 	l.port.post(holder.reach(), &e.message, false)
-	e.dueAt = now + s.roundTrip + min(errandGap<<min(e.tries, 2), longestErrandGap)
+	e.dueAt = now + s.roundTrip + errandGap
+	if e.underWay && e.tries > 1 || e.tries >= quickTries-1 {
+		e.dueAt = now + s.roundTrip + longestErrandGap
+	}
 	e.tries, e.site, e.underWay = e.tries+1, s.number, false
 }
 

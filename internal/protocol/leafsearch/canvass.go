@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -16,8 +17,8 @@ import (
 const (
 	// A request asks about so many leaves at a time, so that the answers fit the link's queue.
 	window, slowWindow = 256, 48
-	// A host that is calling is asked again after callingGap, and one that has no lease after absentGap.
-	callingGap, absentGap = time.Second, 2 * time.Second
+	// A host that does not answer is asked again after silentGap at most, and one that has no lease after absentGap.
+	silentGap, absentGap = time.Second, 2 * time.Second
 	// While another has a lease, that is only after elsewhereGap.
 	elsewhereGap = 4 * time.Second
 	// askRoom is what an Ask has for its ids.
@@ -28,6 +29,7 @@ const (
 type question struct {
 	id      skipplus.ID
 	verdict verdict
+	hosts   hostid.Ranking
 	words   words
 	// began is when a host was first asked, and unsureFrom since when the verdict has been that.
 	began, unsureFrom base.Time
@@ -45,20 +47,19 @@ func (ss *Searches) canvass(r *request) base.Time {
 	if ss.Pacer.Slowed() {
 		room = slowWindow
 	}
-	r.followHosts(ss.List.Hosts().Digest())
+	r.followHosts(ss.List.Hosts())
 	var due []asking
 	for i := 0; i < len(r.questions) && room > 0; i++ {
 		q := &r.questions[i]
 		if q.verdict.final() {
 			continue
 		}
-		ranking := ss.List.Hosts().Rank(q.id)
-		next = min(next, ss.judge(r, q, &ranking))
+		next = min(next, ss.judge(r, q))
 		if q.verdict.final() {
 			continue
 		}
 		room--
-		hosts, widensAt := ss.whomToAsk(q, &ranking)
+		hosts, widensAt := ss.whomToAsk(q)
 		next = min(next, widensAt)
 		for _, host := range hosts {
 			at := ss.askAt(q, host)
@@ -72,18 +73,20 @@ func (ss *Searches) canvass(r *request) base.Time {
 	return next
 }
 
-// followHosts forgets the words once the hosts have changed. A site may seem whole without one that had the lease.
-func (r *request) followHosts(digest uint32) {
-	if r.hosts != digest {
-		r.hosts = digest
+// followHosts ranks the hosts of each leaf. If they have changed it forgets their words, since a site may seem whole
+// without one that had the lease.
+func (r *request) followHosts(hosts *leaflist.Hosts) {
+	if r.hosts != hosts.Digest() {
+		r.hosts = hosts.Digest()
 		for i := range r.questions {
-			r.questions[i].words = nil
+			q := &r.questions[i]
+			q.hosts, q.words = hosts.Rank(q.id), nil
 		}
 	}
 }
 
 // judge applies the rule, and returns when time alone may change the verdict.
-func (ss *Searches) judge(r *request, q *question, hosts *hostid.Ranking) base.Time {
+func (ss *Searches) judge(r *request, q *question) base.Time {
 	now, patience, next := ss.Self.Now, ss.patience(), base.Never
 	waitedFor := func(host skipplus.ID) bool {
 		at := ss.hosts.givenUpAt(now, host, patience)
@@ -93,7 +96,7 @@ func (ss *Searches) judge(r *request, q *question, hosts *hostid.Ranking) base.T
 		return at > now || q.words.of(host) == nil
 	}
 	before := q.verdict
-	q.verdict = q.words.judge(now, hosts, waitedFor)
+	q.verdict = q.words.judge(now, &q.hosts, waitedFor)
 	if q.verdict != unsure {
 		return next
 	}
@@ -116,8 +119,8 @@ func (ss *Searches) judge(r *request, q *question, hosts *hostid.Ranking) base.T
 
 // whomToAsk begins with one host, adds one of the other site if that does not find the leaf at once, and then all.
 // It also returns when the next of those steps is due.
-func (ss *Searches) whomToAsk(q *question, ranking *hostid.Ranking) (hosts []skipplus.ID, widensAt base.Time) {
-	now, patience := ss.Self.Now, ss.patience()
+func (ss *Searches) whomToAsk(q *question) (hosts []skipplus.ID, widensAt base.Time) {
+	now, patience, ranking := ss.Self.Now, ss.patience(), &q.hosts
 	q.began = min(q.began, now)
 	lacks := func(w word) bool { return w.saidAt != base.LongAgo && w.state <= wire.GaveUp }
 	if slices.ContainsFunc(q.words, lacks) || now >= q.began+2*patience {
@@ -146,11 +149,11 @@ func (ss *Searches) askAt(q *question, host skipplus.ID) base.Time {
 	case w == nil:
 		return base.LongAgo
 	case w.tries > 2:
-		return w.askedAt + callingGap
+		return w.askedAt + silentGap
 	case w.tries > 0:
-		return w.askedAt + min(ss.patience(), callingGap)
+		return w.askedAt + min(ss.patience(), silentGap)
 	case w.state >= wire.Calling:
-		return w.askedAt + callingGap
+		return w.againAt
 	case q.verdict == held:
 		return w.askedAt + elsewhereGap
 	}
@@ -218,13 +221,13 @@ func (ss *Searches) OnTell(from wire.Pointer, m *wire.Tell) {
 		q := r.find(lease.ID)
 		usable := sameHosts || !lease.Sure
 		if q != nil && usable {
-			q.hear(from.ID, lease, askedAt)
+			q.hear(now, from.ID, lease, askedAt)
 		}
 	}
 	ss.wake(r, now)
 }
 
-func (q *question) hear(host skipplus.ID, lease wire.Lease, askedAt base.Time) {
+func (q *question) hear(now base.Time, host skipplus.ID, lease wire.Lease, askedAt base.Time) {
 	w := q.words.of(host)
 	if w == nil || q.verdict == found {
 		return
@@ -234,7 +237,7 @@ func (q *question) hear(host skipplus.ID, lease wire.Lease, askedAt base.Time) {
 	case lease.State == wire.Running && !q.verdict.final():
 		q.verdict, q.lease, q.heard = found, lease, heard
 	case askedAt >= w.saidAt:
-		w.tries, w.saidAt = 0, askedAt
+		w.tries, w.saidAt, w.againAt = 0, askedAt, now+base.Time(lease.AgainMs)*time.Millisecond
 		w.state, w.sure, w.boot = lease.State, lease.Sure, lease.Boot
 		if lease.State == wire.GaveUp {
 			q.lease = lease

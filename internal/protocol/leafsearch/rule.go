@@ -35,11 +35,11 @@ type word struct {
 	// It was last asked at askedAt, and so many times since it last spoke.
 	askedAt base.Time
 	tries   uint8
-	// What it said was asked for at saidAt.
-	saidAt base.Time
-	state  wire.LeaseState
-	sure   bool
-	boot   uint64
+	// What it said was asked for at saidAt. If that was of a lease, it wants to be asked again at againAt.
+	saidAt, againAt base.Time
+	state           wire.LeaseState
+	sure            bool
+	boot            uint64
 }
 
 // words are those on one leaf.

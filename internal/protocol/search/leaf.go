@@ -14,6 +14,7 @@ const (
 	ReasonLeafSilent Reason = "a leaf does not answer, and its lease has yet to lapse"
 	ReasonMetered    Reason = "a leaf's data plan pays for no more calls now: ask with a longer max_age"
 	ReasonLeafAsks   Reason = "a leaf can only look up and list: ask a gateway that is not one"
+	ReasonHostBusy   Reason = "this leaf's host is overloaded: ask less, or add hosts"
 	ReasonNoHost     Reason = "no host of leaves has answered in time"
 )
 

@@ -72,11 +72,8 @@ func (m *Listed) fields(c *codec) {
 	c.ascending(&m.IDs, m.Range.From)
 }
 
-// A host answers an Ask within TellWithin. It goes on calling for it until AskLasts is over.
-const (
-	TellWithin = 250 * time.Millisecond
-	AskLasts   = 1200 * time.Millisecond
-)
+// TellWithin is how soon a host answers an Ask.
+const TellWithin = 250 * time.Millisecond
 
 // Ask asks a host about some leaves.
 type Ask struct {
@@ -97,7 +94,7 @@ func (m *Ask) fields(c *codec) {
 	c.ascending(&m.IDs, 0)
 }
 
-// Tell answers an Ask for some of its leaves. A leaf that is Calling is told of again if it answers soon.
+// Tell answers an Ask for some of its leaves. One that is Calling is told of again if that ends within its AgainMs.
 type Tell struct {
 	Ticket Ticket
 	// Hosts is the digest of the ids of all the hosts that the sender knows.
@@ -147,6 +144,8 @@ type Lease struct {
 	Power, Senior bool
 	// HeardMs is how long ago the host last heard it, or zero if it never has.
 	HeardMs uint32
+	// AgainMs, with Calling or Metered, is when to ask again. That is no later than the lease lapses.
+	AgainMs uint16
 	// Boot names the run that has the lease or has given it up.
 	// It is zero with NoLease, if two runs are being called, and with Running unless it was asked for.
 	Boot uint64
@@ -166,6 +165,7 @@ func (l *Lease) fields(c *codec, before skipplus.ID) {
 	l.Power, l.Senior = either && l.State == GaveUp, either && l.State == Running
 	c.failed = c.failed || l.State >= leaseStates
 	integer(c, &l.HeardMs, 4)
+	optional(c, l.State == Calling || l.State == Metered, &l.AgainMs, 2, 0)
 	if c.reading {
 		l.Boot, l.Address, l.Twin, l.Profile = 0, netip.AddrPort{}, netip.AddrPort{}, nil
 	}

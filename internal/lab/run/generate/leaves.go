@@ -91,14 +91,41 @@ func leafStorm(b *builder) {
 	})
 }
 
-// leafOutages has the storm, and then the loss of a site, and then of the carrier.
+// leafSiteLoss has one leaf in a hundred die just before, so that the other site must deny those alone.
+func leafSiteLoss(b *builder) {
+	const deadOneIn = 100
+	leaves := slices.DeleteFunc(b.everyone(), func(gateway int) bool { return !b.fleet[gateway].Role.IsLeaf() })
+	dead := b.sample(leaves, len(leaves)/deadOneIn+1)
+	b.spared = append(b.spared, dead...)
+	b.phase("calm", calmLength, func(from, to time.Duration) {
+		b.usualRollout(from, to)
+		b.cutPower(to-time.Second, dead)
+	})
+	b.usualRollout(b.Length, b.Length+leaseLength)
+	b.loseSite()
+}
+
+func leafCarrierLoss(b *builder) {
+	b.calm()
+	b.loseCarrier()
+}
+
+// leafOutages leaves the site off for good, so the other takes all leaves back alone.
 func leafOutages(b *builder) {
 	leafStorm(b)
+	b.loseSite()
+	b.loseCarrier()
+}
+
+func (b *builder) loseSite() {
 	b.phase("site lost", leaseLength, func(from, _ time.Duration) {
 		for _, id := range b.Groups[scenario.GroupSite0] {
 			b.Faults = append(b.Faults, scenario.Fault{At: from, Op: scenario.OpStop, ID: id})
 		}
 	})
+}
+
+func (b *builder) loseCarrier() {
 	b.phase("carrier lost", leaseLength, func(from, to time.Duration) {
 		leaves := b.Groups[scenario.GroupLeaves]
 		for wave := range carrierWaves {

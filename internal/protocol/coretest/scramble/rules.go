@@ -106,7 +106,7 @@ var spared = map[string]string{
 	"gateway.leaves.g":             wiring,
 	"leafsearch.Searches.requests": clients,
 	"host.Host.config":             setting,
-	"host.Host.calls":              "it is what origins have asked for, and ends within about a second",
+	"host.Host.calls":              "it is what origins have asked for, and ends within a few seconds",
 	"host.Host.errands":            clients,
 	"host.Host.helds":              "it is sent within a few rounds",
 	"host.Host.outcomes":           clients,
