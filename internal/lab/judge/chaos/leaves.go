@@ -18,7 +18,12 @@ const (
 	leafTail = 70 * time.Second
 	// feederBits is the length of a feeder's prefix.
 	feederBits = 56
+	// upperHalf is the bit that tells the two regions apart, in the runs that have them.
+	upperHalf = 1 << 63
 )
+
+// halves are the parts of a host's id that give it the lower region, and the upper.
+var halves = [...]skipplus.ID{0x0000_01_00, 0x8000_01_00}
 
 // leafLinks are the worst that L2 covers, and a host's.
 var leafLinks = map[string]scenario.Link{
@@ -97,9 +102,14 @@ func (l *leafPlan) planSettings() {
 
 func (l *leafPlan) planGateways() {
 	perSite := pick(l.random, []int{1, 1, 1, 2, 2, 4})
+	regional := perSite > 1 && l.oneIn(3)
 	for i := range skipplus.ID(hostid.Sites * perSite) {
+		id := hostid.Reserved.From + i
+		if regional {
+			id |= halves[i/hostid.Sites%2]
+		}
 		l.hosts = append(l.hosts, l.add(scenario.Gateway{
-			ID: hostid.Reserved.From + i, Link: "host", Up: true, RoundDatagrams: 256, Role: scenario.Host,
+			ID: id, Link: "host", Up: true, RoundDatagrams: 256, Role: scenario.Host,
 		}))
 	}
 	members, leaves := 3*len(l.hosts)+l.random.IntN(8), perSite*pick(l.random, []int{1, 3, 8, 20, 20, 40, 70})
@@ -109,6 +119,9 @@ func (l *leafPlan) planGateways() {
 	}
 	for feeder := skipplus.ID(0); len(l.members) < members || len(l.leaves) < leaves; {
 		feeder += skipplus.ID(1+l.random.IntN(1<<20)) << (64 - feederBits)
+		if regional {
+			feeder ^= upperHalf
+		}
 		l.feeders = append(l.feeders, skipplus.Prefix(feeder, feederBits))
 		leafShare, role := pick(l.random, []float64{0, 0.7, 1, 1}),
 			pick(l.random, []scenario.Role{scenario.NAT, scenario.NAT, scenario.APN})

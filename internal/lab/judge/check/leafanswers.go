@@ -11,9 +11,14 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// manyPerHost is how many keep-alives in 25 s let a host tell the loss of three quarters of
-// its leaves before a lease lapses.
-const manyPerHost = 64
+const (
+	// manyPerHost is how many keep-alives in 25 s let a host tell the loss of three quarters of
+	// its leaves before a lease lapses.
+	manyPerHost = 64
+	// A host that has fewOwn leaves or more does not listen while half are missing.
+	// One is that once its keep-alive is missedAfter late.
+	fewOwn, missedAfter = 8, 5 * time.Second
+)
 
 // judgeLeaves is L1 for each leaf that an attempt lists, and L2 for each that it denies.
 func (j *leafJudge) judgeLeaves(r *record.Request, a *record.Attempt, f *finding) {
@@ -100,10 +105,10 @@ func (j *leafJudge) excuseUnmarked(origin, leaf int32, during span) report.Excus
 		recent = slowly
 	}
 	recent = j.lives[leaf].sinceBoot(recent, during.from)
-	lost := [2][]*leafCut{j.lostSite(leaf, 0, recent), j.lostSite(leaf, 1, recent)}
-	hostOnBadLink := slices.ContainsFunc(j.allHosts(), func(host int32) bool { return j.onBadLink(host, recent) })
+	lost := [2][]*leafCut{j.lostSite(leaf, 0, recent, during.from), j.lostSite(leaf, 1, recent, during.from)}
+	badWay := slices.ContainsFunc(j.hostsOf(leaf), func(host int32) bool { return j.onBadWay(leaf, host, recent) })
 	switch {
-	case t.beyond[leaf].touch(recent), t.junk[leaf].touch(recent), hostOnBadLink, lost[0] != nil && lost[1] != nil:
+	case t.beyond[leaf].touch(recent), t.junk[leaf].touch(recent), badWay, lost[0] != nil && lost[1] != nil:
 		return report.LeafOutOfReach
 	case j.mayLackLeaf(origin, leaf, during):
 		return report.DeniedInUpheaval
@@ -116,43 +121,76 @@ func (j *leafJudge) excuseUnmarked(origin, leaf int32, during span) report.Excus
 	return ""
 }
 
-// onBadLink reports whether a host's own link was rough while it ran. A pause is not that.
-func (j *leafJudge) onBadLink(host int32, during span) bool {
-	return slices.ContainsFunc(j.truth.rough[host], func(s span) bool {
+// onBadWay reports whether a host's own link, while it ran, was worse than L2 covers, or added to a leaf's trouble.
+func (j *leafJudge) onBadWay(leaf, host int32, during span) bool {
+	troubles := j.truth.beyond[host]
+	if j.truth.rough[leaf].touch(during) {
+		troubles = j.truth.rough[host]
+	}
+	return slices.ContainsFunc(troubles, func(s span) bool {
 		return s.touches(during) && !slices.Contains(j.lives[host].pauses, s)
 	})
 }
 
-// lostSite returns the cuts that have kept a leaf from a host of a site, and that the
-// host could not tell from a storm.
-// A site that has no host is lost for good.
-func (j *leafJudge) lostSite(leaf int32, site int, during span) (cuts []*leafCut) {
-	if len(j.hosts[site]) == 0 {
+// lostSite returns the cuts that have kept a leaf from a host of a site, and that the site could not tell from a storm
+// when it was asked. A site that has no host is lost for good.
+func (j *leafJudge) lostSite(leaf int32, site int, during span, askedAt time.Duration) (cuts []*leafCut) {
+	hosts := j.sites[leaf][site]
+	if len(hosts) == 0 {
 		return []*leafCut{{cut: &cut{span: span{longAgo, forever}}}}
 	}
-	many := time.Duration(j.perHost())*scenario.DefaultKeepalive >= manyPerHost*j.settings.Keepalive
+	many := j.hearsAtLeast(leaf, manyPerHost)
 	for i, k := range j.truth.cuts {
-		for _, host := range j.hosts[site] {
-			most := many && 4*k.parted[host] >= 3*len(j.leaves)
-			told := k.parted[host] == len(j.leaves) || most
+		for _, host := range hosts {
+			served := len(j.served[host])
+			told := k.parted[host] == served || many && 4*k.parted[host] >= 3*served
 			if !told && k.touches(during) && k.parts(host, leaf) {
 				cuts = append(cuts, &j.truth.cuts[i])
 			}
 		}
 	}
+	if cuts != nil && slices.ContainsFunc(hosts, func(host int32) bool { return j.missesHalf(host, askedAt) }) {
+		return nil
+	}
 	return cuts
 }
 
+// missesHalf reports whether cuts have surely kept the keep-alives of over half its own leaves from a host.
+// No storm that demands an unmarked denial looks like that.
+func (j *leafJudge) missesHalf(host int32, at time.Duration) bool {
+	expected, missing := 0, 0
+	for _, leaf := range j.own[host] {
+		if l := &j.lives[leaf]; l.findable(instant(at)) && !l.goodbyes.touch(span{longAgo, at}) {
+			expected, missing = expected+1, missing+oneIf(j.surelyMissed(leaf, host, at))
+		}
+	}
+	return expected >= fewOwn && 2*missing > len(j.own[host])
+}
+
+func (j *leafJudge) surelyMissed(leaf, host int32, at time.Duration) bool {
+	return slices.ContainsFunc(j.truth.cuts, func(k leafCut) bool {
+		stops := k.parts(leaf, host) && (k.receivers == nil || anyStops([]*cut{k.cut}, leaf, host))
+		late := missedAfter
+		if stops && j.mayHaveLostSite(leaf, k.from-1) {
+			late = slowDeniedAfterKeepalive
+		}
+		return stops && k.sure.covers(instant(at).since(j.settings.Keepalive+late))
+	})
+}
+
 // toldOfLoss reports whether the other site could tell a site that a leaf has lost it, and
-// that site has kept its memory since.
+// that site has kept its disk since.
 func (j *leafJudge) toldOfLoss(leaf int32, site int, k *leafCut, during span) bool {
-	if len(j.hosts[site]) == 0 {
+	t, hosts := &j.truth, j.sites[leaf][site]
+	if len(hosts) == 0 {
 		return true
 	}
 	from := max(k.from, j.lives[leaf].bootAt(during.from).from)
 	telling := span{from - calledAfterReturn, from + j.settings.Keepalive + calledAfterReturn}
-	told := j.serves(1-site, telling, append(j.allHosts(), leaf)...) && !j.truth.rough[leaf].touch(telling)
-	return told && j.serves(site, span{telling.from, during.to})
+	tells := j.allServe(j.sites[leaf][1-site], telling, append(j.hostsOf(leaf), leaf)...) && !t.rough[leaf].touch(telling)
+	since := span{telling.from, during.to}
+	forgot := func(host int32) bool { return t.wiped[host].touch(since) || t.junk[host].touch(since) }
+	return tells && j.allServe(hosts, span{telling.from, min(telling.to, during.to)}) && !slices.ContainsFunc(hosts, forgot)
 }
 
 // mayLackLeaf reports whether an origin may never have learned of a leaf, or has had junk in its place.

@@ -32,12 +32,13 @@ type leafTruth struct {
 	// rough holds those at which it was not good.
 	beyond, rough []spans
 	// moved holds the moments at which its address changed or its NAT forgot it, and junk
-	// those at which it was scrambled.
-	moved, junk []spans
-	cuts        []leafCut
-	// thin holds the times at which over a quarter of the leaves were off or on rough links, and
-	// forgotten those at which any NAT was reset.
-	thin, forgotten spans
+	// those at which it was scrambled. wiped holds its starts with an empty or old disk.
+	moved, junk, wiped []spans
+	cuts               []leafCut
+	// thin holds the times at which over a quarter of a host's leaves were off, on rough links or cut from it.
+	thin map[int32]spans
+	// forgotten holds those at which any NAT was reset.
+	forgotten spans
 	// upset holds the times at which the members may have cause for a mark of their own.
 	upset spans
 }
@@ -45,15 +46,16 @@ type leafTruth struct {
 // leafCut is a cut, with what it does to each host.
 type leafCut struct {
 	*cut
-	// parted counts the leaves that it parts from a host.
+	// parted counts those of a host's leaves that it parts from it.
 	parted map[int32]int
 }
 
 func (j *leafJudge) findTruth() {
 	t, size := &j.truth, len(j.ids)
-	t.beyond, t.rough, t.moved, t.junk = make([]spans, size), make([]spans, size), make([]spans, size),
-		make([]spans, size)
-	j.report.Leaves = &report.Leaves{Count: len(j.leaves), Hosts: len(j.allHosts())}
+	for _, byPlace := range []*[]spans{&t.beyond, &t.rough, &t.moved, &t.junk, &t.wiped} {
+		*byPlace = make([]spans, size)
+	}
+	j.report.Leaves = &report.Leaves{Count: len(j.leaves), Hosts: len(j.hosts)}
 	for place, role := range j.roles {
 		if role != scenario.Member {
 			t.beyond[place], t.rough[place] = linkTroubles(j.links.Paths(place), j.lives[place].pauses)
@@ -62,20 +64,34 @@ func (j *leafJudge) findTruth() {
 	j.findMoves()
 	for _, k := range slices.Concat(j.partitions, j.blocks) {
 		parted := map[int32]int{}
-		for _, host := range j.allHosts() {
-			for _, leaf := range j.leaves {
+		for _, host := range j.hosts {
+			for _, leaf := range j.served[host] {
 				parted[host] += oneIf(k.parts(host, leaf))
 			}
 		}
 		t.cuts = append(t.cuts, leafCut{k, parted})
 	}
-	t.thin = j.overAQuarter(j.leaves, t.rough)
+	t.thin = map[int32]spans{}
+	for _, host := range j.hosts {
+		t.thin[host] = j.overAQuarter(j.served[host], func(leaf int32) spans { return t.troublesBetween(leaf, host) })
+	}
 	j.findUpset()
 	for place := range j.lives {
 		if l := &j.lives[place]; len(l.stays) == 1 && l.awake.cover(span{0, j.end}) && l.stays[0].to == forever {
 			j.homes[place] = l.stays[0].slot
 		}
 	}
+}
+
+// troublesBetween returns the times at which a leaf's way to a host was rough or cut, in no order.
+func (t *leafTruth) troublesBetween(leaf, host int32) spans {
+	troubles := slices.Clone(t.rough[leaf])
+	for _, k := range t.cuts {
+		if k.parts(leaf, host) {
+			troubles = append(troubles, k.span)
+		}
+	}
+	return troubles
 }
 
 // linkTroubles goes by a gateway's own link, with an ordinary one at the other end.
@@ -128,6 +144,9 @@ func (j *leafJudge) findMoves() {
 				t.moved[place].add(f.span)
 			}
 			slots[place] = f.Slot
+			if f.Op == scenario.OpStart && f.Disk != scenario.DiskKept {
+				t.wiped[place].add(f.span)
+			}
 		case scenario.OpCorrupt:
 			// Junk that is aimed at a paused gateway waits for it.
 			pause := j.lives[place].pauses.lastFrom(f.span.from)
@@ -139,7 +158,7 @@ func (j *leafJudge) findMoves() {
 
 // overAQuarter returns the times at which that many of some gateways were off or in trouble.
 // Those that have yet to start do not count.
-func (j *leafJudge) overAQuarter(gateways []int32, troubles []spans) (times spans) {
+func (j *leafJudge) overAQuarter(gateways []int32, troublesOf func(int32) spans) (times spans) {
 	type change struct {
 		at time.Duration
 		by int
@@ -147,7 +166,7 @@ func (j *leafJudge) overAQuarter(gateways []int32, troubles []spans) (times span
 	var changes []change
 	present := 0
 	for _, gateway := range gateways {
-		awake, out := j.lives[gateway].awake, slices.Clone(troubles[gateway])
+		awake, out := j.lives[gateway].awake, troublesOf(gateway)
 		present += oneIf(awake.cover(instant(-1)))
 		for i, run := range awake {
 			next := forever
@@ -183,38 +202,9 @@ func (j *leafJudge) findUpset() {
 	if j.scenario.Cold {
 		upset = append(upset, instant(0))
 	}
-	j.truth.upset = merged(slices.Concat(upset, j.overAQuarter(members, make([]spans, len(j.ids)))))
+	manyOff := j.overAQuarter(members, func(int32) spans { return nil })
+	j.truth.upset = merged(slices.Concat(upset, manyOff))
 }
 
 // since returns a span that reaches further back.
 func (s span) since(earlier time.Duration) span { return span{s.from - earlier, s.to} }
-
-// inOrder reports whether a host ran at one address, joined and on a good link, with nothing planted in it.
-func (j *leafJudge) inOrder(host int32, during span) bool {
-	t := &j.truth
-	// Leaves learn of a new address from other hosts, once the list has spread.
-	moved := t.moved[host].touch(during.since(j.settings.Keepalive + leafRecovers))
-	return j.lives[host].findable(during) && !t.rough[host].touch(during) && !t.junk[host].touch(during) && !moved
-}
-
-// serves reports whether a site has hosts, and all were in order and in reach of some gateways.
-func (j *leafJudge) serves(site int, during span, gateways ...int32) bool {
-	for _, host := range j.hosts[site] {
-		parted := func(gateway int32) bool { return j.cutBetween(host, gateway, during) }
-		if !j.inOrder(host, during) || slices.ContainsFunc(gateways, parted) {
-			return false
-		}
-	}
-	return len(j.hosts[site]) > 0
-}
-
-func (j *leafJudge) cutBetween(a, b int32, during span) bool {
-	return slices.ContainsFunc(j.truth.cuts, func(k leafCut) bool { return k.touches(during) && k.parts(a, b) })
-}
-
-func (j *leafJudge) bothServe(during span, gateways ...int32) bool {
-	return j.serves(0, during, gateways...) && j.serves(1, during, gateways...)
-}
-
-// perHost returns about how many leaves of its own a host has in the site with more hosts.
-func (j *leafJudge) perHost() int { return len(j.leaves) / max(len(j.hosts[0]), len(j.hosts[1]), 1) }

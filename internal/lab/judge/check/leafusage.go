@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/lab/judge/record"
 	"fernmoor.example/fernmoor/internal/lab/judge/report"
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
 )
@@ -12,10 +11,10 @@ import (
 const (
 	month    = 30 * 24 * time.Hour
 	megabyte = 1e6
-	// L5 allows idleMB at the default keep-alive, and in proportion at another, with spareMB on top.
-	idleMB, spareMB = 22.9, 0.1
-	// IPv6 has longer headers. So does a keep-alive that comes from a new port each time.
-	ipv6Factor, forgottenFactor = 1.4, 1.2
+	// L5 allows usualMB at the default keep-alive, and slowMB at slowKeepalive.
+	usualMB, slowMB, slowKeepalive = 23, 2, 5 * time.Minute
+	// Those count IPv4's headers, and IPv6's are so much longer.
+	ipv6Bytes = 20
 	// keepaliveBytes is about one keep-alive at both sites, by which a run's ends can put a leaf's count off.
 	keepaliveBytes = 400
 	// savedBytes is what one host's calls may take of a plan at once.
@@ -29,7 +28,7 @@ func (j *leafJudge) judgeUsage() {
 	}
 	perMonth := float64(month) / float64(j.end) / megabyte
 	figures, whole := j.report.Leaves, span{0, j.end - 1}
-	var idle, used, allowed float64
+	var idle, used float64
 	for _, u := range j.usages {
 		leaf, bytes := j.places[u.Gateway], float64(u.Bytes)
 		figures.MonthlyMB += bytes * perMonth / float64(len(j.usages))
@@ -38,14 +37,15 @@ func (j *leafJudge) judgeUsage() {
 			continue
 		}
 		if !j.asked[leaf] {
-			idle, used, allowed = idle+1, used+bytes, allowed+j.idleMB(leaf, u)/perMonth
+			idle, used = idle+1, used+bytes-float64(oneIf(u.IPv6)*u.Packets*ipv6Bytes)
 		}
-		plan := j.settings.MonthlyMB/perMonth + float64(savedBytes*len(j.allHosts())) + 2*keepaliveBytes
+		plan := j.settings.MonthlyMB/perMonth + float64(savedBytes*len(j.hostsOf(leaf))) + 2*keepaliveBytes
 		if j.settings.MonthlyMB > 0 && !j.originates[leaf] && bytes > plan {
 			j.violatef("L5", report.Flood, j.end, "the leaf %s used %.1f MB a month, over its plan of %v", u.Gateway,
 				bytes*perMonth, j.settings.MonthlyMB)
 		}
 	}
+	allowed := idle * idleMB(j.settings.Keepalive) / perMonth
 	if used > allowed+2*keepaliveBytes*math.Sqrt(idle) {
 		j.violatef("L5", report.Flood, j.end, "%.0f idle leaves used %.2f MB a month each, over %.2f", idle,
 			used*perMonth/idle, allowed*perMonth/idle)
@@ -58,18 +58,12 @@ func (j *leafJudge) undisturbed(leaf int32, whole span) bool {
 	t := &j.truth
 	own := j.lives[leaf].findable(whole) && !t.rough[leaf].touch(whole) && !t.moved[leaf].touch(whole) &&
 		!t.junk[leaf].touch(whole)
-	dense := time.Duration(j.perHost())*scenario.DefaultKeepalive >= densePerHost*j.settings.Keepalive
-	uncalled := dense || len(j.faults) == 0
-	return own && j.bothServe(whole, leaf) && uncalled
+	uncalled := j.hearsAtLeast(leaf, densePerHost) || len(j.faults) == 0
+	return own && j.bothServe(leaf, whole, leaf) && uncalled
 }
 
-func (j *leafJudge) idleMB(leaf int32, u record.Usage) float64 {
-	allowed := idleMB*float64(scenario.DefaultKeepalive)/float64(j.settings.Keepalive) + spareMB
-	if u.IPv6 {
-		allowed *= ipv6Factor
-	}
-	if j.roles[leaf] == scenario.NAT && j.settings.NATTimeout <= j.settings.Keepalive {
-		allowed *= forgottenFactor
-	}
-	return allowed
+// idleMB goes by the rate of keep-alives, through L5's two figures.
+func idleMB(keepalive time.Duration) float64 {
+	rate, usual, slow := 1/keepalive.Seconds(), 1/scenario.DefaultKeepalive.Seconds(), 1/slowKeepalive.Seconds()
+	return slowMB + (usualMB-slowMB)*(rate-slow)/(usual-slow)
 }

@@ -38,16 +38,7 @@ func (j *leafJudge) callable(origin, leaf int32, during span) bool {
 	if forgets || own || moved || j.settings.MonthlyMB > 0 || !j.lives[leaf].findable(during) {
 		return false
 	}
-	return j.siteServes(origin, during.since(max(calledAfterReturn, keepalive+calledAfterKeepalive)), leaf)
-}
-
-// siteServes reports whether one site has served an origin and some others. For a leaf, any host may have asked.
-func (j *leafJudge) siteServes(origin int32, during span, others ...int32) bool {
-	others = append(others, origin)
-	if j.roles[origin].IsLeaf() {
-		others = append(others, j.allHosts()...)
-	}
-	return j.serves(0, during, others...) || j.serves(1, during, others...)
+	return j.siteServes(origin, leaf, during.since(max(calledAfterReturn, keepalive+calledAfterKeepalive)), leaf)
 }
 
 // deniableAt returns from when L3 demands the denial of a leaf that does not run in a span, or forever if it may run.
@@ -60,13 +51,12 @@ func (j *leafJudge) deniableAt(leaf int32, during span) time.Duration {
 		if run.to >= during.from {
 			return forever
 		}
-		// A slow lease may stem from any trouble in the time that one lasts.
-		before := instant(run.to).since(2 * (keepalive + slowDeniedAfterKeepalive))
-		calm := j.bothServe(before, leaf) && !j.truth.rough[leaf].touch(before) && !j.truth.junk[leaf].touch(before)
+		// The goodbye goes only to the holders, and one of those must remember it.
+		heard := span{run.to, during.to}.since(keepalive + deniedAfterKeepalive)
 		switch {
-		case !calm:
-			at = max(at, run.to+keepalive+slowDeniedAfterKeepalive+longestRoundTrip)
-		case l.goodbyes.touch(instant(run.to)) && j.bothServe(span{run.to, during.to}):
+		case j.mayHaveLostSite(leaf, run.to):
+			at = max(at, run.to+keepalive+slowDeniedAfterKeepalive)
+		case l.goodbyes.touch(instant(run.to)) && j.bothServe(leaf, heard, leaf):
 			at = max(at, run.to+deniedAfterGoodbye)
 		default:
 			at = max(at, run.to+keepalive+deniedAfterKeepalive)
@@ -112,7 +102,8 @@ func (j *leafJudge) excuseWait(r *record.Request, origin int32, during span) rep
 	if !j.mayAsk(origin, during) {
 		return report.RefusedAfterOwnFault
 	}
-	if !j.siteServes(origin, lately(during, 1)) {
+	unserved := func(leaf int32) bool { return !j.siteServes(origin, leaf, lately(during, 1)) }
+	if slices.ContainsFunc(j.leavesIn(r.Range), unserved) {
 		return report.RefusedForLeaf
 	}
 	first, end := j.members.within(r.Range)
@@ -159,21 +150,13 @@ func (j *leafJudge) surelyListensFor(origin, leaf int32, site int, during span) 
 	if t.forgotten.touch(long.since(keepalive)) || j.settings.NATTimeout <= keepalive || j.settings.MonthlyMB > 0 {
 		needed = densePerHost
 	}
-	if time.Duration(j.perHost())*scenario.DefaultKeepalive < time.Duration(needed)*keepalive || t.thin.touch(long) {
+	hosts := j.sites[leaf][site]
+	if !j.hearsAtLeast(leaf, needed) || slices.ContainsFunc(hosts, func(host int32) bool { return t.thin[host].touch(long) }) {
 		return false
-	}
-	for _, host := range j.hosts[site] {
-		if slices.ContainsFunc(t.cuts, func(k leafCut) bool { return k.touches(long) && k.parted[host] > 0 }) {
-			return false
-		}
 	}
 	// The other site may have said that the leaf had lost this one, and been unable to take that back.
 	lastRan := j.lives[leaf].awake.lastFrom(during.to).to
 	before := instant(min(lastRan, during.to)).since(keepalive + unmarkedAfterKeepalive)
-	neverLost := j.serves(site, before, leaf) && !t.rough[leaf].touch(before)
-	askers := []int32{origin}
-	if j.roles[origin].IsLeaf() {
-		askers = j.allHosts()
-	}
-	return j.serves(site, long, askers...) && neverLost
+	neverLost := j.allServe(hosts, before, leaf) && !t.rough[leaf].touch(before)
+	return j.allServe(hosts, long, j.askersFor(origin)...) && neverLost
 }

@@ -79,7 +79,7 @@ func (w *leafWatch) take(e record.Watched) {
 	case e.News == record.Up:
 		w.up[leaf] = true
 		since := instant(e.At).since(w.settings.Keepalive + deniedAfterKeepalive)
-		if !w.lives[leaf].mayHaveRun(since) && !w.hostStalled(since) {
+		if !w.lives[leaf].mayHaveRun(since) {
 			w.breakf("L1", report.Wrong, e.At, "said up of the leaf %s, which had not run since %v", e.Peer.ID,
 				since.from)
 		}
@@ -89,11 +89,6 @@ func (w *leafWatch) take(e record.Watched) {
 		w.up[leaf], w.marked = false, w.marked || e.Partitioned
 		w.judgeDown(e, leaf)
 	}
-}
-
-// hostStalled reports whether some host may have read keep-alives that had lain in its socket.
-func (w *leafWatch) hostStalled(during span) bool {
-	return slices.ContainsFunc(w.allHosts(), func(host int32) bool { return w.lives[host].pauses.touch(during) })
 }
 
 func (w *leafWatch) judgeDown(e record.Watched, leaf int32) {
@@ -124,8 +119,7 @@ func (w *leafWatch) judgeList(at time.Duration) {
 func (w *leafWatch) judgeListed(leaf int32, recent span) {
 	switch {
 	case w.up[leaf]:
-		w.flawed = w.deniableAt(leaf, recent) < recent.to-newsTakes && w.mayAsk(w.origin, recent) &&
-			!w.hostStalled(recent.since(w.settings.Keepalive+slowDeniedAfterKeepalive))
+		w.flawed = w.deniableAt(leaf, recent) < recent.to-newsTakes && w.mayAsk(w.origin, recent)
 		if w.flawed {
 			w.breakf("L3", report.Late, recent.to, "was synced with the leaf %s, which had long been dead",
 				w.ids[leaf])

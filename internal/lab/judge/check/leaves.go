@@ -19,9 +19,9 @@ type leafJudge struct {
 	members  *requestJudge
 	settings scenario.Leaves
 	roles    []scenario.Role
-	// leaves are in order, and hosts by site.
+	// leaves are in order.
 	leaves []int32
-	hosts  [2][]int32
+	hosting
 	truth  leafTruth
 	usages []record.Usage
 	// watched is what the client at each gateway was told.
@@ -48,12 +48,11 @@ func newLeafJudge(s *scenario.Scenario, members *requestJudge) (*leafJudge, erro
 		j.roles[c.places[g.ID]] = g.Role
 	}
 	for place, role := range j.roles {
-		if site := c.ids[place] % 2; role == scenario.Host {
-			j.hosts[site] = append(j.hosts[site], int32(place))
-		} else if role.IsLeaf() {
+		if role.IsLeaf() {
 			j.leaves = append(j.leaves, int32(place))
 		}
 	}
+	j.findHosting()
 	c.ignores = j.ignoresEvent
 	seen, err := c.readFleetEvents()
 	if err != nil {
@@ -121,8 +120,6 @@ func (j *leafJudge) leavesIn(ids skipplus.Range) []int32 {
 	return j.leaves[from:to]
 }
 
-func (j *leafJudge) allHosts() []int32 { return slices.Concat(j.hosts[0], j.hosts[1]) }
-
 // takes judges a request if a leaf has made it or lies in its range, and reports whether it has.
 // Of any other it judges only the marks.
 func (j *leafJudge) takes(part *record.Part, r *record.Request) bool {
@@ -155,12 +152,12 @@ func (j *leafJudge) takes(part *record.Part, r *record.Request) bool {
 	return true
 }
 
-// standIns returns, by their places among the members, the origin or else all hosts that may have asked for it.
+// standIns returns, by their places among the members, the origin or else its hosts that may have asked for it.
 func (j *leafJudge) standIns(origin int32, during span) (places []int32) {
 	if !j.roles[origin].IsLeaf() {
 		return []int32{j.members.places[j.ids[origin]]}
 	}
-	for _, host := range j.allHosts() {
+	for _, host := range j.hostsOf(origin) {
 		if j.lives[host].mayHaveRun(during) {
 			places = append(places, j.members.places[j.ids[host]])
 		}

@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/judge/oracle"
 	"fernmoor.example/fernmoor/internal/lab/judge/record"
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -138,6 +139,65 @@ func TestARunningLeafIsDeniedUnmarkedOnlyWhereNoProtocolCouldTell(t *testing.T) 
 			h.loseSites(50*sec, 0)
 			h.blockLeaves(150*sec, "site1", leaf)
 		})},
+		{"it lost a site, the other failed, and the first restarted", "L2", denyAfter(restartOfTheLost(scenario.DiskKept))},
+		{"that, with an empty disk", "", denyAfter(restartOfTheLost(scenario.DiskEmpty))},
+		{"the carrier lost half of the leaves", "", denyAfter(carrierLoses(100*sec, 16))},
+		{"it lost one more", "L2", denyAfter(carrierLoses(100*sec, 17))},
+		{"that, before all were overdue", "", denyAfter(carrierLoses(171*sec, 17))},
+		{"that, just after", "L2", denyAfter(carrierLoses(169*sec, 17))},
+	})
+}
+
+func carrierLoses(at time.Duration, leaves int) func(*history) {
+	return func(h *history) { h.blockLeaves(at, "hosts", span(firstLeaf, firstLeaf+leaves)...) }
+}
+
+func restartOfTheLost(disk scenario.Disk) func(*history) {
+	return func(h *history) {
+		host := h.Fleet[leavesEnd+1]
+		h.blockLeaves(50*sec, "site1", leaf)
+		h.loseSites(110*sec, 0)
+		h.fault(scenario.Fault{At: 120 * sec, Op: scenario.OpStop, ID: host.ID})
+		h.fault(scenario.Fault{At: 121 * sec, Op: scenario.OpStart, ID: host.ID, Slot: host.Slot, Disk: disk})
+		h.add(record.Join{At: 122 * sec, Gateway: host.ID})
+		h.settleMembers(122*sec, 0)
+	}
+}
+
+// addHosts returns those that it adds, which serve the ids of one region.
+func (h *history) addHosts(first skipplus.ID) (hosts []scenario.Gateway) {
+	for site := range skipplus.ID(hostid.Sites) {
+		host := h.Fleet[leavesEnd]
+		host.ID, host.Feeder, host.Slot = first+site, first+site, scenario.Slot(h.Slots)
+		h.Fleet, h.Slots, hosts = append(h.Fleet, host), h.Slots+1, append(hosts, host)
+	}
+	h.events = nil
+	h.settleMembers(0)
+	return hosts
+}
+
+func TestOnlyALeafsOwnHostsExcuseAnything(t *testing.T) {
+	const sameRegion, otherRegion = 2, 0x8000_01_00
+	afterLossOf := func(region skipplus.ID, sites int, tell func(*history)) func(*history) {
+		return func(h *history) {
+			var lost []int
+			for site, host := range h.addHosts(hostid.Reserved.From + region)[:sites] {
+				h.fault(scenario.Fault{At: 5 * sec, Op: scenario.OpStop, ID: host.ID})
+				lost = append(lost, hostid.Sites+site)
+			}
+			h.settleMembers(10*sec, lost...)
+			tell(h)
+		}
+	}
+	refuse := func(h *history) { h.lookup(200*sec, 0, leaf, retry) }
+	refuseTheDead := func(h *history) {
+		h.on(100*sec, scenario.OpStop, leaf)
+		h.lookup(200*sec, 0, leaf, retry)
+	}
+	runLeafStories(t, []story{
+		{"a refusal with a host lost in each site", "", afterLossOf(sameRegion, 2, refuse)},
+		{"that, in another region", "L4", afterLossOf(otherRegion, 2, refuse)},
+		{"a long wait for the dead, with one host of a site lost", "L3", afterLossOf(sameRegion, 1, refuseTheDead)},
 	})
 }
 
@@ -174,6 +234,10 @@ func TestLosingASiteExcusesNoRefusalAndNoMark(t *testing.T) {
 		{"a living leaf is denied with the mark", "L4", after([]int{0}, leaf, deniedWithMark)},
 		{"a dead leaf is denied with the mark", "L4", after([]int{0}, leaf+1, deniedWithMark)},
 		{"that, with both sites lost", "", after([]int{0, 1}, leaf+1, deniedWithMark)},
+		{"a dead leaf is marked, since a site has lost one other", "L4", func(h *history) {
+			h.blockLeaves(50*sec, "site1", leaf)
+			after([]int{0}, leaf+1, deniedWithMark)(h)
+		}},
 		{"an id that no leaf has, even so", "L4", after([]int{0, 1}, leavesEnd+1, deniedWithMark)},
 	})
 }
@@ -190,7 +254,26 @@ func TestLeavesKeepToTheirData(t *testing.T) {
 			}
 		}
 	}
+	idleAt := func(leaves scenario.Leaves, usedMB float64, ipv6 bool) func(*history) {
+		return func(h *history) {
+			h.Length, h.Leaves = 24*time.Hour, leaves
+			packets, headers := int(usedMB*1e6/30/52), 0
+			if ipv6 {
+				headers = 20 * packets
+			}
+			for gateway := firstLeaf; gateway < leavesEnd; gateway++ {
+				h.add(record.Usage{
+					Until: h.Length, Gateway: id(gateway), Bytes: 52*packets + headers, Packets: packets, IPv6: ipv6,
+				})
+			}
+		}
+	}
+	forgotten := scenario.Leaves{Keepalive: 5 * time.Minute}
 	runLeafStories(t, []story{
+		{"behind a NAT that forgets", "", idleAt(forgotten, 2, false)},
+		{"behind that, and over", "L5", idleAt(forgotten, 2.01, false)},
+		{"on IPv6", "", idleAt(scenario.Leaves{}, 23, true)},
+		{"on IPv6, and over", "L5", idleAt(scenario.Leaves{}, 23.05, true)},
 		{"idle", "", use(0, 22.9, false)},
 		{"idle, and over", "L5", use(0, 23.3, false)},
 		{"called, with no plan", "", use(0, 500, true)},
@@ -235,6 +318,13 @@ func TestAWatchIsHeldToThePromisesForLeaves(t *testing.T) {
 		})},
 		{"up after its lease", "L1", watchOf(func(h *history, say sayer) {
 			h.on(10*sec, scenario.OpStop, leaf)
+			say(56*sec, record.Up, false)
+			say(57*sec, record.Silent, false)
+		})},
+		{"up after its lease, by what lay in a frozen host's socket", "L1", watchOf(func(h *history, say sayer) {
+			h.fault(scenario.Fault{At: 5 * sec, Op: scenario.OpPause, ID: h.Fleet[leavesEnd].ID})
+			h.on(10*sec, scenario.OpStop, leaf)
+			h.fault(scenario.Fault{At: 55 * sec, Op: scenario.OpResume, ID: h.Fleet[leavesEnd].ID})
 			say(56*sec, record.Up, false)
 			say(57*sec, record.Silent, false)
 		})},

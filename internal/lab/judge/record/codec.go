@@ -239,7 +239,7 @@ func (d *decoder) event() Event {
 		news, partitioned := CutMark[News](d.int())
 		return Watched{At: at, Gateway: gateway, News: news, Partitioned: partitioned, Peer: d.pointer(gateway)}
 	case kindUsage:
-		return Usage{Until: at, Gateway: gateway, Bytes: d.int(), IPv6: d.flag()}
+		return Usage{Until: at, Gateway: gateway, Bytes: d.int(), Packets: d.int(), IPv6: d.flag()}
 	case kindRequest, kindStreamed:
 		return d.request(at, gateway, kind == kindStreamed)
 	default:

@@ -10,12 +10,13 @@ import (
 type Usage struct {
 	Until   time.Duration
 	Gateway skipplus.ID
-	Bytes   int
-	IPv6    bool
+	// Packets may be zero on IPv4.
+	Bytes, Packets int
+	IPv6           bool
 }
 
 func (u Usage) encode(e *encoder) {
 	e.begin(kindUsage, u.Until, u.Gateway)
-	e.ints(u.Bytes)
+	e.ints(u.Bytes, u.Packets)
 	e.flag(u.IPv6)
 }

@@ -143,6 +143,7 @@ func (c *coder) join(e record.Join, gateway skipplus.ID, guess time.Duration) re
 func (c *coder) usage(e record.Usage, gateway skipplus.ID) record.Usage {
 	c.time("usage time", &e.Until, 0)
 	number(c, "usage", &e.Bytes, 0)
+	number(c, "usage in packets", &e.Packets, 0)
 	c.flag("usage on IPv6", &e.IPv6)
 	e.Gateway = gateway
 	return e

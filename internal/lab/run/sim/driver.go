@@ -151,6 +151,7 @@ func (n *Node) handle(e event) {
 	case n.core == nil || what.to != n.slot:
 	case what.kind == reachesLink && !n.admits(what):
 	case what.kind == reachesLink:
+		n.measured.ReceivedDatagrams++
 		n.measured.ReceivedPacketBytes += uint64(link.PacketBytes(n.address, len(what.datagram)))
 		// All addresses of a world are of one IP version.
 		if at, passed := n.link.In(n.now-n.world.leastDelay, link.PacketBytes(n.address, len(what.datagram)), n.random); passed {

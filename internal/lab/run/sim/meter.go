@@ -11,8 +11,8 @@ import (
 type Meter struct {
 	// Datagrams and PacketBytes count all that was sent, the latter with IP and UDP headers.
 	Datagrams, PacketBytes uint64
-	// ReceivedPacketBytes counts what has reached its link, likewise.
-	ReceivedPacketBytes uint64
+	// ReceivedDatagrams and ReceivedPacketBytes count what has reached its link, likewise.
+	ReceivedDatagrams, ReceivedPacketBytes uint64
 	// Wakeups counts the timers that fired.
 	Wakeups uint64
 	// The most sent in any one round, and in one datagram, without headers.
@@ -40,6 +40,7 @@ func (m *Meter) include(event record.Event) {
 func (m *Meter) add(other Meter) {
 	m.Datagrams += other.Datagrams
 	m.PacketBytes += other.PacketBytes
+	m.ReceivedDatagrams += other.ReceivedDatagrams
 	m.ReceivedPacketBytes += other.ReceivedPacketBytes
 	m.Wakeups += other.Wakeups
 	m.PeakDatagrams = max(m.PeakDatagrams, other.PeakDatagrams)

@@ -78,8 +78,11 @@ func (p *Player) observeLeaves() {
 func (p *Player) recordUsage() {
 	for _, n := range p.world.nodes {
 		if n.IsLeaf() {
-			bytes := n.measured.PacketBytes + n.measured.ReceivedPacketBytes
-			p.write(record.Usage{Until: p.Now(), Gateway: n.ID(), Bytes: int(bytes), IPv6: p.options.IPv6})
+			m := &n.measured
+			p.write(record.Usage{
+				Until: p.Now(), Gateway: n.ID(), IPv6: p.options.IPv6,
+				Bytes: int(m.PacketBytes + m.ReceivedPacketBytes), Packets: int(m.Datagrams + m.ReceivedDatagrams),
+			})
 		}
 	}
 }
