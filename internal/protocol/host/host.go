@@ -84,6 +84,7 @@ func New(parts Parts, config Config) *Host {
 	h.fellows = fellows{byID: map[skipplus.ID]fellow{}, wokeAt: parts.Self.Now}
 	h.calls.byLeaf = map[skipplus.ID]*call{}
 	h.errands = errands{byTag: map[uint64]*errand{}, byName: map[errandName]*errand{}, refusedAt: base.LongAgo}
+	h.Recall(config.Saved)
 	return h
 }
 

@@ -19,12 +19,6 @@ const (
 	returnTakes = safety.SlowGrace - safety.Grace - safety.SlowTryEvery
 )
 
-// Saved is what outlasts a restart. Its zero value is that of an empty disk, with which every listed leaf is expected.
-type Saved struct {
-	// Gone counts the host's own leaves that have said goodbye, or have been silent for a day.
-	Gone int
-}
-
 // listening decides whether the lack of a lease means anything.
 //
 // A host listens for a leaf once it has, for that leaf's keep-alive and the slow grace, been joined, had no stall, lost
@@ -136,9 +130,6 @@ func (h *Host) undisturbed() bool {
 }
 
 func (h *Host) siteDigest() uint32 { return h.List.Hosts().SiteDigest(hostid.Site(h.Self.ID)) }
-
-// Saved returns what is to be kept on disk.
-func (h *Host) Saved() Saved { return Saved{Gone: h.listening.gone} }
 
 func (h *Host) reviewListening(seen *survey) {
 	l, now := &h.listening, h.Self.Now

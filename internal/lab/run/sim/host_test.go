@@ -123,6 +123,17 @@ func TestALeafThatHasLostOneSiteIsMarkedOnceTheOtherFails(t *testing.T) {
 	}
 }
 
+func TestASiteThatRestartsStillKnowsWhichLeavesHadLostIt(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	f.sever(f.leaves[:1], f.site(1))
+	f.RunFor(leaseLasts)
+	cutPower(append(f.leaves[1:2:2], f.hosts...))
+	f.start(f.site(1)...)
+	f.RunFor(listensAfter)
+	f.mustDeny(f.leaves[1], false)
+	f.mustDeny(f.leaves[0], true)
+}
+
 func TestSitesThatAreCutApartEachFindAndDenyEveryLeaf(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
 	half := len(f.members) / 2
