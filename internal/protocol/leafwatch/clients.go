@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
@@ -31,6 +32,8 @@ type client struct {
 	// The leaves are whole if they can be vouched for, and else doubt may say why not. With marked, some denial is.
 	whole, marked bool
 	doubt         string
+	// listed is the sum of the list in told.
+	listed uint32
 }
 
 // Open adds a watch, and returns the request for the members' watcher. If that refuses it, the caller must Close it.
@@ -53,7 +56,7 @@ func (cs *Clients) fromMembers(c *client, event watch.Event) {
 	switch event.Kind {
 	case watch.Synced, watch.Stale:
 		c.members = event
-		c.review()
+		c.review(cs.follower)
 	default:
 		// A member that has gone may be back as a leaf.
 		if event.Kind == watch.Up || !cs.follower.isUp(event.Gateway.ID) {
@@ -63,26 +66,51 @@ func (cs *Clients) fromMembers(c *client, event watch.Event) {
 }
 
 // review tells a client if it has become synced or stale, or if its mark has changed.
-func (c *client) review() {
-	want := c.members
+func (c *client) review(f *Follower) {
 	switch {
-	case want.Kind == watch.Stale:
+	case c.members.Kind == watch.Stale:
+		c.tellState(c.members, 0)
 	case c.doubt != "":
-		want = watch.Event{Kind: watch.Stale, Reason: c.doubt}
-	case want.Kind != watch.Synced || !c.whole:
-		return
+		c.tellState(watch.Event{Kind: watch.Stale, Reason: c.doubt}, 0)
+	case c.members.Kind != watch.Synced || !c.whole:
 	case c.marked:
-		// The gateway itself is not cut off, so the mark holds only for this watch.
-		want.Partitioned, want.Apart = true, want.Apart || !want.Partitioned
+		c.tellMarked(f.leaves.listed)
+	default:
+		c.tellState(c.members, 0)
 	}
-	if want.Kind == c.told.Kind && want.Partitioned == c.told.Partitioned && want.Apart == c.told.Apart {
+}
+
+// tellMarked has a client synced with the mark. Unless the members have one too, that holds only for the leaves.
+func (c *client) tellMarked(list leaflist.Saved) {
+	if c.members.Partitioned {
+		c.tellState(c.members, 0)
+		return
+	}
+	synced := c.members
+	synced.Partitioned, synced.Apart, synced.Leaves = true, true, &list
+	c.tellState(synced, list.Sum())
+}
+
+func (c *client) tellState(want watch.Event, listed uint32) {
+	sameMark := want.Partitioned == c.told.Partitioned && want.Apart == c.told.Apart && listed == c.listed
+	if want.Kind == c.told.Kind && sameMark {
 		return
 	}
 	if want.Kind == watch.Synced && c.told.Kind == watch.Synced {
 		c.emit(watch.Event{Kind: watch.Stale, Reason: ReasonSure})
 	}
-	c.told = want
+	c.told, c.listed = want, listed
 	c.emit(want)
+}
+
+// tellOfLeaf has a synced client marked before a marked Down, which then says nothing of this gateway's own reach.
+func (c *client) tellOfLeaf(event watch.Event, list leaflist.Saved) {
+	if event.Partitioned && c.told.Kind == watch.Synced {
+		c.marked = true
+		c.tellMarked(list)
+		event.Leaves = c.told.Leaves
+	}
+	c.emit(event)
 }
 
 // has reports whether any of some ids, which are in order, is watched.

@@ -126,7 +126,7 @@ func (f *Follower) vouch(followed bool) {
 		if listLate || c.has(seen.overdue) {
 			c.doubt = ReasonHost
 		}
-		c.review()
+		c.review(f)
 	}
 }
 

@@ -187,7 +187,7 @@ func (f *Follower) take(found leafsearch.Finding, began base.Time) {
 func (f *Follower) tell(l *leaf, event watch.Event) {
 	for _, c := range f.clients.all {
 		if c.since <= l.checkedAt && c.ranges.Contains(l.id) {
-			c.emit(event)
+			c.tellOfLeaf(event, f.leaves.listed)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -21,5 +23,24 @@ func TestASilentLeafsOutageIsDatedBetweenItsLastWordAndItsDenial(t *testing.T) {
 	}
 	if len(dates) != 1 || dates[0].Witnessed || !dates[0].After.Equal(b.now.Add(-silentFor)) {
 		t.Errorf("at %v it is dated %+v", b.now, dates)
+	}
+}
+
+func TestAMarkForLeavesSparesTheRangesThatHaveNone(t *testing.T) {
+	const member, leaf = 1, 2
+	b := newBench(t, 2)
+	list := leaflist.Listing(nil, []leaflist.Leaf{{ID: leaf, Keepalive: time.Minute}})
+	marked := func(id skipplus.ID) bool { return b.Trust([]skipplus.Range{skipplus.Only(id)}, b.now).Partitioned }
+	b.watch.Note(watch.Event{Kind: watch.Synced, Partitioned: true, Apart: true, Leaves: &list}, b.now)
+	down := watch.Event{Kind: watch.Down, Gateway: wire.Pointer{ID: leaf}, Reason: watch.ReasonSilent}
+	down.Partitioned, down.Leaves = true, &list
+	if b.watch.Note(down, b.now); marked(member) || !marked(leaf) {
+		t.Errorf("the member is marked: %t, and the leaf: %t", marked(member), marked(leaf))
+	}
+	if b.watch.Note(watch.Event{Kind: watch.Synced, Partitioned: true, Apart: true}, b.now); !marked(member) {
+		t.Error("another fleet's mark spares the member")
+	}
+	if b.watch.Note(watch.Event{Kind: watch.Synced}, b.now); marked(leaf) {
+		t.Error("the mark has outlasted its watch's")
 	}
 }

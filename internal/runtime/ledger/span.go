@@ -23,6 +23,9 @@ const (
 type span struct {
 	// watches counts the open ones, vouching those of them that are synced, and apart those of these that lack another fleet.
 	watches, vouching, apart int
+	// Of those, lackingLeaves lack only some of these leaves.
+	lackingLeaves int
+	leaves        watch.IDSet
 	// It was vouched for without a break from since to until. Gaps are the breaks before that, oldest first.
 	since, until instant
 	gaps         []gap
@@ -44,12 +47,30 @@ func (l *Ledger) seesAll(s *span) bool { return s.vouching > s.apart && l.cutAt 
 func (l *Ledger) marks(ids skipplus.Range) (marked bool) {
 	for r, s := range l.spans {
 		if s.vouching > 0 && Covers(r, ids) {
-			if marked = !l.seesAll(s); !marked {
+			if marked = !l.seesAll(s) && s.mayLackSome(ids); !marked {
 				break
 			}
 		}
 	}
 	return marked || l.cutAt != 0
+}
+
+// followLeaves counts a watch that lacks only leaves in, or out. The newest list of those has the most.
+func (s *span) followLeaves(leaves watch.IDSet, step int) {
+	if s.lackingLeaves += step; step > 0 {
+		s.leaves = leaves
+	}
+}
+
+// mayLackSome is for a span whose watches are all marked.
+func (s *span) mayLackSome(ids skipplus.Range) bool {
+	if s.lackingLeaves == 0 {
+		return true
+	}
+	for range s.leaves.Within(ids) {
+		return true
+	}
+	return false
 }
 
 // resume notes the end of a break.

@@ -17,6 +17,8 @@ type Watch struct {
 	opened uint64
 	// marked: its last list was of the small side of a cut. apart: it lacks a fleet that is heard, and has not merged.
 	synced, marked, apart bool
+	// leaves, with apart, are all that it may lack.
+	leaves watch.IDSet
 	// cause is why it is stale. It is empty while the first list fills.
 	cause string
 	// alarmAt is when it went stale, if that was only since a mark came.
@@ -54,7 +56,7 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 	case watch.Suspect:
 		w.noteSuspect(id, now)
 	case watch.Down:
-		if event.Partitioned {
+		if event.Partitioned && event.Leaves == nil {
 			l.noteCut(now)
 		}
 		if i, found := l.search(id); found {
@@ -76,9 +78,9 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 		} else {
 			l.noteReach(w.brieflyAlarmed(now), now)
 		}
-		if w.apart != event.Apart {
+		if w.apart != event.Apart || w.leaves != event.Leaves {
 			w.setSynced(false, now)
-			w.apart = event.Apart
+			w.apart, w.leaves = event.Apart, event.Leaves
 		}
 		w.catchUp(now)
 		w.setSynced(true, now)
@@ -120,6 +122,9 @@ func (w *Watch) setSynced(synced bool, now instant) {
 		s := w.ledger.spans[r]
 		if s.vouching += step; w.apart {
 			s.apart += step
+		}
+		if w.leaves != nil {
+			s.followLeaves(w.leaves, step)
 		}
 		if synced && s.vouching == 1 {
 			if w.ledger.resume(r, s, now); w.ledger.seesAll(s) {

@@ -103,6 +103,24 @@ func TestAWatchOutlastsASiteAndMarksTheLossOfTheCarrier(t *testing.T) {
 	log.expect(listensAfter, "stale", "synced")
 }
 
+func TestTheMarkOfAWatchHoldsOnlyForItsLeavesWhileEveryHostIsOff(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 3})
+	var marks []watch.Event
+	watched := skipplus.Range{To: allLeaves.To}
+	f.members[0].Watch(Watch{Ranges: []skipplus.Range{watched}, Told: func(_ time.Duration, e watch.Event) {
+		if e.Partitioned {
+			marks = append(marks, e)
+		}
+	}})
+	f.RunFor(10 * time.Second)
+	cutPower(f.hosts)
+	f.RunFor(time.Minute)
+	general := func(e watch.Event) bool { return e.Leaves == nil }
+	if len(marks) < 4 || marks[0].Kind != watch.Synced || slices.ContainsFunc(marks, general) {
+		t.Errorf("the marked events are %+v", marks)
+	}
+}
+
 func TestAWatcherThatIsCutOffTellsNoLeafDown(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
 	log := f.watchAt(f.members[0], firstThreeLeaves)
