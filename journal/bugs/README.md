@@ -515,3 +515,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway that could not join flooded its link and its fleet](n-stuck-gateway-floods.md) | fixed |
 | [A member that is no longer trusted floods every ten minutes](n-untrusted-member-floods.md) | open |
 | [Retries kept a router's stale translation alive](n-stale-translation.md) | fixed |
+| [One gap in one view had hosts mark thousands of answers in a storm](n-one-gap-halves-the-count.md) | fixed |
+| [A leaf that reaches only a site that is gone is denied](n-leaf-reaches-only-a-lost-site.md) | limit |
+| [A carrier that loses under half of the leaves gets them denied](n-carrier-loses-some-leaves.md) | limit |
+| [A leaf with a long keep-alive cannot be called until its next, once its hosts have restarted](n-slow-leaf-after-its-hosts-restart.md) | open |

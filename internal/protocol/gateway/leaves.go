@@ -47,6 +47,9 @@ type leaves struct {
 // HostConfig is the settings that make a gateway a host.
 type HostConfig = host.Config
 
+// HostSaved is what a host keeps on disk.
+type HostSaved = host.Saved
+
 // LeafList is a gateway's copy of who the hosts are and which ids are leaves.
 type LeafList = leaflist.Saved
 
@@ -71,6 +74,14 @@ func (g *Gateway) RecallLeafList(now base.Time, saved LeafList) {
 		g.leaves.blindUntil.Set(now)
 	default:
 		g.leaves.list.Merge(saved)
+	}
+}
+
+// RecallHosting takes in HostConfig.Saved late.
+func (g *Gateway) RecallHosting(now base.Time, saved host.Saved) {
+	g.setClock(now)
+	if h := g.leaves.hosting(); h != nil {
+		h.Recall(saved)
 	}
 }
 

@@ -22,6 +22,12 @@ type Alone struct {
 	Leaves []skipplus.ID
 }
 
+// Equal reports whether two say the same.
+func (s Saved) Equal(other Saved) bool {
+	same := func(a, b Alone) bool { return a.Holder == b.Holder && slices.Equal(a.Leaves, b.Leaves) }
+	return s.Gone == other.Gone && slices.EqualFunc(s.Alone, other.Alone, same)
+}
+
 // Saved returns what is to be kept on disk.
 func (h *Host) Saved() Saved {
 	saved := Saved{Gone: h.listening.gone}

@@ -42,7 +42,7 @@ func (f *Folder) recallLineage(l *legacy) {
 		return
 	}
 	// The list of leaves is dropped for good: a bench's hosts would never leave it.
-	l.witnessed, l.leaves = register.Witnessed{}, gateway.LeafList{}
+	l.witnessed, l.leaves, l.hosting = register.Witnessed{}, gateway.LeafList{}, gateway.HostSaved{}
 	l.roster = f.store.LoadInterimRoster(f.saver.Network, found.present)
 	if l.roster.Known.Len() == 0 && found.doubt.roster.Known.Has(k.config.ID) {
 		l.roster = k.rosterOfOne()

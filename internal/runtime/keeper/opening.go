@@ -41,6 +41,7 @@ type legacy struct {
 	roster    gateway.Roster
 	rate      int
 	leaves    gateway.LeafList
+	hosting   gateway.HostSaved
 	witnessed register.Witnessed
 
 	kept        map[skipplus.Range]time.Time
@@ -111,6 +112,9 @@ func (f *Folder) readRoster(l *legacy) {
 	if l.leaves, err = f.saver.LoadLeafList(); err != nil {
 		log.Warn("the list of leaves is damaged: fetching it from the neighbors", "error", err)
 	}
+	if l.hosting, err = f.store.LoadHosting(); err != nil {
+		log.Warn("word of which leaves have lost this site is lost: waiting for the other site's", "error", err)
+	}
 	f.recallLineage(l)
 }
 
@@ -176,6 +180,7 @@ func (k *Keeper) inherit(config *gateway.Config, l legacy) {
 	if !l.leaves.Empty() {
 		config.LeafList = l.leaves
 	}
+	handHosting(config, l.hosting)
 	k.fleet, k.leafListSum = l.fleet, config.LeafList.Sum()
 	k.opening.remembers = len(config.Remembered) > 0 || l.stage < rosterRead
 	k.record(recorder.RosterLoaded{Roster: l.roster})
@@ -185,6 +190,8 @@ func (k *Keeper) inherit(config *gateway.Config, l legacy) {
 func (k *Keeper) Carry(config *gateway.Config) {
 	core, role := k.driver.Core(), k.driver.Role()
 	k.equip(config)
+	_, hosting, _ := core.Hosting()
+	handHosting(config, hosting)
 	config.Keyring = core.Keyring()
 	config.Remembered, config.Heard, config.MeasuredRate = role.Remembered(), core.Heard(), role.OwnLink().MeasuredRate
 	config.Fleet, config.Roster = core.Fleet(), core.Roster()
@@ -216,6 +223,7 @@ func (k *Keeper) takeUpRecord(l legacy) {
 		k.opening.loading = false
 		k.record(recorder.RecordLoaded{Unfetched: l.unfetched})
 		k.takeUpKept(l.kept)
+		k.keepHosting(l.hosting)
 		if d := k.heritage.doubt; d != nil {
 			k.log.Info("the data folder was kept under another key or authority: asking the fleet whether it is theirs")
 			k.checkFolder(d)
@@ -257,6 +265,7 @@ func (k *Keeper) takeInRoster(l legacy) {
 		}
 		core.RecallWitnessed(now, l.witnessed)
 		core.RecallLeafList(now, l.leaves)
+		core.RecallHosting(now, l.hosting)
 	})
 	k.opening.standInSeed = false
 	if !k.leaving() && hasMore(l.roster, k.driver.Core().Roster()) {

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+)
+
+// deniedUnmarked has an error for each of some leaves that a lookup denies with no mark.
+func (f *leafFleet) deniedUnmarked(leaves []*Node) (shown []error) {
+	for _, n := range leaves {
+		if answer := f.patiently(LookupCall(n.ID())); answer.Outcome == search.NotFound && !answer.Partitioned {
+			shown = append(shown, fmt.Errorf("%v is denied at %v", n.ID(), f.Now()))
+		}
+	}
+	return shown
+}
+
+func TestOnlyALeafThatLosesASiteAfterTheOtherHasFailedIsDenied(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	before, after := f.leaves[:4], f.leaves[4:8]
+	f.sever(before, f.site(0))
+	f.RunFor(leaseLasts)
+	cutPower(f.site(1))
+	f.sever(after, f.site(0))
+	f.RunFor(leaseLasts)
+	shown := f.deniedUnmarked(slices.Concat(before, after))
+	knownbug.AtMost(t, "n-leaf-reaches-only-a-lost-site", knownbug.Rate{Most: len(after), Of: 8}, shown)
+}
+
+func TestACarriersLossGetsLeavesDeniedOnlyUntilHalfAreLost(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	var shown []error
+	for batch := range slices.Chunk(f.leaves, 7) {
+		f.sever(batch, f.hosts)
+		f.RunFor(leaseLasts)
+		shown = append(shown, f.deniedUnmarked(batch)...)
+	}
+	knownbug.AtMost(t, "n-carrier-loses-some-leaves", knownbug.Rate{Most: 14, Of: len(f.leaves)}, shown)
+}
+
+func TestALeafWithALongKeepaliveCanBeCalledSoonAfterItsHostsRestart(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+	f.slowDown(f.leaves[:6])
+	for _, n := range f.leaves {
+		n.nat.timeout = 2 * longKeepalive
+	}
+	f.start(f.hosts...)
+	f.RunFor(30 * time.Second)
+	var shown error
+	if answer := f.patiently(RangeCall(allLeaves)); len(answer.Members) < len(f.leaves) {
+		shown = fmt.Errorf("%d of %d are found", len(answer.Members), len(f.leaves))
+	}
+	knownbug.Always(t, "n-slow-leaf-after-its-hosts-restart", shown)
+}

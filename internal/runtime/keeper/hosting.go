@@ -1,0 +1,48 @@
+package keeper
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
+)
+
+// hostingEvery is how often a host saves what it has learned of its leaves, if that has changed.
+const hostingEvery = 2 * time.Second
+
+// keepHosting has a host do so for as long as it runs. Its folder has what is stored.
+func (k *Keeper) keepHosting(stored gateway.HostSaved) {
+	if _, _, hosts := k.driver.Core().Hosting(); !hosts || !k.HasFolder() {
+		return
+	}
+	k.after(hostingEvery, func() {
+		_, saved, _ := k.driver.Core().Hosting()
+		if saved.Equal(stored) {
+			k.keepHosting(stored)
+			return
+		}
+		k.write(func() error { return k.Folder.saveHosting(saved) }, func(err error) {
+			if err != nil {
+				k.log.Warn("cannot save which leaves have lost this site", "error", err)
+				k.after(recorder.FailedSavePause, func() { k.keepHosting(stored) })
+				return
+			}
+			k.keepHosting(saved)
+		})
+	})
+}
+
+func (f *Folder) saveHosting(saved gateway.HostSaved) error {
+	if f.store == nil {
+		return ErrStopping
+	}
+	return f.store.SaveHosting(saved)
+}
+
+// handHosting gives a core that is to be a host what an earlier one has saved.
+func handHosting(config *gateway.Config, saved gateway.HostSaved) {
+	if config.Host != nil {
+		config.Host = new(*config.Host)
+		config.Host.Saved = saved
+	}
+}
