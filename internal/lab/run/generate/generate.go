@@ -26,7 +26,7 @@ type Kind struct {
 
 // Kinds returns all kinds. Counts in descriptions hold at 60,000 gateways, and scale with the fleet.
 func Kinds() []Kind {
-	return []Kind{
+	return append([]Kind{
 		{"calm", "field load and the ordinary rollout", calm},
 		{"faultless", "field load and no fault for three minutes, for faults applied from outside", faultless},
 		{"idle", "no load and no fault for 130 s, to measure upkeep", idle},
@@ -61,11 +61,6 @@ func Kinds() []Kind {
 		{"blocked-pairs", "one pair of gateways in forty cannot reach each other", onRandomTerrain(blockedPairs)},
 		{"crash-loop", "one gateway crashes, while a far neighbor of the next one is in a crash loop", onRandomTerrain(crashLoop)},
 		{"small-budget", "a gateway joins that may send only 8 datagrams a second", onRandomTerrain(smallBudget)},
-		{"leaves-idle", "four in five are leaves; no load and no fault for 20 minutes (simulator only)", withLeaves(idleLeaves)},
-		{"leaves-storm", "four in five are leaves, and half the feeders lose some gateways (simulator only)", withLeaves(leafStorm)},
-		{"leaves-site", "four in five are leaves, and a site of hosts is lost as a few leaves die (simulator only)", withLeaves(leafSiteLoss)},
-		{"leaves-carrier", "four in five are leaves, whose carrier fails for a minute and takes them back over two (simulator only)", withLeaves(leafCarrierLoss)},
-		{"leaves-outages", "the storm, the loss of a site and that of the carrier, one after another (simulator only)", withLeaves(leafOutages)},
 		{"rejoin", "8,000 with empty disks rejoin through three hubs in two minutes", rejoin},
 		{"rejoin-at-once", "8,000 with empty disks rejoin through one hub at once", rejoinAtOnce},
 		{"hub-pointers", "a hub is handed 10,000 pointers, among them the only ones to 8,000 gateways", hubPointers},
@@ -106,7 +101,7 @@ func Kinds() []Kind {
 		{"trial", "storm-front; then a third is cut off and heals, and a sixth loses power and starts again", onRandomTerrain(trial(true))},
 		{"trial-outside", "the same, but the cut and the power loss are left to be applied from outside", onRandomTerrain(trial(false))},
 		{"mixed", "every kind of fault, overlapping", mixed},
-	}
+	}, leafKinds()...)
 }
 
 // New generates a scenario. The same arguments always give the same one. Its

@@ -17,6 +17,16 @@ const (
 	carrierSpread, carrierWaves = 2 * time.Minute, 4
 )
 
+func leafKinds() []Kind {
+	return []Kind{
+		{"leaves-idle", "four in five are leaves; no load and no fault for 20 minutes (simulator only)", withLeaves(idleLeaves)},
+		{"leaves-storm", "four in five are leaves, and half the feeders lose some gateways (simulator only)", withLeaves(leafStorm)},
+		{"leaves-site", "four in five are leaves, and a site of hosts is lost as a few leaves die (simulator only)", withLeaves(leafSiteLoss)},
+		{"leaves-carrier", "four in five are leaves, whose carrier fails for a minute and takes them back over two (simulator only)", withLeaves(leafCarrierLoss)},
+		{"leaves-outages", "the storm, the loss of a site and that of the carrier, one after another (simulator only)", withLeaves(leafOutages)},
+	}
+}
+
 // withLeaves makes about four gateways in five leaves, before a scenario is built.
 func withLeaves(build func(*builder)) func(*builder) {
 	return func(b *builder) {
