@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/leafkey"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -120,4 +121,11 @@ func (l *leaves) hearLeaf(from *session.Sender, message wire.Message) {
 	default:
 		l.g.self.Counters.Malformed++
 	}
+}
+
+func (g *Gateway) mayBeMember(id skipplus.ID) bool {
+	for range g.roster.Within(skipplus.Only(id)) {
+		return true
+	}
+	return !g.roster.CaughtUp()
 }

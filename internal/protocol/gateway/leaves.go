@@ -21,7 +21,7 @@ import (
 )
 
 // ownTags are the bits that no client's tag has, besides that of the watches.
-const ownTags = leafsearch.TagBit | host.TagBit | seekTag
+const ownTags = leafsearch.TagBit | host.TagBit | host.MemberTagBit | seekTag
 
 // maxToSelf caps the messages that a host sends itself in one turn.
 const maxToSelf = 4096
@@ -119,11 +119,11 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 	if g.config.Host != nil {
 		l.host = host.New(host.Parts{
 			Self: &g.self, Port: &g.port, Pacer: &g.pacer, List: &l.list, Lookup: g.lookup, Range: g.list,
-			Spreading: func() bool { return !g.Isolated() && !g.mark.CutOff() },
-			SealerFor: l.sealerFor,
-			Locates:   l.locates,
-			Retired:   func(id skipplus.ID) bool { return register.IsRetired(g.Retirements().Get(id).Version) },
-			Reply:     func(to wire.Pointer, m wire.Message) { l.send(pacer.Notices, to, m) },
+			Spreading:   func() bool { return !g.Isolated() && !g.mark.CutOff() },
+			SealerFor:   l.sealerFor,
+			Locates:     l.locates,
+			Retirements: &g.retirements, MayBeMember: g.mayBeMember, LookupMember: g.searches.Lookup,
+			Reply: func(to wire.Pointer, m wire.Message) { l.send(pacer.Notices, to, m) },
 		}, *g.config.Host)
 		l.wireKeys()
 	}
@@ -177,6 +177,10 @@ func (g *Gateway) concernsLeaves(ids skipplus.Range) bool {
 func (g *Gateway) finish(answer search.Answer) {
 	if answer.Tag&host.TagBit != 0 {
 		g.leaves.host.OnAnswer(&answer)
+		return
+	}
+	if answer.Tag&host.MemberTagBit != 0 {
+		g.leaves.host.OnMember(&answer)
 		return
 	}
 	answer.CountIn(&g.self.Counters)

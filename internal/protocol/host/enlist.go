@@ -25,8 +25,10 @@ type enlisting struct {
 	// They share nearly all their memory.
 	stages []stage
 	// spread is the list as it was long enough ago, and hosts are those of it.
-	spread    leaflist.Saved
-	hosts     leaflist.Hosts
+	spread leaflist.Saved
+	hosts  leaflist.Hosts
+	// spreading: stages has had no break since spread was taken from it.
+	spreading bool
 	declareAt base.Time
 	// joinedAt is the last sweep before the join.
 	joinedAt base.Time
@@ -57,7 +59,7 @@ func (h *Host) enlist() {
 		h.List.Declare(own)
 	}
 	for _, other := range h.missing() {
-		if h.Retired(other) {
+		if h.retired(other) {
 			h.List.Withdraw(other)
 		}
 	}
@@ -67,9 +69,10 @@ func (h *Host) enlist() {
 		e.stages = nil
 		return
 	}
+	e.spreading = e.knowsSpread()
 	e.stages = append(e.stages, stage{now, h.List.Saved()})
 	for now-e.stages[0].at >= safety.ListSpreads {
-		e.spread, e.stages = e.stages[0].list, e.stages[1:]
+		e.spread, e.stages, e.spreading = e.stages[0].list, e.stages[1:], true
 	}
 }
 
@@ -79,7 +82,7 @@ func (h *Host) writeWaiting() {
 	var leaves []leaflist.Leaf
 	for _, id := range slices.Compact(ids) {
 		// An entry is for good, so junk must not make one.
-		if e := h.leases.find(id); e != nil && h.Self.Now < e.until {
+		if e := h.leases.find(id); e != nil && h.Self.Now < e.until && h.mayList(e) {
 			leaves = append(leaves, leaflist.Leaf{ID: id, Keepalive: e.keepalive()})
 		}
 	}
@@ -101,8 +104,11 @@ func (h *Host) keepListed(e *entry) bool {
 
 // listed reports whether every member knows of a leaf and its keep-alive, and otherwise sees to it.
 func (h *Host) listed(e *entry) bool {
-	return h.keepListed(e) && h.enlisting.spread.Keepalive(e.id) >= e.keepalive()
+	return h.keepListed(e) && h.enlisting.spread.Leaves.Get(e.id) == h.List.Saved().Leaves.Get(e.id)
 }
+
+// knowsSpread reports whether the list has been spreading for so long that an entry which is not in spread is new.
+func (e *enlisting) knowsSpread() bool { return len(e.stages) > 0 && e.spreading }
 
 func (e *enlisting) audit(now base.Time) {
 	e.hosts = leaflist.Hosts{}

@@ -213,7 +213,8 @@ func (r *run) keepalive() base.Time {
 }
 
 func (h *Host) answer(e *entry, m *wire.Hold, moved bool) *wire.Held {
-	held := wire.Held{Turn: m.Turn, Moved: moved, Unlisted: !h.listed(e)}
+	held := wire.Held{Turn: m.Turn, Moved: moved, Unlisted: !h.listed(e), Member: e.memberTwin()}
+	held.Enlisting = held.Unlisted && h.enlisting.knowsSpread()
 	if !e.proved {
 		held.Stamp, e.rungAt = h.stamp(), h.Self.Now
 	}

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -48,8 +49,11 @@ type Parts struct {
 	SealerFor func(to netip.AddrPort) *wire.Sealer
 	// Locates takes a leaf's signature for an address, if any, and reports whether origins will believe that.
 	Locates func(leaf wire.Pointer, boot uint64, signature []byte) bool
-	// Retired reports whether an operator has retired a gateway.
-	Retired func(skipplus.ID) bool
+	// Retirements is that register.
+	Retirements *register.Retirements
+	// MayBeMember reports whether the roster has an id, or may lack some. LookupMember asks only the members.
+	MayBeMember  func(skipplus.ID) bool
+	LookupMember func(search.LookupRequest)
 	// Lookup and Range start a request for a leaf.
 	Lookup func(search.LookupRequest)
 	Range  func(search.RangeRequest)
@@ -68,6 +72,7 @@ type Host struct {
 	calls     calls
 	news      news
 	errands   errands
+	members   memberLookups
 	// The answers to leaves wait here for the budget. Those to Holds go first, and errands cannot crowd them out.
 	helds, outcomes []owed
 	// leavesFirst takes turns, so that neither leaves nor origins can shut the others out.
@@ -85,6 +90,7 @@ func New(parts Parts, config Config) *Host {
 	h.calls.byLeaf = map[skipplus.ID]*call{}
 	h.errands = errands{byTag: map[uint64]*errand{}, byName: map[errandName]*errand{}, refusedAt: base.LongAgo}
 	h.Recall(config.Saved)
+	h.members.open = map[uint64]skipplus.ID{}
 	return h
 }
 

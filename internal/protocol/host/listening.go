@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -76,37 +77,6 @@ func (l *listening) hearInSite(at base.Time) { l.siteHeardAt = max(l.siteHeardAt
 
 func (l *listening) unsure() bool { return l.unsureFrom != base.Never }
 
-// reviewListed holds the list against the leases.
-func (h *Host) reviewListed(isOwn func(skipplus.ID) bool) {
-	l, now, waitedOut := &h.listening, h.Self.Now, h.waitedOut()
-	l.listed, l.longest = 0, 0
-	for leaf := range h.List.Saved().All() {
-		if !hostid.Serves(h.Self.ID, leaf.ID) {
-			continue
-		}
-		e := h.leases.find(leaf.ID)
-		heard := e != nil && e.boot != 0
-		leased := heard && now < e.until
-		retired := !leased && h.Retired(leaf.ID)
-		if heard {
-			e.retired = retired
-		}
-		due := now-l.began >= leaf.Keepalive && !retired
-		if (heard || due) && isOwn(leaf.ID) {
-			l.listed++
-		}
-		if !retired {
-			l.longest = max(l.longest, leaf.Keepalive)
-		}
-		if leased {
-			h.keepListed(e)
-		} else if l.waitedOut < leaf.Keepalive && leaf.Keepalive <= waitedOut {
-			h.noteChange(leaf.ID) // Its denial needs the mark no more.
-		}
-	}
-	l.waitedOut = waitedOut
-}
-
 // waitedOut returns the longest keep-alive of the leaves that this host listens for, or zero.
 func (h *Host) waitedOut() base.Time {
 	if !h.undisturbed() {
@@ -118,6 +88,9 @@ func (h *Host) waitedOut() base.Time {
 
 // keepaliveOf takes the worst for a leaf whose entry has yet to come.
 func (h *Host) keepaliveOf(id skipplus.ID) base.Time {
+	if h.List.Saved().Withdrawn(id) {
+		return leaflist.UsualKeepalive // It is not acknowledged again before it is listed again.
+	}
 	return cmp.Or(h.List.Saved().Keepalive(id), safety.LongestKeepalive)
 }
 

@@ -23,7 +23,7 @@ type survey struct {
 	latest, next *entry
 	// alone are the leaves that have lost the other site, in no order.
 	alone []skipplus.ID
-	// lapsed are those whose lease, or whose twin's, has ended since the last look.
+	// lapsed are those whose lease has ended, or whose twin has come or gone, since the last look.
 	lapsed []skipplus.ID
 }
 
@@ -33,10 +33,9 @@ func (t *table) survey(now base.Time, witness skipplus.ID) (s survey) {
 		if e == nil {
 			continue
 		}
-		leased, twinned := now < max(e.until, e.former.until), e.hasTwin(now)
+		leased, twinned := now < max(e.until, e.former.until), e.twin(now).IsValid()
 		lapsed := e.wasLeased && !leased
-		twinGone := e.hadTwin && !twinned
-		if lapsed || twinGone {
+		if lapsed || e.hadTwin != twinned {
 			s.lapsed = append(s.lapsed, e.id)
 		}
 		e.wasLeased, e.hadTwin = leased, twinned

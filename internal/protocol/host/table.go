@@ -27,6 +27,8 @@ type lease struct {
 	former formerRun
 	// aloneAt, unless zero, is a host of the other site that holds the leaf, and says that it has lost this one.
 	aloneAt skipplus.ID
+	// member is what the members have said of this id.
+	member member
 	// paidUntil is when its plan will have paid for the calls so far.
 	paidUntil base.Time
 }
@@ -154,7 +156,13 @@ func (r *run) address() netip.AddrPort {
 // placed reports whether an answer may give the address, or the lack of one.
 func (r *run) placed() bool { return !r.address().IsValid() || r.address() == r.located }
 
-func (l *lease) hasTwin(now base.Time) bool { return l.former.twin && now < l.former.until }
+// twin returns where another gateway runs with this id, if one does.
+func (l *lease) twin(now base.Time) netip.AddrPort {
+	if l.former.twin && now < l.former.until {
+		return l.former.source
+	}
+	return l.memberTwin()
+}
 
 // add returns a new entry, or nil if there is no room.
 func (t *table) add(id skipplus.ID, own bool) *entry {
@@ -165,12 +173,21 @@ func (t *table) add(id skipplus.ID, own bool) *entry {
 	intact := t.intact()
 	e := &entry{lease: lease{id: id, paidUntil: base.LongAgo}, own: own, rungAt: base.LongAgo}
 	e.until, e.former.until, e.ranAt = base.LongAgo, base.LongAgo, base.LongAgo
+	e.member.askedAt = base.LongAgo
 	e.seal()
 	t.byID[id] = e
 	if intact {
 		t.forgive()
 	}
 	return e
+}
+
+// remove is for an entry that says nothing any more.
+func (t *table) remove(id skipplus.ID) {
+	intact := t.intact()
+	if delete(t.byID, id); intact {
+		t.forgive()
+	}
 }
 
 // setSource notes where a leaf's datagrams now come from.

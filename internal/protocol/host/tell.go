@@ -86,9 +86,7 @@ func (e *entry) describe(now base.Time, a *asker, word *wire.Lease) {
 	if a.watched {
 		word.Boot, word.Senior = e.boot, now-e.firstAt > seniorAfter
 	}
-	if e.hasTwin(now) {
-		word.Twin = e.former.source
-	}
+	word.Twin = e.twin(now)
 	if a.detailed {
 		word.Profile = []byte(e.profile)
 	}

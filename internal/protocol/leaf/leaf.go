@@ -89,8 +89,6 @@ type memory struct {
 	// The seeds are next tried at seedAt, and have been so many times since a host was held.
 	seedAt    base.Time
 	seedTries uint8
-	// listed: a host has said that every member knows of this leaf.
-	listed bool
 	// revoked: a host has shown that its certificate is. It then sends nothing more.
 	revoked bool
 	// located is its signature for an address.
@@ -225,8 +223,9 @@ func (l *Leaf) Advance(now base.Time) base.Time {
 // reviewJoin acknowledges the leaf once the members know of it, one site holds it, and the
 // other does too or has had its time.
 func (l *Leaf) reviewJoin() {
-	waits := slices.ContainsFunc(l.sites[:], func(s site) bool { return s.state == trying && !s.tested })
-	if !l.self.Joined && l.listed && l.isHeld() && !waits {
+	waits := slices.ContainsFunc(l.sites[:], func(s site) bool { return s.state == trying && !s.tested || s.enlisting })
+	listed := slices.ContainsFunc(l.sites[:], func(s site) bool { return s.state == held && s.listed })
+	if !l.self.Joined && listed && !waits {
 		l.self.Joined = true
 		l.driver.Notice(base.Event{Kind: base.EventJoined})
 	}

@@ -62,6 +62,10 @@ type site struct {
 	failing bool
 	// tested: some renewal of this run has ended, one way or the other.
 	tested bool
+	// listed: the holder has said that every member knows of this leaf. enlisting: it has said that some may not.
+	listed, enlisting bool
+	// member, if valid, is where the holder has found a member with this leaf's id.
+	member netip.AddrPort
 	// told are the terms that the holder has confirmed, and telling those of the renewal under way.
 	told, telling wire.Terms
 	// moves counts the keep-alives in a row that came from a new address.
@@ -121,6 +125,7 @@ func (l *Leaf) renew(s *site) {
 // lose goes on slowly.
 func (l *Leaf) lose(s *site) {
 	s.state, s.tries, s.dueAt, s.told, s.tested = lost, 0, l.self.Now, wire.Terms{}, true
+	s.enlisting, s.member = false, netip.AddrPort{}
 	for _, id := range l.ranked(s) {
 		l.hosts.find(id).source = netip.AddrPort{}
 		l.port.allowKeyFile(id)
@@ -169,7 +174,7 @@ func (l *Leaf) try(s *site) {
 	}
 	s.telling = l.terms(holder.address())
 	switch {
-	case s.tries == 0 && s.telling == s.told && l.listed && !full.Alone:
+	case s.tries == 0 && s.telling == s.told && l.self.Joined && !full.Alone:
 		l.port.postTick(holder.reach(), s.turn)
 	case s.tries == 0 && s.telling == s.told:
 		l.port.post(holder.reach(), &wire.Hold{Turn: full.Turn, Alone: full.Alone}, false)
@@ -240,7 +245,6 @@ func (l *Leaf) onHeld(from skipplus.ID, m *wire.Held) {
 	if m.Turn != s.turn || s.state == empty || !slices.Contains(ranked, from) {
 		return
 	}
-	l.listed = l.listed || !m.Unlisted
 	switch s.state {
 	case lost:
 		// The slow lease would keep a death from being known.
@@ -267,7 +271,8 @@ func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
 	s.failing = false
 	l.prepareFellows(s)
 	s.dueAt = s.since + period - ((s.since-l.phase)%period+period)%period
-	if !l.listed {
+	s.listed, s.enlisting, s.member = !m.Unlisted, m.Enlisting, m.Member
+	if !l.self.Joined && m.Unlisted && !m.Member.IsValid() {
 		s.dueAt = min(s.dueAt, now+unlistedGap)
 	}
 	if m.Moved {

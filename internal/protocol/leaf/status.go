@@ -1,6 +1,7 @@
 package leaf
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -43,6 +44,9 @@ func (l *Leaf) Status(now base.Time) Status {
 		case s.tested:
 			status.Holders, moving = append(status.Holders, holder.Pointer), moving || s.moves == shortBinding
 		}
+	}
+	if member := cmp.Or(l.sites[0].member, l.sites[1].member); member.IsValid() {
+		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnDuplicateID, Peer: member})
 	}
 	if moving {
 		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnShortBinding})

@@ -51,6 +51,12 @@ func (s Saved) Keepalive(id skipplus.ID) time.Duration {
 	return 0
 }
 
+// Withdrawn reports whether an id was a leaf's, and is no more.
+func (s Saved) Withdrawn(id skipplus.ID) bool {
+	e := s.Leaves.Get(id)
+	return e.Version != 0 && !stands(e)
+}
+
 // Within yields the leaves of a range, in order.
 func (s Saved) Within(ids skipplus.Range) iter.Seq[skipplus.ID] {
 	return func(yield func(skipplus.ID) bool) {
@@ -62,15 +68,27 @@ func (s Saved) Within(ids skipplus.Range) iter.Seq[skipplus.ID] {
 	}
 }
 
-// All yields the leaves, in order.
-func (s Saved) All() iter.Seq[Leaf] {
-	return func(yield func(Leaf) bool) {
+// All yields the leaves in order, and whether each still stands or has been withdrawn.
+func (s Saved) All() iter.Seq2[Leaf, bool] {
+	return func(yield func(Leaf, bool) bool) {
 		for e := range s.Leaves.All() {
-			if stands(e) && !yield(parseLeaf(e)) {
+			if !yield(parseLeaf(e), stands(e)) {
 				return
 			}
 		}
 	}
+}
+
+// WithdrawLeaves ends the entries of some, which should be in order.
+func (l *List) WithdrawLeaves(ids []skipplus.ID) {
+	var entries []register.Entry
+	for _, id := range ids {
+		if e := l.leaves.Table().Get(id); stands(e) {
+			e.Version++
+			entries = append(entries, e)
+		}
+	}
+	l.leaves.Write(entries...)
 }
 
 // WriteLeaves lists leaves, as far as there is room, or changes their entries. They should be in order.

@@ -98,6 +98,7 @@ func (f *Follower) followList() {
 	if ls.recount {
 		f.recount()
 	}
+	ls.all = slices.DeleteFunc(ls.all, func(l *leaf) bool { return !l.up && list.Withdrawn(l.id) })
 	for _, r := range ls.watched.All() {
 		for id := range list.Within(r) {
 			if ls.find(id) == nil {

@@ -62,7 +62,8 @@ func (m *Hold) fields(c *codec) {
 type Held struct {
 	Turn uint8
 	// Unlisted: some member may not know of the leaf yet.
-	Unlisted bool
+	// Enlisting: the host is sure of that, so no other's word counts.
+	Unlisted, Enlisting bool
 	// Moved: the Hold came from another address than the last.
 	Moved bool
 	// Better: the host that the leaf ranks first in this site runs, and is another.
@@ -71,13 +72,16 @@ type Held struct {
 	Stamp uint32
 	// Hosts, if there are any, replace those that the leaf knows.
 	Hosts []Pointer
+	// Member, if valid, is where a member runs with the leaf's id.
+	Member netip.AddrPort
 }
 
 func (m *Held) fields(c *codec) {
 	integer(c, &m.Turn, 1)
-	c.flags(&m.Unlisted, &m.Moved, &m.Better)
+	c.flags(&m.Unlisted, &m.Moved, &m.Better, &m.Enlisting)
 	integer(c, &m.Stamp, 4)
 	c.pointers(&m.Hosts)
+	c.address(&m.Member)
 }
 
 // DigestOfHosts returns that of a Held's list. It is zero for none.

@@ -63,7 +63,7 @@ func (s *Sealer) Tock(tick Header, m *Held) ([]byte, bool) {
 		flags |= tockBetter
 	}
 	tock := append([]byte{flags}, s.tickTag(s.held[0], tick, "tock"+string(rune(flags)))...)
-	return tock, m.Stamp == 0 && len(m.Hosts) == 0
+	return tock, m.Stamp == 0 && len(m.Hosts) == 0 && !m.Member.IsValid()
 }
 
 // OpenTock returns nil unless a datagram answers a tick. The Held has no turn.

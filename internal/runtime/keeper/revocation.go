@@ -18,6 +18,7 @@ import (
 
 var (
 	errNoCertificate = invalid.Errorf("this agent has no certificate, so it knows no revocations: rotate the fleet key, or move the fleet to certificates")
+	errLeafRevokes   = invalid.Errorf("this agent is a leaf, so it knows no revocations: ask a gateway that is not one")
 	errAmongRevoked  = errors.New("it is among the revoked, so nobody answers it")
 )
 
@@ -51,7 +52,14 @@ func (k *Keeper) Keyring() (held gateway.Keyring, _ error) {
 	if k.config.Credentials == nil {
 		return held, errNoCertificate
 	}
-	k.driver.Hold(func() { held = k.driver.Core().Keyring() })
+	isLeaf := false
+	k.driver.Hold(func() {
+		held = k.driver.Core().Keyring()
+		_, isLeaf = k.driver.Role().(*gateway.Leaf)
+	})
+	if isLeaf {
+		return held, errLeafRevokes
+	}
 	return held, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaf"
+	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
 const (
@@ -42,6 +43,8 @@ func (l Leaves) DefaultBudget() int {
 func (c Config) applyLeaves(core *gateway.Config) error {
 	l, keepalive := c.Leaves, cmp.Or(c.Leaves.Keepalive, leaf.DefaultKeepalive)
 	switch {
+	case !l.Leaf && !l.Host && hostid.Reserved.Contains(c.ID) && c.DataDir != "" && !store.Used(c.DataDir):
+		return invalid.Errorf("%s is among the ids of hosts: add --host, or give this new member another id", c.ID)
 	case l == Leaves{}:
 		return nil
 	case l.Leaf && l.Host:

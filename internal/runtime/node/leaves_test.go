@@ -112,3 +112,14 @@ func TestBadSettingsOfLeavesAndHostsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANewMemberIsRefusedAnIDOfTheHosts(t *testing.T) {
+	config := node.Config{ID: hostid.Reserved.From + 1, DataDir: t.TempDir(), Keys: []wire.Key{nodetest.Key(t)}}
+	if err := config.Check(); err == nil || !strings.Contains(err.Error(), "add --host") {
+		t.Errorf("a new one: %v", err)
+	}
+	earlier := config
+	earlier.Leaves.Host = true
+	must(t, nodetest.Start(t, earlier).Close())
+	must(t, config.Check())
+}

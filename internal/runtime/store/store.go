@@ -65,6 +65,12 @@ func open(system files.System, dir string, lock *flock.Flock) (*Folder, error) {
 	return folder, err
 }
 
+// Used reports whether a gateway may have run on a folder. Each leaves its lock's file behind.
+func Used(dir string) bool {
+	_, err := files.Machine.Stat(filepath.Join(dir, lockName))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
 // claim creates and locks the folder, unless that is done.
 func (f *Folder) claim() error {
 	err := f.system.MkdirAll(f.dir)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
-	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
@@ -59,7 +58,7 @@ func TestNewHostsWaitOutEachLeafsOwnKeepalive(t *testing.T) {
 	f.RunFor(time.Minute)
 	cutPower(append(old, quick[0], slow[0]))
 	for _, n := range old {
-		f.members[0].WriteRetirements(register.Retirement(n.ID(), register.Reversed(0), 1))
+		f.retire(n)
 	}
 	f.RunFor(listensAfter)
 	f.mustDeny(quick[0], false)
@@ -117,7 +116,7 @@ func TestRetiredLeavesAreNotExpected(t *testing.T) {
 	f.RunFor(listensAfter)
 	f.mustDeny(removed[0], true)
 	for _, n := range removed {
-		f.members[0].WriteRetirements(register.Retirement(n.ID(), register.Reversed(0), 1))
+		f.retire(n)
 	}
 	for range 2 {
 		f.RunFor(listensAfter)

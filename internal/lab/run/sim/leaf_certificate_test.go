@@ -263,3 +263,36 @@ func TestANATThatForgetsCostsACertifiedLeafNothing(t *testing.T) {
 	}
 	f.mustWarn(f.leaves[0], base.WarnShortBinding)
 }
+
+func TestLeavesOutlastTheReplacementOfTheAuthority(t *testing.T) {
+	old, next := issuer.New("fleet"), issuer.New("next")
+	f := unstartedLeafFleetUnder(t, old, leafShape{hostsPerSite: 1, leaves: 12})
+	all, certificates := slices.Concat(f.leaves[:6], f.members, f.hosts, f.leaves[6:]), map[*Node]issuer.Certificate{}
+	for _, n := range all {
+		certificates[n] = old.Issue(n.ID())
+		n.Config.Credentials = certificates[n].Under(old.Trust())
+	}
+	f.must(f.warmUpAll(slices.Concat(f.members, f.hosts), f.leaves))
+	roll := func(nodes []*Node, trust *credential.Trust, enroll bool) {
+		for _, n := range nodes {
+			n.Stop()
+			f.RunFor(time.Second)
+			if enroll {
+				certificates[n] = next.Issue(n.ID())
+			}
+			n.Install(certificates[n].Under(trust))
+			f.start(n)
+			f.mustJoin(n)
+			f.RunFor(10 * time.Second)
+		}
+		f.RunFor(listensAfter)
+	}
+	roll(all, next.Trust(old), false)
+	f.mustList(allLeaves, false, f.leaves)
+	f.members[0].Revoke(next.Renewal(slices.Values([]wire.Entry{}))...)
+	forgotten := f.leaves[0]
+	roll(all[1:], next.Trust(old), true)
+	f.mustList(allLeaves, false, f.leaves)
+	roll(all[1:], next.Trust(), false)
+	f.mustList(allLeaves, false, except(f.leaves, forgotten))
+}

@@ -1,0 +1,101 @@
+package host
+
+import (
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// A leaf may have been given the id of a member that runs. A new one is then not listed, and so does not join.
+// One that is listed already stays, as that member's twin.
+
+const (
+	// MemberTagBit is set in the tags of the lookups for such a member, and in no client's.
+	MemberTagBit = 1 << 59
+	// Each takes up to memberTimeout. One for a leaf that has a lease is repeated after memberGap, or if it has found a
+	// member, after foundGap.
+	memberTimeout, memberGap, foundGap = 3 * time.Second, time.Minute, 4 * time.Second
+	// One lookup may be under way for each datagramsPerLookup of the budget.
+	datagramsPerLookup = 16
+)
+
+// member is what the members have said of a leaf's id.
+type member struct {
+	// The last lookup began at askedAt. With answered, it has ended.
+	askedAt  base.Time
+	answered bool
+	// address is valid if that has found a member, as all have since foundAt.
+	address netip.AddrPort
+	foundAt base.Time
+}
+
+// memberLookups are those that are under way, by their tags.
+type memberLookups struct {
+	open   map[uint64]skipplus.ID
+	serial uint64
+}
+
+// memberTwin returns a member's address once the leaf has been heard beside it. Until then the one may have become the other.
+func (l *lease) memberTwin() netip.AddrPort {
+	if l.heardAt > l.member.foundAt {
+		return l.member.address
+	}
+	return netip.AddrPort{}
+}
+
+// mayList holds a new leaf back until its id is known to be free. A lookup with no verdict holds nobody back.
+func (h *Host) mayList(e *entry) bool {
+	if h.List.Saved().Has(e.id) || !h.MayBeMember(e.id) {
+		return true
+	}
+	if e.member.answered && !e.member.address.IsValid() {
+		return true
+	}
+	h.seekMember(e.id)
+	return false
+}
+
+// seekMember starts a lookup, if one is due and there is room. The answer may come before it returns.
+func (h *Host) seekMember(id skipplus.ID) {
+	all, e, now := &h.members, h.leases.find(id), h.Self.Now
+	if e == nil || len(all.open) > h.Self.Budget/datagramsPerLookup {
+		return
+	}
+	gap := memberGap
+	if e.member.address.IsValid() || !e.member.answered {
+		gap = foundGap
+	}
+	if now-e.member.askedAt < gap {
+		return
+	}
+	e.member.askedAt, e.member.answered = now, false
+	e.seal()
+	all.serial++
+	tag := MemberTagBit | all.serial%MemberTagBit
+	all.open[tag] = id
+	h.LookupMember(search.LookupRequest{Tag: tag, ID: id, Timeout: memberTimeout})
+}
+
+// OnMember takes in an answer whose tag has MemberTagBit.
+func (h *Host) OnMember(answer *search.Answer) {
+	id, open := h.members.open[answer.Tag]
+	delete(h.members.open, answer.Tag)
+	e := h.leases.find(id)
+	if !open || e == nil {
+		return
+	}
+	if !e.member.address.IsValid() {
+		e.member.foundAt = h.Self.Now
+	}
+	e.member.answered, e.member.address = true, netip.AddrPort{}
+	if answer.Outcome == search.Found {
+		e.member.address = answer.Gateway.Address
+	}
+	e.seal()
+	if !e.member.address.IsValid() {
+		h.keepListed(e)
+	}
+}

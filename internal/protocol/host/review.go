@@ -1,0 +1,103 @@
+package host
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// review is one pass that holds the list against the leases and the retirements.
+type review struct {
+	*Host
+	// sureOf is the longest keep-alive that the host listens for.
+	sureOf base.Time
+	// gone are the leaves to withdraw, and back those to list again.
+	gone []skipplus.ID
+	back []leaflist.Leaf
+}
+
+func (h *Host) reviewListed(isOwn func(skipplus.ID) bool) {
+	r := review{Host: h, sureOf: h.waitedOut()}
+	h.listening.listed, h.listening.longest = 0, 0
+	for leaf, stands := range h.List.Saved().All() {
+		if !hostid.Serves(h.Self.ID, leaf.ID) {
+			continue
+		}
+		e := h.leases.find(leaf.ID)
+		if e != nil {
+			h.reviewLease(e)
+		}
+		if stands {
+			r.standing(leaf, e, isOwn(leaf.ID))
+		} else {
+			r.withdrawn(leaf, e, isOwn(leaf.ID))
+		}
+	}
+	h.listening.waitedOut = r.sureOf
+	h.List.WithdrawLeaves(r.gone)
+	h.List.WriteLeaves(r.back)
+}
+
+// held reports whether some run has a lease here, or is known to have one only at the other site. It takes nil.
+func (e *entry) held(now base.Time) bool {
+	return e != nil && (now < max(e.until, e.former.until) || e.aloneAt != 0)
+}
+
+func (r *review) standing(leaf leaflist.Leaf, e *entry, own bool) {
+	l, now := &r.listening, r.Self.Now
+	retired := !e.held(now) && r.retired(leaf.ID)
+	if e != nil {
+		e.retired = retired
+	}
+	heard, due := e != nil && e.boot != 0, now-l.began >= leaf.Keepalive && !retired
+	if own && (heard || due) {
+		l.listed++
+	}
+	if !retired {
+		l.longest = max(l.longest, leaf.Keepalive)
+	}
+	if e.held(now) || leaf.Keepalive > r.sureOf {
+		return
+	}
+	if l.waitedOut < leaf.Keepalive {
+		r.noteChange(leaf.ID) // Its denial needs the mark no more.
+	}
+	if own && retired {
+		r.gone = append(r.gone, leaf.ID)
+	}
+}
+
+func (r *review) withdrawn(leaf leaflist.Leaf, e *entry, own bool) {
+	if !e.held(r.Self.Now) {
+		r.leases.remove(leaf.ID)
+	}
+	if own && r.unretired(leaf.ID) {
+		r.back = append(r.back, leaf)
+	}
+}
+
+// reviewLease keeps a leaf that has one listed and unretired, and looks for a member with its id.
+func (h *Host) reviewLease(e *entry) {
+	if h.Self.Now >= e.until {
+		return
+	}
+	h.keepListed(e)
+	if e.proved && h.retired(e.id) {
+		h.Retirements.Sighted(e.ranAt, wire.Pointer{ID: e.id})
+	}
+	if e.member.address.IsValid() || h.MayBeMember(e.id) {
+		h.seekMember(e.id)
+	}
+}
+
+func (h *Host) retired(id skipplus.ID) bool {
+	return register.IsRetired(h.Retirements.Table().Get(id).Version)
+}
+
+// unretired reports whether the retirement of an id has been undone, and not by a member's start.
+func (h *Host) unretired(id skipplus.ID) bool {
+	return h.Retirements.Table().Get(id).Version != 0 && !h.retired(id) && !h.MayBeMember(id)
+}
