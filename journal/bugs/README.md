@@ -483,6 +483,7 @@ Some came from the fixes above, and were in no release.
 | [An id that only one center's inventory had is dark at the others once it is unretired](n-unretired-typo-is-dark-everywhere.md) | fixed |
 | [Two agents that no longer watched retired nothing](n-unwatching-agents-retire-nothing.md) | fixed |
 | [A center that visited a bench took what it saw there for its own fleet's](n-visit-to-a-bench-enters-the-record.md) | fixed |
+| [A power cut in a folder's first seconds let a bench's record into the fleet](n-record-saved-before-its-lineage.md) | fixed |
 | [A watch of a feeder behind one healthy pair never synced](n-watch-across-a-tie-never-syncs.md) | fixed |
 | [A watch was accepted just after a last gasp](n-watch-after-a-last-gasp.md) | fixed |
 | [As a block begins, gateways behind a slow or narrow pair are denied for seconds](n-weak-pair-is-proved-too-late.md) | open |

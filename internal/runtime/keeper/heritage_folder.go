@@ -24,14 +24,21 @@ func (f *Folder) takeBackFiles(tags []uint32) {
 }
 
 // recallLineage holds back what is the fleet's in a legacy, if the folder is in doubt.
-func (f *Folder) recallLineage(l *legacy) {
+// That of another network never is, since its files say so themselves.
+func (f *Folder) recallLineage(l *legacy, otherNetwork bool) {
 	k, stored := f.k, f.store.LoadLineage()
 	f.saver.Saved.Lineage = stored
+	// The record may have reached the disk before the roster did.
+	holdsFleet := l.roster.Known.Len() > 1 || f.store.HasRecord()
 	var found heritage
 	k.driver.Hold(func() {
 		h := &k.heritage
-		if len(stored.Tags) == 0 || stored.Has(h.present.Tags) || l.roster.Known.Len() <= 1 {
+		if len(stored.Tags) == 0 || stored.Has(h.present.Tags) || otherNetwork {
 			h.lineage = stored.Then(h.present)
+			return
+		}
+		if !holdsFleet {
+			h.lineage = h.present // The old keys were no fleet's that it can vouch for.
 			return
 		}
 		stayed := l.fleet.Size > 0 && stored.Seeds == h.present.Seeds
@@ -54,6 +61,7 @@ func (f *Folder) followDoubt() error {
 	h := f.heritage()
 	switch {
 	case h.doubt == nil:
+		_ = f.saver.Label(h.lineage) // The record matters more, and the next save tries again.
 		return f.record.Accept()
 	case !f.record.InInterim():
 		return f.record.LoadInterim(h.lineage, true, f.k.SetClock())

@@ -105,7 +105,8 @@ func (f *Folder) readRoster(l *legacy) {
 	}
 	l.rate, l.witnessed = f.store.LoadRate(), f.store.LoadSightings(f.saver.Clock)
 	saved.Fleet, saved.Roster, saved.Rate = l.fleet, l.roster, l.rate
-	if errors.Is(err, store.ErrForeignRoster) {
+	otherNetwork := errors.Is(err, store.ErrForeignRoster)
+	if otherNetwork {
 		// The size names no network. Recalled, it would let this gateway found a fleet behind a silent seed. The next save clears it.
 		l.fleet = gateway.FleetMemory{}
 	}
@@ -115,7 +116,7 @@ func (f *Folder) readRoster(l *legacy) {
 	if l.hosting, err = f.store.LoadHosting(); err != nil {
 		log.Warn("word of which leaves have lost this site is lost: waiting for the other site's", "error", err)
 	}
-	f.recallLineage(l)
+	f.recallLineage(l, otherNetwork)
 }
 
 func (f *Folder) readRecord(l *legacy) {

@@ -107,7 +107,11 @@ func (f *Folder) PutAside(l Lineage) error {
 	if err := f.DropInterim(); err != nil {
 		return err
 	}
-	return f.renameFleets("", fmt.Sprintf("%s%08x.", formerPrefix, l.Tags[len(l.Tags)-1]))
+	return f.renameFleets(append(slices.Clip(fleetStems), lineageName), "", l.asidePrefix())
+}
+
+func (l Lineage) asidePrefix() string {
+	return fmt.Sprintf("%s%08x.", formerPrefix, l.Tags[len(l.Tags)-1])
 }
 
 func (l Lineage) mark() string {
@@ -159,6 +163,11 @@ func (f *Folder) outlived(stored, present Lineage) bool {
 	return roster.Known.Len() > 0 && 2*stored.Sample.shares(roster) <= roster.Known.Len()
 }
 
+// HasRecord reports whether there is a file of the outage list, or of retirements.
+func (f *Folder) HasRecord() bool {
+	return len(f.namesWith(outageName)) > 0 || len(f.namesWith(RetirementsName)) > 0
+}
+
 // HasPutAside reports whether there are files that were put aside under one of some tags.
 func (f *Folder) HasPutAside(tags []uint32) bool { return f.prefixOf(tags) != "" }
 
@@ -174,20 +183,41 @@ func (f *Folder) prefixOf(tags []uint32) string {
 // TakeBack swaps the files for those, if there are such.
 func (f *Folder) TakeBack(tags []uint32) error {
 	present, prefix := f.LoadLineage(), f.prefixOf(tags)
-	if present.Has(tags) || prefix == "" {
-		return nil
+	if err := f.gather(present); err != nil || present.Has(tags) || prefix == "" {
+		return err
 	}
 	if len(present.Tags) > 0 {
 		if err := f.PutAside(present); err != nil {
 			return err
 		}
 	}
-	return f.renameFleets(prefix, "")
+	return f.renameFleets(append([]string{lineageName}, fleetStems...), prefix, "")
 }
 
-// renameFleets gives a fleet's files another prefix. The lineage goes last, so that the work is taken up again after a power cut.
-func (f *Folder) renameFleets(from, to string) error {
-	for _, stem := range [...]string{outageName, historyName, RetirementsName, clearedName, fleetName, tieName, sightingsName, rosterName, lineageName} {
+// gather brings back what a power cut has left aside of the folder's own fleet. It replaces no file.
+func (f *Folder) gather(own Lineage) error {
+	if len(own.Tags) == 0 || len(f.namesWith(own.asidePrefix()+lineageName)) > 0 {
+		return nil
+	}
+	for _, aside := range f.namesWith(own.asidePrefix()) {
+		path := filepath.Join(f.dir, strings.TrimPrefix(aside, own.asidePrefix()))
+		if _, err := f.system.Lstat(path); err == nil {
+			continue
+		}
+		if err := f.system.Rename(filepath.Join(f.dir, aside), path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fleetStems begin the names of a fleet's files. Its lineage goes aside after them, and comes back before them.
+// So after a power cut, the lineage that is in place says whose the files beside it are.
+var fleetStems = []string{outageName, historyName, RetirementsName, clearedName, fleetName, tieName, sightingsName, rosterName}
+
+// renameFleets gives a fleet's files another prefix.
+func (f *Folder) renameFleets(stems []string, from, to string) error {
+	for _, stem := range stems {
 		for _, name := range f.namesWith(from + stem) {
 			if err := f.system.Rename(filepath.Join(f.dir, name), filepath.Join(f.dir, to+name[len(from):])); err != nil {
 				return err

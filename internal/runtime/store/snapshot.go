@@ -54,6 +54,9 @@ func (s *Saver) Save(next Snapshot) (failures error) {
 		return err == nil
 	}
 	folder, saved, wrote := s.Folder, &s.Saved, false
+	if !next.Interim {
+		_ = s.Label(next.Lineage) // It is tried again below.
+	}
 	if try(PeersFile, !next.Peers.Equal(saved.Peers), func() error { return folder.Save(next.Peers) }) {
 		saved.Peers, wrote = next.Peers, true
 	}
@@ -75,6 +78,19 @@ func (s *Saver) Save(next Snapshot) (failures error) {
 		s.Health.Saves.Add(1)
 	}
 	return errors.Join(failures, s.SaveLeafList(next.LeafList), s.SaveSightings(next.Sightings))
+}
+
+// Label must come before anything of a fleet is saved. Without its lineage, a power cut would leave that to whichever fleet comes next.
+func (s *Saver) Label(l Lineage) error {
+	if len(l.Tags) == 0 || s.Saved.Lineage.Has(l.Tags) {
+		return nil
+	}
+	l.Sample = SampleOf(s.Saved.Roster)
+	err := s.Folder.SaveLineage(l)
+	if err == nil {
+		s.Saved.Lineage = l
+	}
+	return err
 }
 
 // SaveSightings does nothing if they have no timeline, since no other run could use them.

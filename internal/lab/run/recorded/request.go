@@ -45,8 +45,8 @@ func (logHandler) Enabled(_ context.Context, level slog.Level) bool { return lev
 
 func (h logHandler) Handle(_ context.Context, line slog.Record) error {
 	r := h.run
-	if r.killed {
-		return nil // It has been killed.
+	if r.killed || r.Disk.Failed() {
+		return nil // It has been killed, or its power has gone.
 	}
 	r.Warnings = append(r.Warnings, line.Message)
 	line.Attrs(func(a slog.Attr) bool {

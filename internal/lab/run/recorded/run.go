@@ -2,6 +2,7 @@ package recorded
 
 import (
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
@@ -19,6 +20,7 @@ import (
 type run struct {
 	*Agent
 	keeper *keeper.Keeper
+	seeds  []netip.AddrPort
 	// core is nil until the start has read the folder, or has waited long enough.
 	core *gateway.Gateway
 	// Its clock is ahead of the world's by clockAhead, and the machine's steady one read origin at its zero.
@@ -35,14 +37,14 @@ type run struct {
 func newRun(a *Agent) *run {
 	const bootTakes = time.Minute
 	now, settings := a.fleet.Now(), a.Node.Config
-	r := &run{Agent: a, clockAhead: time.Millisecond - now, origin: now - a.bootedAt + bootTakes, wakeAt: base.Never}
+	r := &run{Agent: a, seeds: a.fleet.Seeds, clockAhead: time.Millisecond - now, origin: now - a.bootedAt + bootTakes, wakeAt: base.Never}
 	config := keeper.Config{
 		ID: settings.ID, Network: a.network(), Keys: settings.Keys, Credentials: settings.Credentials, Inventory: a.Inventory,
 		Open: func() (*store.Folder, error) { return store.OpenOn(a.Disk, dataDir) }, Shared: true, HistoryGrown: func() {},
 		Boot: a.boot, Clock: store.MachineClock{Boot: a.boot, Origin: r.origin},
 		Random: a.fleet.random, Log: slog.New(logHandler{slog.DiscardHandler, r}), KeptEvents: keptEvents,
 	}
-	for _, seed := range a.fleet.Seeds {
+	for _, seed := range r.seeds {
 		config.Seeds = append(config.Seeds, seed.String())
 	}
 	if a.center {
@@ -54,7 +56,7 @@ func newRun(a *Agent) *run {
 }
 
 func (r *run) startCore(complete func(*gateway.Config)) {
-	r.core = r.Node.StartWith(r.fleet.Seeds, r.clockAhead, complete)
+	r.core = r.Node.StartWith(r.seeds, r.clockAhead, complete)
 }
 
 // turn does all that is due.
