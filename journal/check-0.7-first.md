@@ -39,6 +39,8 @@ This was in trial F below, with certificates and field links. About a third of t
 
 P8 forbids that. The checker counts one of 104,013, since the other lookup's origin had been paused. It was not traced, and did not come back in three more such rounds. One round on 0.6.1 had none, which is too little to call it a regression. The seed does not repeat it, as the faults depend on timing.
 
+The same denial has since been [traced in the simulator, and fixed](bugs/n-rival-keys-split-the-fleet.md).
+
 ### Smaller ones
 
 - **A rollback leaves an outage's id open.** If 0.7.0 stores a `down`, and the center runs 0.6.1 when the gateway returns or is retired, that event has no id, after the next upgrade too. A consumer that closes outages by id, as the manual says, never closes it. That was so for 10 outages in trial N.

@@ -38,7 +38,6 @@ Not yet tried: clock steps past the true time, wrong clocks across reboots, the 
 
 | Lead | Seen |
 |---|---|
-| During revocations and a storm, a gateway that had just restarted denied, with the mark, another that had restarted and been acknowledged 10 s before | Once |
 | `TestTwoCentersAgreeAndWhatARestoredOneDecidesStands` undoes at a gateway that may not have heard of the retirement yet, and then changes nothing | 2 failures in 1,750 runs, 350 at a time; one was read |
 | `TestHalvesOfANewFleetDenyNobodyWhileOneSeedStillCallsTheOther` founds its fleet after 24 s, not 8, probably since word of a silent seed is not taken back | 1 of 10 shifts |
 | With the shift 1,000, the case `junk-planted-during-a-pause` had a refusal in a settled fleet | Once, on an early build |

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -46,8 +47,8 @@ type exchange struct {
 	otherPartTries uint8
 	// ahead has the addresses that have the next key and may lack the current one, with that key's id.
 	ahead proof.Cache[netip.AddrPort, uint64]
-	// accompaniedAt is when the gateway last had a neighbor.
-	accompaniedAt base.Time
+	// accompaniedAt is when the gateway last had a neighbor, and unopenedAt when none of its keys last opened a datagram.
+	accompaniedAt, unopenedAt base.Time
 }
 
 // lead is a gateway that may have a better key, for the set with this digest.
@@ -215,7 +216,16 @@ func (k *Keyring) settled(m *wire.Keying) bool {
 	if m.Set != k.set.digest || m.Lenient || k.Lenient() || m.Step == wire.LastStep {
 		return false
 	}
+	if m.Step == wire.Handout && k.maySealOtherwise(m) {
+		return false
+	}
 	return m.Key.ID == k.ring.current.ID && k.ring.next.ID == 0 || m.Step == wire.Handout && !k.wants(m.Key)
+}
+
+// maySealOtherwise reports whether the giver of a handout has this gateway's best key, and may yet seal with one that it lacks.
+// Steps name only the best key, and those who were away during a stream of revocations have missed or made others before it.
+func (k *Keyring) maySealOtherwise(m *wire.Keying) bool {
+	return m.Key.ID == k.ring.best().ID && m.Set == k.set.digest && (k.Self.Now-k.exchange.unopenedAt).Abs() < safety.LongestRoundTrip
 }
 
 // Refuse shows a gateway the revocations that end its certificate, if any.
@@ -258,6 +268,8 @@ func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 	switch k.takeOn(from, m); {
 	case (!same || !k.fits(own)) && k.isSpreading(m):
 		k.handOut(from, m, true)
+	case same && m.Step == wire.Hello && k.ring.next.ID != 0 && m.Key.ID == k.ring.next.ID:
+		k.handOut(from, m, true) // It has the next key, so it must lack the one that seals here.
 	case !same && m.Weight > k.summary.Weight: // It has nothing to fetch from here yet.
 	case !same, k.Lenient() && m.Lenient && m.Key.ID == own.ID:
 		k.handOut(from, m, k.lendsTo(m))
@@ -293,6 +305,9 @@ func (k *Keyring) onHandout(from netip.AddrPort, m *wire.Keying) {
 	}
 	if k.dissents(m, given) {
 		return
+	}
+	if k.maySealOtherwise(m) {
+		k.takeSealing(given.current)
 	}
 	if k.noteFiler(from, m); !k.holdsAllOf(m.Set) && !k.holdsAllOf(m.Key.Set) || !k.wants(m.Key) && !k.isLender(m) {
 		k.borrow(m, given)

@@ -98,7 +98,7 @@ func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	k.aside = register.New(parts.Parts, register.Config{Topic: asideTopic, Admits: parts.Own.Trust.Admits}, saved.Aside)
 	idle := pace{base.LongAgo}
 	k.exchange = exchange{
-		outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now,
+		outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now, unopenedAt: base.LongAgo,
 		greetings: idle, nearGreetings: idle, invited: idle, referred: idle,
 	}
 	k.desk = desk{strangers: idle, expected: idle, invitations: idle, referrals: idle}

@@ -15,6 +15,7 @@ func (k *Keyring) OnUnopened(source netip.AddrPort, datagram []byte) (public boo
 	if sealer == nil {
 		// An empty one answers a greeting. A greeting may have its receiver fetch, so it waits while the desk is busy.
 		if len(datagram) > wire.SealBytes && (!k.busy(true) || k.isNeighbor(source)) {
+			k.exchange.unopenedAt = k.Self.Now
 			k.greet(source, wire.Hello)
 		}
 		return false

@@ -55,11 +55,15 @@ func (r *ring) keep(old timed) {
 }
 
 // dropNext gives up a key that has been overtaken, since those who heard that first will never take it.
-// It stays accepted if others may be about to seal with it.
+// It stays accepted if others seal with it, or may be about to.
 func (r *ring) dropNext(now base.Time) {
 	next := r.next
-	if r.next = (timed{}); next.ID != 0 && next.at-now < spreadTakes*3/4 {
+	switch r.next = (timed{}); {
+	case next.ID == 0:
+	case next.at-now < spreadTakes*3/4:
 		r.keep(timed{next.Key, base.Never})
+	case next.Rank >= established:
+		r.keep(timed{next.Key, now + lingerFor})
 	}
 }
 
@@ -158,8 +162,10 @@ func (k *Keyring) takeRing(given ring) {
 	if k.interim(given.next.KeyName) {
 		k.stream.beganAt = min(k.stream.beganAt, now-insistAfter)
 	}
-	if k.inFleet() {
-		if given.next.ID != 0 && given.current.Count > own.Count {
+	// A newcomer's key may be the only one that fits. A joiner that took it for its ring would lose the fleet's.
+	unproved := given.next.ID == 0 && given.current.Rank < established && own.Rank >= established
+	if k.inFleet() || unproved && len(k.Overlay.Neighbors) > 0 {
+		if given.next.ID != 0 && given.current.Count >= own.Count {
 			k.ring.keep(timed{given.current, now + lingerFor}) // It has missed the one that seals meanwhile.
 		}
 		k.adopt(given.best())
@@ -171,6 +177,24 @@ func (k *Keyring) takeRing(given ring) {
 	k.tellPort()
 	k.changed()
 	k.Rekeyed()
+}
+
+// takeSealing takes in the key with which another seals until their common best does.
+// One that has ended a change of key takes no older one back. A newcomer has not, if the fleet has taken its key for the next.
+func (k *Keyring) takeSealing(key Key) {
+	r, own := &k.ring, k.ring.current
+	switch {
+	case !key.sound() || key.Rank == filed || key.ID == r.best().ID || key.Count > k.set.count:
+		return
+	case key.Count < own.Count && own.Rank >= established && r.next.ID == 0:
+		return
+	case key.Count > own.Count:
+		r.seal(k.Self.Now, key)
+		k.changed()
+	default:
+		r.keep(timed{key, k.Self.Now + lingerFor})
+	}
+	k.tellPort()
 }
 
 // Opened takes in the sender of a datagram that a group key has opened.
