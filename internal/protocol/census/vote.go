@@ -199,6 +199,16 @@ func (c *Census) outvoted(r Reach) bool {
 	return short(r.Now) && len(steps) > without
 }
 
+// dipsAlone reports whether this gateway's estimate is a little under half, while nearly all its neighbors answer and count over three fifths.
+// Some do so after a storm that takes a third, and each would have the answers of many origins marked.
+func (c *Census) dipsAlone(r Reach) bool {
+	if 2*r.Now >= r.Before || 5*r.Now < 2*r.Before || r.Before <= maxChecked {
+		return false
+	}
+	_, without := c.votes()
+	return 3*without >= 2*len(c.table.Neighbors)
+}
+
 // allButHalved reports whether the count without suspects is within a ninth of half. A slow gateway or two that have yet to be missed make up that much.
 func (c *Census) allButHalved(size int) bool {
 	worthACount := c.Vote() > 0 || size <= safety.SiteSize
