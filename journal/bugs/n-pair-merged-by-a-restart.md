@@ -67,4 +67,18 @@ In three, the tie had stopped just before it was acknowledged, and named no flee
 **Checked by a second reader, a model.** The runs part once that datagram has spread, which is within 3 s, while the promises let the answer wait for 10. So the denial is the price of quick answers, as the hold above shows, and no limit.
 One way out would cost calm answers nothing. A gateway that restarts with a seed which it has never heard could put off its acknowledgement for a few seconds, until that seed has answered. For the other of the pair it is then an ordinary merge, which has a heal's 30 s.
 
+**A second proof.** The first gave the answer 10 s. But the promises also hold for a client that repeats attempts of 3 s, and each attempt must be answered from what holds during it.
+Let the pair have a round trip of 3 s to the seed, and let a client of the fleet look up the partner again and again.
+
+- **Run A:** The pair is off. The fleet is calm, so P4 has it answer one of the attempts with not-found, within 3 s.
+- **Run B:** The same, but the partner runs, and the other starts just before that attempt. Its link fades for 1.5 s as it starts, and its first datagram takes 1.5 s more.
+
+No gateway of the fleet receives anything from the pair until that attempt is over, so run B gets the same not-found. So every protocol denies the partner in some run before word of the pair has reached the origin.
+
+On a quicker path the runs part within the attempt, and only holding every not-found and every complete range for nearly 3 s would use that. No promise asks for it.
+P8 forbids that a restart *turns* a gateway into not-found. The partner was not found there before, and rightly: it had never been in that part of the network. For it the restart is a merge, which has P4's 30 s.
+The checker is stricter, and we leave it so, since it then still finds any denial after the word has come.
+
+**Rate.** The search for merges has it in about 7 runs of 100, as on 0.6.1. Each such run asks within a moment of the start, on purpose.
+
 **Test.** `TestARestartWithAFarSeedInAnotherFleetIsNotDeniedOnceAcknowledged`, `TestOneLostDatagramHidesNoMerge` and `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` pass. `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.

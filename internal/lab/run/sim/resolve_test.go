@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -109,7 +110,7 @@ func TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied(t *testing
 	knownbug.Always(t, "n-arp-fails-before-loss-is-known", denialAfterLossFor(t, 20, 0, longestRefusal))
 }
 
-// The promises would let the answer wait until this silence is over.
+// A feeder with deaths in a row must be answered before this silence is over.
 func TestALinkThatLosesItsRouterBrieflyAsLossBeginsGetsNobodyDenied(t *testing.T) {
 	t.Parallel()
 	knownbug.Always(t, "n-short-arp-failure-is-denied", denialAfterLossFor(t, 20, 0, 6*resolveEvery))
@@ -117,16 +118,18 @@ func TestALinkThatLosesItsRouterBrieflyAsLossBeginsGetsNobodyDenied(t *testing.T
 
 // Word of the loss has gone out by then for only some of them, by chance. The means are 11 and 3.5.
 func TestALinkThatLosesItsRouterSoonAfterLossBeganIsDeniedAtTheKnownRate(t *testing.T) {
-	for period, most := range map[time.Duration]int{2 * time.Second: 18, 5 * time.Second: 10} {
-		t.Run(period.String(), func(t *testing.T) {
-			t.Parallel()
-			var shown []error
-			for gateway := 20; gateway < 40; gateway++ {
-				if err := denialAfterLossFor(t, gateway, period, longestRefusal); err != nil {
-					shown = append(shown, err)
+	for bug, silence := range map[string]time.Duration{"n-arp-fails-before-loss-is-known": longestRefusal, "n-short-arp-failure-is-denied": 6 * resolveEvery} {
+		for period, most := range map[time.Duration]int{2 * time.Second: 18, 5 * time.Second: 10} {
+			t.Run(fmt.Sprint(silence, " after ", period), func(t *testing.T) {
+				t.Parallel()
+				var shown []error
+				for gateway := 20; gateway < 40; gateway++ {
+					if err := denialAfterLossFor(t, gateway, period, silence); err != nil {
+						shown = append(shown, err)
+					}
 				}
-			}
-			knownbug.AtMost(t, "n-arp-fails-before-loss-is-known", knownbug.Rate{Most: most, Of: 20}, shown)
-		})
+				knownbug.AtMost(t, bug, knownbug.Rate{Most: most, Of: 20}, shown)
+			})
+		}
 	}
 }
