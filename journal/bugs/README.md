@@ -12,7 +12,7 @@ A *limit* has a proof that a second reader has checked, and a test of its rate. 
 |---|---|---|
 | K1 | [Newcomers behind a blocked seed founded a second fleet](k01-second-fleet-behind-a-blocked-seed.md) | fixed |
 | K2 | [After a merge, a complete range left out a running gateway](k02-roster-trusted-after-a-merge.md) | fixed |
-| K3 | [A blocked gateway with one slow way left was denied](k03-one-slow-way-left.md) | open |
+| K3 | [A blocked gateway with one slow way left was denied](k03-one-slow-way-left.md) | fixed |
 | K4 | [Two fleets whose only tie is blocked deny each other](k04-fleets-whose-only-tie-is-blocked.md) | limit |
 | K5 | [A block, and soon after it the loss of the last view, got a gateway denied](k05-block-and-then-the-last-view.md) | fixed |
 | K6 | [Agents on full cores were evicted and denied](k06-agents-on-full-cores-denied.md) | open |
@@ -167,6 +167,7 @@ Some came from the fixes above, and were in no release.
 | [The page kept a plain "Not found" across a cut](n-page-keeps-a-denial-across-a-cut.md) | fixed |
 | [Newcomers that founded a fleet as a merge began were denied](n-founded-as-a-merge-begins.md) | fixed |
 | [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | open |
+| [Revocations in a row split a fleet whose gateways restart or return](n-rival-keys-split-the-fleet.md) | fixed |
 | [A plain storm held answers about the dead for up to 10 s](n-plain-storm-holds-answers.md) | fixed |
 | [A plain storm had a new fleet of 60 mark its answers](n-plain-storm-marks-a-new-fleet.md) | fixed |
 | [Two quick restarts of a dual-stack gateway gave a false conflict](n-quick-restarts-give-a-false-conflict.md) | fixed |

@@ -1,6 +1,6 @@
 # A blocked gateway with one slow way left was denied
 
-Status: open. If a narrow only way fades just as all of the gateway's other neighbors stop, 0.6.1 denied it in 6 replays of 80. That is now 2 of 400. A fade and then loss on that way is [a limit](n-two-faults-of-the-only-way.md).
+Status: fixed. If a narrow only way fades just as all of the gateway's other neighbors stop, 0.6.1 denied it in 6 replays of 80. That is now none of 1,500. A fade and then loss on that way is [a limit](n-two-faults-of-the-only-way.md).
 
 **Found by** the fault search (`--vary lifelines`, 10 to 13 runs in 2,000). A model traced it, and wrote the first form of the fix.
 
@@ -37,4 +37,12 @@ The traced case has one fade, and [is mended](../allowance.md#one-fault-of-the-o
 Since [the fix for lagging ways](n-lagging-bridge-comes-too-late.md), a swamped way sends it ahead of its queue, and 2 of 200 denied. But bridges with a budget of 8 then denied in three runs of `walls`: 77410066066, 77410071037 and 77410076077, in 16 replays of 48 against none.
 Small budgets are now spared, and none of those 48 denies. Hurrying every mayday also left 2 of 200.
 
-**Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied`. With those deaths, `TestTheHardestCasesKeepThePromises` may fail. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.
+**The last three of 600.** We logged each gateway's standing on the id. There were two causes.
+
+- In two, the denial came 10 s after the deaths. The blocked gateway had given its dead neighbors up, so it missed nobody, and its maydays stopped. It held only its way, which was too full to relay its repair.
+  They now go on for up to 15 s, while it has at most three neighbors and their views name others that it should hold.
+- In one, five gateways gained the id 4 s after the deaths, before the way's link had drained. They had been too far off to be told of the veto. In a fleet of up to 64, vetoes now also ride on Syncs.
+
+The two were replayed only together. In a larger fleet, the second is left to the veto's way through the id's kin, who are the ones that gain it there. That has not been seen to fail.
+
+**Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied`, `TestNobodyIsDeniedWhenAllWhoLodgeDieAsTheWayFades` and `veto/hemmed_test.go`. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

@@ -131,6 +131,7 @@ func (v *Vetoes) Accompany() {
 		}
 	}
 	v.repeatHolds()
+	v.repeatVetoes()
 }
 
 // OnPlea takes in another gateway's wish for testimony.

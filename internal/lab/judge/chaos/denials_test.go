@@ -114,6 +114,13 @@ func TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied(t *testing.T) {
 	}
 }
 
+func TestNobodyIsDeniedWhenAllWhoLodgeDieAsTheWayFades(t *testing.T) {
+	t.Parallel()
+	if err := denialIn(t, readScript(t, "testdata/rare/all-who-lodge-die-as-the-way-fades.txt"), 10); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestTwoFaultsOfTheOnlyWaySeldomGetItsGatewayDenied(t *testing.T) {
 	t.Parallel()
 	const seeds = 100
@@ -128,7 +135,6 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		seeds uint64
 		most  int
 	}{
-		"rare/all-who-lodge-die-as-the-way-fades":       {"k03-one-slow-way-left", 10, 4},
 		"rare/narrow-bridge-among-poor-links":           {"k36-bridge-denies-healthy-gateways", 12, 3},
 		"rare/weak-tie-is-proved-too-late":              {"n-weak-pair-is-proved-too-late", 1, 1},
 		"rare/weak-tie-denies-long-into-its-block":      {"n-weak-pair-is-proved-too-late", 1, 1},
