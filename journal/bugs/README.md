@@ -85,7 +85,7 @@ Some came from the fixes above, and were in no release.
 | [An address for the API that was gone kept the agent from starting](n-absent-api-address-keeps-the-agent-down.md) | fixed |
 | [A gateway is denied if ARP fails before it has told of loss](n-arp-fails-before-loss-is-known.md) | limit |
 | [A gateway that stalls with no warning is denied](n-stall-without-warning.md) | limit |
-| [A gateway is denied if ARP fails for under 10 s as its link turns lossy](n-short-arp-failure-is-denied.md) | open |
+| [A gateway is denied if ARP fails for under 10 s as its link turns lossy](n-short-arp-failure-is-denied.md) | limit |
 | [The audit took titles for gateways, and a mistyped id for a title](n-audit-titles-and-slips.md) | fixed |
 | [`upgrade back` on a finished gateway started a twin, and its record was lost](n-back-starts-a-twin-after-the-upgrade.md) | fixed |
 | [A picture that was first opened during a cut dated a later death before its opening](n-before-date-false-after-a-cut.md) | fixed |
@@ -166,7 +166,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway's own lookups jam a deep queue](n-own-lookups-jam-a-deep-queue.md) | fixed |
 | [The page kept a plain "Not found" across a cut](n-page-keeps-a-denial-across-a-cut.md) | fixed |
 | [Newcomers that founded a fleet as a merge began were denied](n-founded-as-a-merge-begins.md) | fixed |
-| [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | open |
+| [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | limit |
 | [Revocations in a row split a fleet whose gateways restart or return](n-rival-keys-split-the-fleet.md) | fixed |
 | [A plain storm held answers about the dead for up to 10 s](n-plain-storm-holds-answers.md) | fixed |
 | [A plain storm had a new fleet of 60 mark its answers](n-plain-storm-marks-a-new-fleet.md) | fixed |

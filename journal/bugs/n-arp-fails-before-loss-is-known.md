@@ -1,6 +1,6 @@
 # A gateway is denied if ARP fails before it has told of loss
 
-Status: limit. That is so for a silence of 10 s or more, before the gateway has told of loss. A shorter one is [an open bug](n-short-arp-failure-is-denied.md). The rest of the spell is fixed.
+Status: limit. That is so for a silence of 10 s or more, before the gateway has told of loss. A shorter one has [a proof of its own](n-short-arp-failure-is-denied.md). The rest of the spell is fixed.
 
 ## Found by
 A model that ran the test of [that silence](n-loss-hits-arp-too.md) on 40 seeds of the simulator, and one that calculated the odds.
@@ -61,7 +61,7 @@ But on field links, at least 15 of 150 plain crashes then took over 15 s to be d
 ## Checked by a second reader, a model
 
 The proof holds for a silence that outlasts the 10 s for which P9 lets the feeder wait. Run A is unlikely, but P9 has no odds, and the patch below shows that it is common enough to matter.
-It does not cover a shorter silence. The runs then part while the answer may still wait, and the gateway is denied only because verdicts are quicker than the promises ask. By the page's own odds that is about 99 in 100 of these denials, so the one in 1,600 onsets belongs to the open page.
+It does not cover a shorter silence. The runs then part while the answer may still wait, and the gateway is denied only because verdicts are quicker than the promises ask. By the page's own odds that is about 99 in 100 of these denials, so the one in 1,600 onsets belongs to the other page.
 The tests of the rate have a silence of 10 s, and so lie within the proof. The kernel settings are a remedy, and no condition of P8.
 
 ## Test

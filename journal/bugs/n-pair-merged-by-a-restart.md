@@ -1,6 +1,6 @@
 # A pair that a restart merges with a fleet is denied for a moment
 
-Status: open. Until word of its first datagram has spread, the fleet denies the pair. The proof below did not survive its check. The later denials are fixed, and so are those of the one that restarts.
+Status: limit. Until word of its first datagram has spread, the fleet denies the pair. The first proof below did not survive its check, and the second did. The later denials are fixed, and so are those of the one that restarts.
 
 **Found by** the fault search, once a model had put back an input that its generator had dropped: `--mode clean --shapes merges --vary none`, seeds 104 and 227, 2 runs of 150.
 
@@ -79,6 +79,8 @@ On a quicker path the runs part within the attempt, and only holding every not-f
 P8 forbids that a restart *turns* a gateway into not-found. The partner was not found there before, and rightly: it had never been in that part of the network. For it the restart is a merge, which has P4's 30 s.
 The checker is stricter, and we leave it so, since it then still finds any denial after the word has come.
 
+**Checked by a second reader, a model.** That proof stands for what it covers, and the quicker path is a merge.
+
 **Rate.** The search for merges has it in about 7 runs of 100, as on 0.6.1. Each such run asks within a moment of the start, on purpose.
 
-**Test.** `TestARestartWithAFarSeedInAnotherFleetIsNotDeniedOnceAcknowledged`, `TestOneLostDatagramHidesNoMerge` and `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` pass. `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.
+**Test.** `TestARestartWithAFarSeedInAnotherFleetIsNotDeniedOnceAcknowledged`, `TestOneLostDatagramHidesNoMerge` and `TestAPairWhoseTieJoinsSlowlyBehindABlockIsNotDenied` pass. `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come. `TestTheHardestCasesKeepThePromises` bounds the first one's rate.

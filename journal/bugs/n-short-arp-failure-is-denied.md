@@ -1,6 +1,6 @@
 # A gateway is denied if ARP fails for under 10 s as its link turns lossy
 
-Status: open.
+Status: limit.
 
 ## Found by
 A second reader, a model, who checked [the proof for a longer silence](n-arp-fails-before-loss-is-known.md).
@@ -27,6 +27,9 @@ So every protocol that keeps P1 and P9 denies, in some run, a gateway that ARP s
 It does not force each such denial. A protocol could wait nearly 10 s for a lone death, and hurry only once a feeder has been held for long. That would make every storm over three times slower to answer, and would still have run B.
 For the lone case we go by P8's own words, as for [a stall](n-stall-without-warning.md): a silence of over 1.5 s is the gateway's own outage. We read that as covering a silence that loss has caused below IP, of which the gateway has given no sign.
 A gateway that has told of loss is waited for, for 15 s.
+
+## Checked by a second reader, a model
+The proof stands for what it covers, and the lone case is outside P8's words.
 
 ## Rate
 In the simulator, ARP failed for 6 s at a gateway that is not steady. It was denied in 9 runs of 20 when that came 2 s after the loss began, and in 2 after 5 s. With no time between, it always is.
