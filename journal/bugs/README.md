@@ -17,7 +17,7 @@ A *limit* has a proof that a second reader has checked, and a test of its rate. 
 | K5 | [A block, and soon after it the loss of the last view, got a gateway denied](k05-block-and-then-the-last-view.md) | fixed |
 | K6 | [Agents on full cores were evicted and denied](k06-agents-on-full-cores-denied.md) | open |
 | K7 | [A watch stays synced while dead members show as up](k07-watch-synced-with-the-dead.md) | fixed |
-| K8 | [The first denials of a cut lacked the mark](k08-first-denials-of-a-cut-unmarked.md) | open |
+| K8 | [The first denials of a cut lacked the mark](k08-first-denials-of-a-cut-unmarked.md) | fixed |
 | K9 | [While a fleet is half 0.3.0, new agents too leave out the living after a merge](k09-omissions-beside-agents-of-0.3.md) | fixed |
 | K10 | [One agent's denial stood while another had not agreed](k10-second-agent-passed-over.md) | fixed |
 | K11 | [Dates were false after a virtual machine's pause, and just after a heal](k11-dates-after-a-standstill-or-heal.md) | fixed |

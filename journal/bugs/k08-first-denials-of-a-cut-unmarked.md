@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open. It shows only with just under half cut off, a quarter of the links slow, and the holds switched off: in about one fleet of 700. No rule excludes it.
+Status: fixed. It still shows in about one fleet of 700 if the code of the holds is taken out, so the mark rests on those too. That is measured, and not proved.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -161,3 +161,18 @@ At 1,000, those rules had `mixed-storm` mark 186 answers, where 0.6.1 marks 11. 
 That took it to 1, against 29 on the same build without the first rule. The first 600 fleets still have no unmarked denial: none in 10,639 without the holds, and none in the 194 that the holds let through in those 5 s. The other rows were not taken again.
 
 `TestViewsThatMayBeOlderThanTheFirstDenialsDoNotHoldTheCountUp` fails without the first rule.
+
+## With the holds as they are
+
+What is left without the holds can be mended only by a wait, and the holds are that wait: they keep several losses beside a slow gateway. No setting turns them off.
+So we searched the whole product, on fresh seeds, with 49% cut off and lookups from the cut on.
+
+| Fleets | A quarter of the links have | The small side's denials | With no mark |
+|---|---|---|---|
+| 800 of 17 to 40 | 400 or 700 ms, or 10% loss | 116,900 | 0 |
+| 450 of 7 to 40 | 90 to 1,400 ms, 10 or 20% loss, or 64 or 128 kbit/s | 96,281 | 0 |
+
+The test that allowed one fleet of eight now allows none. Whoever shortens the holds should repeat this search, with `firstDenials`.
+
+We also cut a quarter off 150 fleets of 40 to 256, for 4 to 20 s, and asked through the heal. They had started 3 to 41 s before, half were cut as a district, and a third had poor links.
+None of the small side's 24,741 denials lacked the mark, and 3 of the large side's 6,239 had it.

@@ -33,7 +33,7 @@ We counted the fleets of 40 in which a gateway could not talk to a third of the 
 | And a dropped key stays, and a newcomer takes the fleet's | 10 of 40 | The acknowledged |
 | And joiners keep theirs | 3 of 40 | The acknowledged |
 
-The last row leaves out those that talk under the next key. The one of its three that we read was a group that had just come back from a long cut.
+The last row leaves out those that talk under the next key. The one of its three that we read was a group that had just come back from a long cut. Of 100 fresh fleets under the lookups, one had such a gateway, and none denied the living.
 
 ## Test
 `TestJoinersKeepTheFleetsKeyWhenANewcomersIsTheNext` and `TestGatewaysThatAgreeOnTheNextKeyReadEachOther` in lab/run/sim.

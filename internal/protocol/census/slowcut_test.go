@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -40,9 +39,9 @@ func firstDenials(t *testing.T, seed uint64, percentOff int) []*sim.Call {
 	return slices.DeleteFunc(calls[0], func(c *sim.Call) bool { return !denies(c) })
 }
 
-// In each of these, the origin's own count was near half, and too few neighbors had voted.
+// In the first six, the origin's own count was near half, and too few neighbors had voted.
 func TestTheFirstDenialsOfANearlyEvenCutAreMarkedOnPoorLinks(t *testing.T) {
-	for _, seed := range []uint64{23, 50, 139, 197, 243, 523} {
+	for _, seed := range []uint64{23, 50, 139, 197, 243, 523, 5333, 5334, 5335, 5336, 5337, 5338, 5339, 5340} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			denials := firstDenials(t, seed, 49)
 			if len(denials) == 0 {
@@ -55,22 +54,4 @@ func TestTheFirstDenialsOfANearlyEvenCutAreMarkedOnPoorLinks(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestNoFirstDenialOfANearlyEvenCutLacksTheMark(t *testing.T) {
-	t.Parallel()
-	rate := knownbug.Rate{Most: 1, Of: 8}
-	shown := make([]error, rate.Of)
-	t.Run("fleets", func(t *testing.T) {
-		for fleet := range shown {
-			t.Run(fmt.Sprint(fleet), func(t *testing.T) {
-				for _, c := range firstDenials(t, 5333+uint64(fleet), 49) {
-					if !c.Answer.Partitioned {
-						shown[fleet] = fmt.Errorf("%v asked from %v to %v, and had no mark", c.Origin.ID(), c.Began, c.Ended)
-					}
-				}
-			})
-		}
-	})
-	knownbug.AtMost(t, "k08-first-denials-of-a-cut-unmarked", rate, slices.DeleteFunc(shown, func(err error) bool { return err == nil }))
 }
