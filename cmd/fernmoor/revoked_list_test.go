@@ -117,10 +117,44 @@ func TestARefusedRevocationIsNotRenewed(t *testing.T) {
 	o.expect(0, "anew: 0", "revoke --renew --authority ca --api %s", o.agents[1].API)
 }
 
-func TestALargeCommandSaysThatItHasNoCutoffs(t *testing.T) {
+func TestALargeCommandFromAnOldCopyRevokesALaterCertificate(t *testing.T) {
 	o := enrolled(t, 2)
 	ids := o.sh("seq -f %016.0f 100 200 | tee district.csv")
 	o.expect(0, "", "enroll --authority old --inventory district.csv --out district")
-	o.expect(0, "only the certificates that this copy", "revoke %s --authority old --api %s", ids, o.agents[0].API)
-	o.agents[0].await(t, "GET /v1/revocations?page=ffff000000000000", "", `"revocations":[]`)
+	o.sh("cp -r old backup")
+	o.expect(0, "", "enroll --authority old --id 150 --out dark")
+	o.expect(0, "revoked: 101", "revoke %s --authority backup --api %s", ids, o.agents[0].API)
+	o.awaitShutOut(o.agents[0], "150", o.start("dark"), "revoked")
+}
+
+func TestAnOldCopyRevokesAnIDThatOnlyAnotherHasEnrolled(t *testing.T) {
+	o := enrolled(t, 2)
+	o.sh("cp -r old backup")
+	for _, id := range []string{"2", "3", "4"} {
+		o.expect(0, "", "enroll --authority old --id %s --out %[1]s", id)
+	}
+	first, running, dark := o.agents[0], o.start("2"), o.start("3")
+	o.awaitFound(first, "2", running)
+	o.awaitFound(first, "3", dark)
+	dark.await(t, "GET /readyz", "", "ready")
+	o.signal(syscall.SIGKILL, o.agents[3:])
+	o.agents = o.agents[:3]
+	first.await(t, "GET /v1/gateways?prefix=0/0", "", `"silent"`)
+
+	o.expect(0, "other copies", "revoke 2 3 --authority backup --api %s", first.API)
+	o.expect(2, "has issued nothing", "revoke 4 --authority backup --api %s", first.API)
+	o.expect(0, "other copies", "revoke 4 --force --authority backup --api %s", first.API)
+	o.awaitShutOut(first, "2", running, "revoked")
+	o.awaitShutOut(first, "3", o.start("3"), "revoked")
+	o.awaitShutOut(first, "4", o.start("4"), "revoked")
+}
+
+func TestAFolderAdoptsWhatAnotherCopyOfItHasRevoked(t *testing.T) {
+	o := underOwnCA(t)
+	o.sh("cp -r old copy")
+	o.expect(0, "", "revoke 2 --serial 7 --authority copy --api %s", o.agents[0].API)
+	o.expect(0, "", "revoke 3 --serial 7 --authority old --api %s", o.agents[0].API)
+	o.expect(0, "", "revoke --renew --adopt --authority old --api %s", o.agents[0].API)
+	o.beginNewRevoker()
+	o.expect(0, "anew: 2", "revoke --renew --authority new --api %s", o.agents[0].API)
 }

@@ -76,6 +76,9 @@ func (a *Authority) Revocation(number credential.Number, version uint64) wire.En
 	return a.Trust.Revoke(number, version, a.key)
 }
 
+// Issues reports whether it enrolls gateways itself, and does not only revoke.
+func (a *Authority) Issues() bool { return a.own.IsCA }
+
 // Signer is the key with which it revokes.
 func (a *Authority) Signer() credential.Signer {
 	public, _ := credential.PublicKeyOf(a.key.Public()) // It has been checked.

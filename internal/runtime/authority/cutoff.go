@@ -10,13 +10,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-const (
-	// MostCutoffs are made at once, since each triples what a gateway with an empty disk must fetch and check for an id.
-	// See journal/authority-list.md.
-	MostCutoffs = 100
-	// roomForCutoffs leaves the other half of a fleet's register to revocations by number, which every release heeds.
-	roomForCutoffs = register.MaxWritten / 2
-)
+// roomForCutoffs leaves the other half of a fleet's register to revocations by number, which every release heeds.
+const roomForCutoffs = register.MaxWritten / 2
 
 func now() credential.Second {
 	return credential.Second(min(max(time.Now().Unix(), 0), math.MaxUint32-1))
@@ -29,13 +24,10 @@ type Cutoffs struct {
 	From time.Time
 }
 
-// NewCutoffs returns none, and says why, if they are too many for a fleet with so many revocations.
+// NewCutoffs fails if a fleet with so many revocations has no room for them.
 func NewCutoffs(ids []skipplus.ID, revocations int) (cutoffs Cutoffs, err error) {
-	switch {
-	case len(ids) > MostCutoffs:
-		return Cutoffs{}, fmt.Errorf("one command has cutoffs for up to %d ids", MostCutoffs)
-	case revocations >= roomForCutoffs:
-		return Cutoffs{}, fmt.Errorf("a fleet with %d revocations takes no more cutoffs", roomForCutoffs)
+	if revocations+len(ids)*len(credential.Cutoff{}.Numbers()) > roomForCutoffs {
+		return Cutoffs{}, fmt.Errorf("a fleet takes no cutoffs beyond %d revocations", roomForCutoffs)
 	}
 	before := now() + 1
 	for _, id := range ids {

@@ -152,6 +152,11 @@ func (a *Authority) Sort(held []wire.Entry, list *Revoked) (listed, unlisted []w
 	return listed, unlisted
 }
 
+// Own returns the revocations that it has signed, through any copy of its folder.
+func (a *Authority) Own(held []wire.Entry) []wire.Entry {
+	return slices.DeleteFunc(slices.Clone(held), func(e wire.Entry) bool { return a.Trust.SignerOf(e) != a.Signer() })
+}
+
 // crowdedAbove is how many revocations leave an authority little room for its own.
 const crowdedAbove = register.MaxWritten / 12 * 11
 

@@ -87,6 +87,7 @@ func (r *revoking) renewal(ctx context.Context) (renewal, error) {
 	r.list.Begin(held, traced)
 	if r.adopt {
 		r.list.Adopt(unlisted)
+		r.list.Adopt(r.signer.Own(held))
 	}
 	listed, unlisted := r.signer.Sort(held, r.list)
 	r.list.Adopt(listed) // The next authority will not know the handovers of those before.

@@ -32,7 +32,7 @@ type revokeFlags struct {
 	authority              string
 	serials                []string
 	fleetKey, force, renew bool
-	adopt, drop            bool
+	adopt, drop, newest    bool
 }
 
 func newRevokeCommand() *cobra.Command {
@@ -53,6 +53,7 @@ func newRevokeCommand() *cobra.Command {
 	flags.BoolVar(&f.renew, "renew", false, "in place of an id: sign the fleet's revocations anew, after the authority has been replaced")
 	flags.BoolVar(&f.adopt, "adopt", false, "with --renew: also sign those that the authority's folder does not list")
 	flags.BoolVar(&f.drop, "drop", false, "with --renew: let those lapse with the old authority, as a thief's should")
+	flags.BoolVar(&f.newest, "newest-copy", false, "this folder lists all that was issued, so do without cutoffs if the fleet has no room for them")
 	_ = command.MarkFlagRequired("authority") // The flag exists.
 	command.MarkFlagsMutuallyExclusive("serial", "fleet-key", "renew")
 	command.MarkFlagsMutuallyExclusive("adopt", "drop")
@@ -94,6 +95,8 @@ func (f *revokeFlags) run(cmd *cobra.Command, agent *client.Client, ids []string
 		return tell(cmd, err, "Revocations signed anew: %d.", len(signed))
 	case f.fleetKey:
 		return tell(cmd, err, "Only certificates count now. The key file is useless within a minute: take it out of each gateway's settings.")
+	case len(signed) == 0:
+		return tell(cmd, err, "All that other copies of the folder have issued for that is revoked. The old group key is useless within a minute.")
 	}
 	return tell(cmd, err, "Certificates revoked: %d. The fleet knows within seconds, and the old group key is useless within a minute.", len(signed))
 }
@@ -143,7 +146,7 @@ func heldBy(ctx context.Context, agent *client.Client) ([]wire.Entry, error) {
 
 // revoke ends the certificates of some ids, or with none the key file.
 func (r *revoking) revoke(ctx context.Context, texts []string) ([]wire.Entry, error) {
-	ids, numbers, err := r.certificatesOf(texts)
+	ids, numbers, err := r.certificatesOf(ctx, texts)
 	if err != nil {
 		return nil, err
 	}
@@ -154,11 +157,12 @@ func (r *revoking) revoke(ctx context.Context, texts []string) ([]wire.Entry, er
 	if unread == nil {
 		r.list.Begin(held, r.signer.Trust.Admits)
 	}
-	var cutoffs authority.Cutoffs
-	if len(ids) > 0 && len(r.serials) == 0 {
-		if cutoffs, err = authority.NewCutoffs(ids, len(held)); err != nil {
-			r.note("this revokes only the certificates that this copy of the authority's folder lists, since %v", err)
-		}
+	cutoffs, err := r.cutoffsFor(ids, len(held)+len(numbers))
+	if err != nil {
+		return nil, err
+	}
+	if len(numbers)+len(cutoffs.Numbers) == 0 {
+		return nil, invalid.Errorf("nothing is revoked: this copy of the authority's folder lists no certificate for that")
 	}
 	numbers = append(numbers, cutoffs.Numbers...)
 	// Each request then covers a stretch of its own, and gateways do not fetch the earlier ones again with it.
@@ -180,6 +184,19 @@ func (r *revoking) revoke(ctx context.Context, texts []string) ([]wire.Entry, er
 		return nil, errNeedsRenewal
 	}
 	return signed, nil
+}
+
+// cutoffsFor returns those of some ids, for a fleet with so many other revocations. Only the operator may do without them.
+func (r *revoking) cutoffsFor(ids []fernmoor.ID, revocations int) (authority.Cutoffs, error) {
+	if len(ids) == 0 || len(r.serials) > 0 {
+		return authority.Cutoffs{}, nil
+	}
+	cutoffs, err := authority.NewCutoffs(ids, revocations)
+	if err != nil && !r.newest {
+		return cutoffs, invalid.Errorf("nothing is revoked: %v, so this would miss what another copy of the authority's folder has issued. "+
+			"Repeat it from the newest copy, with --newest-copy", err)
+	}
+	return cutoffs, nil
 }
 
 // check has the reasons to refuse that no agent has.
@@ -248,7 +265,7 @@ func (r *revoking) confirmGone(ctx context.Context, ids []fernmoor.ID) error {
 }
 
 // certificatesOf returns some ids, and the numbers of their certificates.
-func (r *revoking) certificatesOf(texts []string) (ids []fernmoor.ID, all []credential.Number, err error) {
+func (r *revoking) certificatesOf(ctx context.Context, texts []string) (ids []fernmoor.ID, all []credential.Number, err error) {
 	if r.fleetKey {
 		return nil, []credential.Number{credential.FleetKey}, nil
 	}
@@ -267,6 +284,10 @@ func (r *revoking) certificatesOf(texts []string) (ids []fernmoor.ID, all []cred
 		if err != nil {
 			return nil, nil, err
 		}
+		if len(numbers) == 0 && !r.mayHaveEnrolled(ctx, id) {
+			return nil, nil, invalid.Errorf("nothing is revoked: this authority has issued nothing for %v. For a certificate of your own CA, give --serial. "+
+				"If another copy of the folder has enrolled it, give --force", id)
+		}
 		ids, all = append(ids, id), append(all, numbers...)
 	}
 	return ids, all, nil
@@ -283,10 +304,16 @@ func (f *revokeFlags) numbers(issued map[fernmoor.ID][]credential.Number, id fer
 	if len(numbers) == 0 {
 		numbers = issued[id]
 	}
-	if len(numbers) == 0 {
-		err = invalid.Errorf("nothing is revoked: this authority has issued nothing for %v. For a certificate of your own CA, give --serial", id)
+	return numbers, nil
+}
+
+// mayHaveEnrolled tells an id that only another copy of the folder lists from one that is mistyped, which the fleet does not know.
+func (r *revoking) mayHaveEnrolled(ctx context.Context, id fernmoor.ID) bool {
+	if !r.signer.Issues() || r.force {
+		return r.signer.Issues()
 	}
-	return numbers, err
+	found, err := r.agent.Lookup(ctx, id)
+	return err == nil || errors.Is(err, fernmoor.ErrConflict) || len(found.Silent) > 0
 }
 
 // allCertified asks every running gateway. Those with a certificate warn while the key file is in use.
