@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -15,8 +14,5 @@ func (r *Router) MarksAt(reached netip.AddrPort) wire.AddressMarks {
 	return wire.AddressMarks{Relayed: relayed, Translated: !r.Port.Holds(reached)}
 }
 
-// needsRelay leaves out a way that has only lost a datagram, or whose neighbor has died.
-func (r *Router) needsRelay(n *overlay.Neighbor) bool {
-	neverDirect := n.DirectAt == base.LongAgo && r.Port.Relays(n.Address)
-	return neverDirect || r.Detector.Ways().Relayed(n)
-}
+// needsRelay leaves out a way that has only lost a datagram, whose neighbor has died, or that was learned while one end was restarting.
+func (r *Router) needsRelay(n *overlay.Neighbor) bool { return r.Detector.Ways().Relayed(n) }

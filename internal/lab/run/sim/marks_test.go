@@ -56,3 +56,29 @@ func TestOnlyAGatewayAtAnAddressThatItsMachineLacksIsMarkedTranslated(t *testing
 		}
 	}
 }
+
+// Each restart has neighbors try the gateway through relays, and so leaves paths that no block needs.
+func TestNoAnswerIsMarkedRelayedInARolloutWithNoBlock(t *testing.T) {
+	f, nodes := convergedFleet(t, 40)
+	answers, marked := 0, 0
+	for turn, n := range nodes[2:] {
+		if turn%2 == 0 {
+			n.PowerCut()
+		} else {
+			n.Stop()
+		}
+		for step := range 40 {
+			if step == 1+turn%16 {
+				n.Start(nodes[0].Address())
+			}
+			nodes[step%2].Lookup(n.ID())
+			if answers++; len(nodes[step%2].Range(skipplus.WholeLine).Relayed) > 0 {
+				marked++
+			}
+			f.RunFor(100 * time.Millisecond)
+		}
+	}
+	if marked > 0 {
+		t.Errorf("%d of %d lists have the mark", marked, answers)
+	}
+}
