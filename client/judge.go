@@ -89,7 +89,7 @@ func (r *roll) judgeRivals(m *member, life word) {
 	}
 }
 
-// compareLife prefers up to suspect, then news of a conflict, and then the later word.
+// compareLife prefers up to suspect, then news of a conflict, then marks, which release 0.6.1 never gives, and then the later word.
 func compareLife(a, b word) int {
 	rank := func(w word) int {
 		if w.Kind == directory.EventUp {
@@ -97,7 +97,8 @@ func compareLife(a, b word) int {
 		}
 		return 0
 	}
-	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(len(a.Conflict), len(b.Conflict)), a.at.Compare(b.at))
+	marks := func(w word) int { return len(w.Relayed) + len(w.Translated) }
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(len(a.Conflict), len(b.Conflict)), cmp.Compare(marks(a), marks(b)), a.at.Compare(b.at))
 }
 
 func (r *roll) tellAlive(m *member, event *directory.Event) {
@@ -108,14 +109,20 @@ func (r *roll) tellAlive(m *member, event *directory.Event) {
 	for _, v := range r.views {
 		delete(v.extra, event.Gateway.Peer)
 	}
-	if m.told = event; was == nil || was.Kind != event.Kind || was.Gateway.Peer != event.Gateway.Peer ||
-		was.Gateway.Boot != event.Gateway.Boot || !slices.Equal(was.Conflict, event.Conflict) {
+	if m.told = event; was == nil || !sayTheSame(was, event) {
 		// An agent's own outage may be one that the caller was spared, or one that it was told of under another id.
 		news := *event
 		news.Outage = r.outages[event.Gateway.ID]
 		delete(r.outages, event.Gateway.ID)
 		r.tell(news)
 	}
+}
+
+// sayTheSame is for two events of a gateway that is not down.
+func sayTheSame(a, b *directory.Event) bool {
+	sameRun := a.Gateway.Peer == b.Gateway.Peer && a.Gateway.Boot == b.Gateway.Boot
+	sameMarks := slices.Equal(a.Relayed, b.Relayed) && slices.Equal(a.Translated, b.Translated)
+	return a.Kind == b.Kind && sameRun && sameMarks && slices.Equal(a.Conflict, b.Conflict)
 }
 
 // lastRan returns a time at which a gateway still ran, by the agents that have had it up, and by lookups.
@@ -225,7 +232,7 @@ func (r *roll) checked(result directory.Result, more bool) {
 				found.Boot = cmp.Or(a.pulse.bootOf(result.ID), found.Boot)
 			}
 		}
-		r.tellAlive(m, &directory.Event{Kind: directory.EventUp, Gateway: found, Conflict: result.Conflict})
+		r.tellAlive(m, &directory.Event{Kind: directory.EventUp, Gateway: found, Conflict: result.Conflict, AddressMarks: result.AddressMarks})
 	case isUnreached(result.Err) && m.told == nil:
 		delete(r.doubts, result.ID)
 		r.judge(result.ID)

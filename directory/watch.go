@@ -25,7 +25,7 @@ type EventKind string
 
 // The kinds of event. Later versions may add others.
 const (
-	// EventUp comes for each member at first, then on each join, move or restart, when a suspect answers, and when its conflict begins or ends.
+	// EventUp comes for each member at first, then on each join, move or restart, when a suspect answers, and when its conflict or marks change.
 	EventUp EventKind = "up"
 	// EventSuspect says that a member has gone silent. EventUp or EventDown follows.
 	EventSuspect EventKind = "suspect"
@@ -72,6 +72,8 @@ type Event struct {
 	Conflict []Peer `json:"conflict,omitempty"`
 	// Partitioned, with down and synced, is as in [Caveats].
 	Partitioned bool `json:"partitioned,omitempty"`
+	// AddressMarks come with up, and name only its gateway.
+	AddressMarks
 
 	// source comes with a down, and with a heartbeat that only [DownAfter] has asked for.
 	source *relook.Source

@@ -68,7 +68,7 @@ func TestALoneGatewayBehindNATWarnsOfItsAddress(t *testing.T) {
 		}
 	}
 	knownbug.Always(t, "r084-lone-gateway-behind-nat", fleet.foundAt(10*time.Second, "10.200.", machines{hidden}))
-	knownbug.Always(t, "n-watch-lacks-address-marks", fleet[0].watchLacks("translated", hidden.id))
+	must(t, fleet[0].watchLacks("translated", hidden.id))
 }
 
 // watchLacks returns a watch's first word that a gateway is up, if that lacks a mark.
@@ -102,5 +102,6 @@ func TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites(t *testing.T) {
 			}
 		}
 	}
+	must(t, fleet[0].watchLacks("relayed", inner[1].id))
 	knownbug.Always(t, "r083-address-that-works-only-at-its-site", shown)
 }

@@ -199,6 +199,7 @@ func (f *Follower) tellUp(l *leaf, lease *wire.Lease, began base.Time) {
 		Kind: watch.Up, Gateway: wire.Pointer{ID: l.id, Address: lease.Address}, Run: uint32(lease.Boot) | 1,
 		Profile: alike.Of(lease.Profile), Twin: lease.Twin, Senior: lease.Senior,
 	}
+	up.Marks.Translated = !lease.Address.IsValid()
 	heardAt := f.Self.Now - base.Time(lease.HeardMs)*time.Millisecond
 	// A host that the leaf has left may still have the lease of its last run.
 	if l.up && heardAt < l.heardAt-f.Pacer.RoundTrip() {

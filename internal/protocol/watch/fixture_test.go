@@ -103,6 +103,7 @@ func newRig(t *testing.T, members ...skipplus.ID) *rig {
 	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Tenure: new(tenure.New(tenure.Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes})), Merge: new(merge.Merge), Searcher: r}
 	r.Partitioned = func() bool { return false }
 	r.Expected = func(skipplus.Range) iter.Seq[skipplus.ID] { return slices.Values([]skipplus.ID{}) }
+	r.MarksAt = func(netip.AddrPort) wire.AddressMarks { return wire.AddressMarks{} }
 	r.Healing, r.CutOff = r.Partitioned, r.Partitioned
 	r.watcher, r.publisher = NewWatcher(r.Parts), NewPublisher(r.Parts, []byte("profile"))
 	r.caller = NewCaller(&r.watcher)

@@ -70,6 +70,9 @@ type member struct {
 	owed, again, inBulk bool
 	// missed: it has been up, and has missed the quick tries. The clients may not have been told yet.
 	missed bool
+	// marks are those of its last answer. misses are for how long it had missed the gateway on each side, at heardAt.
+	marks  wire.AddressMarks
+	misses [2]wire.Span
 	// surroundings is the hash of its last update.
 	surroundings uint32
 }

@@ -19,7 +19,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 	}
 	first, onGoodbye := m.run == 0, w.OnGoodbye
 	m.heardAt, m.spread, m.narrow = w.Self.Now, update.Spread.Duration(), update.Narrow
-	m.checkedAt = [...]base.Time{w.Self.Now, w.Self.Now}
+	m.checkedAt, m.misses = [...]base.Time{w.Self.Now, w.Self.Now}, update.Missed
 	w.crowd, m.surroundings = max(w.crowd, m.spread), hashOf(&update.Surroundings)
 	switch {
 	case m.question.Matches(update.Nonce) && update.Run != 0:
@@ -31,6 +31,9 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 		w.listLater(skipplus.WholeLine, ReasonBehind) // other news is being lost
 	}
 	w.askIfBehind(m, update.Returns)
+	if update.Marks.Relayed != m.marks.Relayed {
+		w.scheduleAll(memberList{m})
+	}
 	for _, side := range base.BothSides {
 		next, before := &update.Sides[side], m.sides[side]
 		if gone := next.Departed; gone.Boot != 0 {

@@ -46,7 +46,8 @@ type Publisher struct {
 	pending     bool
 
 	// told is what is being sent, or was last.
-	told wire.Surroundings
+	told        wire.Surroundings
+	toldRelayed bool
 	// departed is the adjacent neighbor on each side that last said goodbye, until it is back.
 	departed [2]wire.Departure
 	// repeats counts the rounds since the last change. The next is due at repeatAt.
@@ -88,7 +89,7 @@ func (p *Publisher) OnSubscribe(from netip.AddrPort, m *wire.Subscribe) {
 		return // the answer would prove that address
 	}
 	if len(p.subscribers) == 0 {
-		p.told, p.repeatAt = p.look(), base.Never
+		p.told, p.toldRelayed, p.repeatAt = p.look(), p.relayed(), base.Never
 	}
 	p.countReturns(m.Run, m.Returns)
 	s := subscriber{to: from, until: p.Self.Now + base.Time(m.Seconds)*time.Second, question: *m, due: true}
@@ -158,6 +159,10 @@ func (p *Publisher) Advance() base.Time {
 	if len(p.subscribers) == 0 {
 		return base.Never
 	}
+	if relayed := p.relayed(); relayed != p.toldRelayed {
+		p.toldRelayed = relayed
+		p.tellSparingly()
+	}
 	p.startRound()
 	for p.pending {
 		if p.limiter.opensAt > p.Self.Now {
@@ -166,6 +171,20 @@ func (p *Publisher) Advance() base.Time {
 		p.send()
 	}
 	return p.repeatAt
+}
+
+func (p *Publisher) relayed() bool { return p.MarksAt(netip.AddrPort{}).Relayed }
+
+// tellSparingly is for a change that is not urgent. Each subscriber is told once, and then in the late rounds until it asks.
+func (p *Publisher) tellSparingly() {
+	for i := range p.subscribers {
+		p.subscribers[i].behind, p.subscribers[i].due = true, true
+	}
+	p.pending = true
+	if int(p.repeats) >= len(repeatGaps) || p.repeatAt == base.Never {
+		p.repeats = uint8(len(repeatGaps))
+		p.repeatAt = p.Self.Now + p.Self.Jitter(p.repeatGap())
+	}
 }
 
 // outOfTouch reports whether this gateway may have missed a neighbor's next run, as after a stall or a fade.
@@ -230,7 +249,13 @@ func (p *Publisher) spread() wire.Span {
 
 func (p *Publisher) update(question *wire.Subscribe) wire.Update {
 	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: p.spread(), Narrow: narrowLink(p.Pacer), Capacity: capacity(p.Pacer), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
-	m.Returns = p.returns
+	m.Returns, m.Marks = p.returns, p.MarksAt(question.At)
+	m.Marks.Translated = m.Marks.Translated && question.Nonce != 0
+	for _, side := range base.BothSides {
+		if n := p.Table.Adjacent(side); n != nil && n.Doubted() && n.Probing() {
+			m.Missed[side] = wire.SpanOf(p.Self.Now - n.Challenge().FirstAt)
+		}
+	}
 	m.Senior = p.Self.Joined && p.joinedAt < p.Self.Now-seniorAfter
 	if question.Run != p.run {
 		m.Profile = p.profile

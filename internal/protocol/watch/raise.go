@@ -23,5 +23,7 @@ func WouldRaise(w *Watcher, update *wire.Update) bool {
 	if m == nil || !m.question.Matches(update.Nonce) {
 		return false
 	}
-	return update.Run != m.run || update.Boot != m.boot || update.At != m.Address || update.Twin != m.twin() || m.suspect || m.missed
+	otherRun := update.Run != m.run || update.Boot != m.boot
+	otherAddress := update.At != m.Address || update.Twin != m.twin() || update.Marks != m.marks
+	return otherRun || otherAddress || m.suspect || m.missed
 }

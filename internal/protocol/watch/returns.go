@@ -3,7 +3,6 @@ package watch
 import (
 	"maps"
 
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -89,17 +88,11 @@ func (w *Watcher) takeReturns(m *member, run, returns uint32) {
 	}
 }
 
-// countReturns takes a watcher's count. The others are told in the late rounds, until they ask.
+// countReturns takes a watcher's count.
 func (p *Publisher) countReturns(run, returns uint32) {
 	if run != p.run || LaterCount(p.returns, returns) == p.returns {
 		return
 	}
 	p.returns = returns
-	for i := range p.subscribers {
-		p.subscribers[i].behind, p.subscribers[i].due = true, true
-	}
-	if int(p.repeats) >= len(repeatGaps) || p.repeatAt == base.Never {
-		p.repeats = uint8(len(repeatGaps))
-		p.repeatAt = p.Self.Now + p.Self.Jitter(p.repeatGap())
-	}
+	p.tellSparingly()
 }

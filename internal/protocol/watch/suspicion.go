@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // The quick tries are paced by a round trip that may be minutes old, and a burst on a narrow link can take them all.
@@ -51,7 +52,24 @@ func (s suspicion) notFound(m *member) {
 
 func (s suspicion) tell(m *member) {
 	m.suspect = true
-	s.watcher.tell(m, m.event(Suspect))
+	event := m.event(Suspect)
+	event.Missed = wire.SpanOf(s.watcher.Self.Now - s.missedSince(m))
+	s.watcher.tell(m, event)
+}
+
+// missedSince is when a member's silence was first noticed. On poor links those beside it do so many seconds before this gateway.
+func (s suspicion) missedSince(m *member) base.Time {
+	since := s.watcher.Self.Now
+	if m.question.Open() {
+		since = m.question.FirstAt
+	}
+	for _, beside := range s.watcher.members.around(skipplus.Only(m.ID), 1) {
+		side := base.SideOf(beside.ID, m.ID)
+		if seen := beside.sides[side]; beside != m && seen.doubted && seen.end+skipplus.ID(side.Step()) == m.ID {
+			since = min(since, beside.heardAt-beside.misses[side].Duration())
+		}
+	}
+	return max(since, m.heardAt)
 }
 
 // narrowWay goes by those beside a member too. They mostly have its kind of link, and their word is newer.

@@ -42,6 +42,10 @@ type Update struct {
 	Capacity uint8
 	// Returns is the latest that a Subscribe has had for this run.
 	Returns uint32
+	// Marks are of At. News has only Relayed.
+	Marks AddressMarks
+	// Missed is for how long the gateway on each side has not answered, if it is doubted.
+	Missed [2]Span
 	// Others are more subscribers, to whom the receiver is to pass it on.
 	Others []Recipient
 
@@ -85,6 +89,10 @@ func (m *Update) fields(c *codec) {
 		m.At, m.Run, m.Boot, m.Profile = netip.AddrPort{}, 0, 0, nil
 	}
 	integer(c, &m.Returns, 4)
+	c.flags(&m.Marks.Relayed, &m.Marks.Translated)
+	for side := range m.Missed {
+		integer(c, &m.Missed[side], 1)
+	}
 }
 
 // Surroundings are the gateways on the left and on the right of one.

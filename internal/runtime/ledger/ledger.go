@@ -195,11 +195,11 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	}
 }
 
-func (w *Watch) noteSuspect(id skipplus.ID, now instant) {
+func (w *Watch) noteSuspect(id skipplus.ID, since instant) {
 	l := w.ledger
 	if i, found := l.search(id); found && l.members[i].phase == up {
 		m := l.members[i]
-		m.phase, m.at, m.witnessed = suspect, now, w.witnesses(id)
+		m.phase, m.at, m.witnessed = suspect, max(since, m.at), w.witnesses(id)
 		l.touch(m)
 	}
 }

@@ -4,28 +4,28 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// On slow, lossy links the word of a suspicion takes that long, and does not say when the silence began.
+// On slow, lossy links the word of a suspicion takes that long.
 func TestALongSilenceOfWhichTheAgentHearsLateLeavesAGap(t *testing.T) {
 	b := newBench(t, 1, 2, 3)
 	b.Chronicle([]skipplus.Range{all})
 	b.run(100)
 	b.run(8) // It is cut off.
-	b.note(watch.Suspect, 2)
+	b.watch.Note(watch.Event{Kind: watch.Suspect, Gateway: wire.Pointer{ID: 2}, Missed: wire.SpanOf(6 * time.Second)}, b.now)
 	b.run(2)
 	b.note(watch.Up, 2)
-	var shown error
 	entries, _ := b.TakeEntries(Told{}, false, b.now)
 	if !slices.ContainsFunc(entries, func(e Entry) bool { return e.Kind == KindGap }) {
-		shown = errors.New("it leaves none")
+		t.Error("it leaves none")
 	}
-	knownbug.Always(t, "n-long-suspicion-leaves-no-gap", shown)
 }
 
 // A retirement of release 0.6.1 does not say that only an inventory had the id.

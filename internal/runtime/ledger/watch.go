@@ -54,7 +54,7 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 	case watch.Up:
 		w.noteUp(event, now)
 	case watch.Suspect:
-		w.noteSuspect(id, now)
+		w.noteSuspect(id, now.add(-event.Missed.Duration()))
 	case watch.Down:
 		if event.Partitioned && event.Leaves == nil {
 			l.noteCut(now)

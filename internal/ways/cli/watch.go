@@ -91,7 +91,7 @@ func printEvent(cmd *cobra.Command, event answer.Event, asJSON bool) error {
 	}
 	_, err := fmt.Fprintln(w, strings.TrimSpace(strings.Join(parts, "  ")))
 	if event.Kind == fernmoor.EventUp || event.Kind == fernmoor.EventSynced {
-		fmt.Fprint(cmd.ErrOrStderr(), remarks(fernmoor.Caveats{Conflict: event.Conflict}, event.Advice))
+		fmt.Fprint(cmd.ErrOrStderr(), remarks(fernmoor.Caveats{Conflict: event.Conflict, AddressMarks: event.AddressMarks}, event.Advice))
 	}
 	return err
 }

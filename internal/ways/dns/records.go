@@ -82,8 +82,8 @@ func withPort(peer fernmoor.Peer, port uint16) fernmoor.Peer {
 	return peer
 }
 
-// profileRecords gives one TXT record each for the name, every port and every tag.
-func profileRecords(name string, profile fernmoor.Profile) (answers []dns.RR) {
+// textRecords gives one TXT record each for a gateway's name, every port, every tag and every mark of its address.
+func textRecords(name string, profile fernmoor.Profile, marks fernmoor.AddressMarks) (answers []dns.RR) {
 	add := func(text string) {
 		record := &dns.TXT{Hdr: header(name, dns.TypeTXT)}
 		for piece := range slices.Chunk([]byte(text), maxTextBytes) {
@@ -100,6 +100,12 @@ func profileRecords(name string, profile fernmoor.Profile) (answers []dns.RR) {
 	}
 	for _, tag := range slices.Compact(slices.Sorted(slices.Values(profile.Tags))) {
 		add("tag=" + tag)
+	}
+	if len(marks.Relayed) > 0 {
+		add("mark=relayed")
+	}
+	if len(marks.Translated) > 0 {
+		add("mark=translated")
 	}
 	return answers
 }

@@ -89,7 +89,7 @@ func (r resolver) resolveGateway(ctx context.Context, question dns.Question, lab
 	port, published := gateway.Ports[service]
 	switch {
 	case len(below) == 0 && question.Qtype == dns.TypeTXT:
-		return records{answers: profileRecords(question.Name, gateway.Profile)}, nil
+		return records{answers: textRecords(question.Name, gateway.Profile, found.AddressMarks)}, nil
 	case service == "" || service == directoryService:
 		return r.peerRecords(question, below, gateway.Peer), nil
 	case !published:

@@ -405,3 +405,17 @@ func TestAGatewayThatIsCutOffDeniesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestTextRecordsHaveTheMarksOfAnAddress(t *testing.T) {
+	fleet := testFleet()
+	ids := []fernmoor.ID{0x0101000000000001}
+	fleet.Marks = fernmoor.AddressMarks{Relayed: ids, Translated: ids}
+	server := listen(t, fleet)
+	resolver := net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, server.String())
+	}}
+	texts, err := resolver.LookupTXT(t.Context(), ids[0].String()+suffix)
+	if err != nil || !strings.HasSuffix(strings.Join(texts, "|"), "|mark=relayed|mark=translated") {
+		t.Errorf("got %q, %v", texts, err)
+	}
+}
