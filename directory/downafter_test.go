@@ -124,8 +124,8 @@ func TestAHeldDownComesOutWholeAmongManyThatAreVoid(t *testing.T) {
 		Outage: "0000000000000001-00000007-0",
 	}
 	for fields, i := reflect.ValueOf(down), 0; i < fields.NumField(); i++ {
-		if fields.Type().Field(i).IsExported() && fields.Field(i).IsZero() {
-			t.Errorf("this test leaves out %s", fields.Type().Field(i).Name)
+		if field := fields.Type().Field(i); field.IsExported() && field.Name != "AddressMarks" && fields.Field(i).IsZero() { // Only an up has those.
+			t.Errorf("this test leaves out %s", field.Name)
 		}
 	}
 	fade := []directory.Event{{Kind: directory.EventDown, Steady: down.Steady}, {Kind: directory.EventUp, Steady: down.Steady}}

@@ -47,6 +47,7 @@ func (g *Gateway) wireIdentity() {
 		Rekeyed: func() { g.Reconnect(g.self.Now) },
 		Revised: g.followRevocations,
 		Hailed:  g.merge.OnFleet,
+		Outside: g.merge.OnOutsider,
 		Met: func(other wire.Pointer, canRead bool) {
 			if g.contacts.Knocks.Meet(other.Address, canRead); canRead {
 				g.contacts.Introduce([]wire.Pointer{other}) // This one may only have relayed the knock.

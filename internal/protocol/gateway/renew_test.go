@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/tenure"
@@ -104,11 +102,7 @@ func TestReplaysOfAnothersWordDoNotKeepADeadGatewayFromBeingDenied(t *testing.T)
 	helper.port.Put(&wire.Sought{By: wire.Pointer{ID: replayedID, Address: doomed.config.Address}})
 	helper.pacer.Send(w.own.config.Address, pacer.Echoes)
 	w.replay(slices.Clone(w.inFlight), 2*time.Minute)
-	var shown error
-	if w.own.tenure.Judge(replayedID, tenure.Recent) != tenure.Absent {
-		shown = errors.New("it is not denied two minutes after its death")
-	}
-	knownbug.Always(t, "k26-nonces-of-a-resumed-snapshot", shown)
+	w.mustJudge("two minutes after its death", replayedID, tenure.Absent)
 	w.run(time.Minute)
 	w.mustJudge("a minute after the last replay", replayedID, tenure.Absent)
 }

@@ -33,3 +33,18 @@ func (b *backoffs) due(to netip.AddrPort, now, first, longest base.Time) bool {
 	b.last.Put(to, backoff{now, gap}, maxBackoffs)
 	return again
 }
+
+// spell times something that keeps happening while this gateway has one key.
+type spell struct {
+	firstAt, lastAt base.Time
+	key             uint64
+}
+
+// lasts notes that it has happened again, and returns for how long it has done so.
+func (s *spell) lasts(now base.Time, key uint64) base.Time {
+	if key != s.key || (now-s.lastAt).Abs() > restAfter {
+		s.firstAt, s.key = now, key
+	}
+	s.lastAt = now
+	return (now - s.firstAt).Abs()
+}

@@ -22,6 +22,8 @@ const (
 	// visitLasts is how long revocations are exchanged with an address that has no group key.
 	visitLasts   = 15 * time.Second
 	maxStrangers = 512
+	// refusedFor is longer than a join takes, so a seed of another fleet costs nobody its key.
+	refusedFor = 30 * time.Second
 	// otherPartTries are an audit apart.
 	otherPartTries = 4
 	// leadTries are made after word of a better key, at most leadGap apart. The longest path has time for few round trips before that seals.
@@ -38,7 +40,7 @@ type exchange struct {
 	greeted proof.Cache[netip.AddrPort, base.Time]
 	repeats base.Repeats[netip.AddrPort]
 	// Greetings to neighbors have a pace of their own, since any junk draws one to a stranger.
-	greetings, nearGreetings, invited, referred pace
+	greetings, nearGreetings, invited, referred, despite pace
 	// members are the last that referrals have named, the latest at referredAt.
 	members    [4]netip.AddrPort
 	referredAt base.Time
@@ -49,6 +51,7 @@ type exchange struct {
 	ahead proof.Cache[netip.AddrPort, uint64]
 	// accompaniedAt is when the gateway last had a neighbor, and unopenedAt when none of its keys last opened a datagram.
 	accompaniedAt, unopenedAt base.Time
+	refused                   spell
 }
 
 // lead is a gateway that may have a better key, for the set with this digest.
@@ -252,8 +255,26 @@ func (k *Keyring) onRefusal(from netip.AddrPort, m *wire.Keying) {
 	switch {
 	case k.Own.Trust.Admits(own):
 		k.Write(own)
-	case len(k.Overlay.Neighbors) == 0:
+	case len(k.Overlay.Neighbors) == 0 || !k.Self.Joined:
 		k.Self.Warn(base.WarnUntrusted, from)
+		k.heedRefusals()
+	}
+}
+
+// isRefused reports whether refusals have gone on for a while, and still do.
+func (k *Keyring) isRefused() bool {
+	s := &k.exchange.refused
+	return s.key == k.ring.best().ID && (s.lastAt-s.firstAt).Abs() >= refusedFor && (k.Self.Now-s.lastAt).Abs() < refusedFor
+}
+
+// heedRefusals gives the group key up once they have gone on for a while. With it, this gateway would call the whole fleet for ever.
+// If they were false, the next greeting brings it back.
+func (k *Keyring) heedRefusals() {
+	k.exchange.refused.lasts(k.Self.Now, k.ring.best().ID)
+	if k.isRefused() && k.ring.current.Rank > lone && !k.Lenient() {
+		k.ring, k.loan = ring{}, loan{}
+		k.review()
+		k.changed()
 	}
 }
 

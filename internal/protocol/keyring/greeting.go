@@ -22,6 +22,8 @@ const (
 	followGap = 300 * time.Millisecond
 	// One greeting in seedOneIn still goes to the seed then, which may be the only member within reach.
 	seedOneIn = 6
+	// refusedGap spaces all greetings of a gateway that keeps being refused, however many call it.
+	refusedGap = 5 * time.Second
 	// echoBytes of a greeting's public key show that a referral answers it.
 	echoBytes = 8
 )
@@ -46,6 +48,9 @@ func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 		return
 	}
 	if step == wire.Hello && !k.isNeighbor(to) && !e.repeats.Allow(to, now, vainGreetings) {
+		return
+	}
+	if k.isRefused() && !e.despite.allows(now, refusedGap, 1) {
 		return
 	}
 	chain := k.chain()

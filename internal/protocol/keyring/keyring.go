@@ -17,6 +17,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -31,6 +32,8 @@ type Parts struct {
 	Met func(other wire.Pointer, canRead bool)
 	// Hailed is told of the fleet of such a gateway.
 	Hailed func(*session.Sender, *wire.Fleet)
+	// Outside is told of one that cannot check this fleet's revocations, and so gets no key.
+	Outside func(skipplus.ID)
 }
 
 // set sums up the revoked numbers.

@@ -76,6 +76,7 @@ func (k *Keyring) hearRevocations(from *session.Sender, message wire.Message) {
 	k.revocations.Hear(from, message)
 	if k.leftOut {
 		k.tellOfLastStep(from.Address)
+		k.tellOfExclusion(from.Address)
 	}
 }
 

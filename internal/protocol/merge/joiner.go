@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"net/netip"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -13,6 +14,11 @@ import (
 func (m *Merge) Accompany(n *overlay.Neighbor) {
 	if !n.Joining || !m.Self.Joined {
 		return
+	}
+	for _, c := range m.outsiders {
+		if c.Held() {
+			m.Port.Put(m.wordOfOutsider(c.Get(), n))
+		}
 	}
 	all, until := doubt{}, m.Self.Now
 	add := func(d *doubt) {
@@ -31,7 +37,11 @@ func (m *Merge) Accompany(n *overlay.Neighbor) {
 }
 
 // OnUnmerged takes that in.
-func (m *Merge) OnUnmerged(word *wire.Unmerged) {
+func (m *Merge) OnUnmerged(from netip.AddrPort, word *wire.Unmerged) {
+	if ids := word.IDs; word.Outside && len(ids) > 0 {
+		m.hearOutsider(skipplus.Range{From: ids[0], To: ids[len(ids)-1]}, time.Duration(word.Seconds)*time.Second, from)
+		return
+	}
 	d, now := &m.inherited, m.Self.Now
 	if d.listed == nil || now >= d.heardUntil.Get() {
 		*d = doubt{listed: func(id skipplus.ID) bool { return m.Roster.Saved().Known.Has(id) }, firstAt: now}

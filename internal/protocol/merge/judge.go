@@ -25,8 +25,11 @@ func Nobody(skipplus.ID) bool { return false }
 
 // Judge weighs a list that is to stand for all the gateways of a range. Lookups, pages, streams and watches all go by it.
 func (m *Merge) Judge(ids skipplus.Range, inList func(skipplus.ID) bool) (verdict Verdict) {
+	if m.leavesOutOutsider(ids, inList) {
+		verdict = Marked
+	}
 	if d := &m.inherited; m.unmerged(d) && d.leftOut(ids, inList) {
-		verdict = m.weigh(d)
+		verdict = max(verdict, m.weigh(d))
 	}
 	for i := range m.doubts {
 		if d := &m.doubts[i]; d.listed != nil && d.leftOut(ids, inList) {

@@ -50,6 +50,7 @@ type Merge struct {
 	doubts []doubt
 	// inherited is what the neighbors had heard when this gateway joined.
 	inherited doubt
+	outsiders []base.Checked[outsider]
 }
 
 // lasts is how long a doubt outlasts a meeting. One that names all its gateways holds up no answer once they are found, so it allows for a fade too.
@@ -197,15 +198,20 @@ func (m *Merge) renew(d *doubt, lasts base.Time, from netip.AddrPort) {
 		return
 	}
 	d.toldUntil = d.until
+	m.toSome(from, func(n *overlay.Neighbor) bool { return d.listed(n.ID) }, func(n *overlay.Neighbor) { m.tell(n, d) })
+}
+
+// toSome tells enough of the fit neighbors for a word to reach all, but not the one that it came from.
+func (m *Merge) toSome(from netip.AddrPort, fit func(*overlay.Neighbor) bool, tell func(*overlay.Neighbor)) {
 	neighbors, told := m.Table.Neighbors, 0
 	for _, i := range m.Self.Random.Perm(len(neighbors)) {
 		n := neighbors[i]
 		adjacent := n == m.Table.Adjacent(base.Left) || n == m.Table.Adjacent(base.Right)
 		needless := told >= fanOut || n.Doubted()
-		if n.Address == from || !d.listed(n.ID) || (needless && !adjacent) {
+		if n.Address == from || !fit(n) || (needless && !adjacent) {
 			continue
 		}
-		if m.tell(n, d); !adjacent {
+		if tell(n); !adjacent {
 			told++
 		}
 	}
@@ -227,6 +233,7 @@ func (m *Merge) wordFor(n *overlay.Neighbor, d *doubt) *wire.Fleet {
 
 // Audit drops the doubts that have lapsed, and junk. One that has had its whole time stays while word of it is about, so that it does not begin anew.
 func (m *Merge) Audit() {
+	m.auditOutsiders()
 	now := m.Self.Now
 	m.doubts = append([]doubt(nil), slices.DeleteFunc(m.doubts, func(d doubt) bool {
 		return d.listed == nil || max(d.firstAt, d.began) > now || d.until <= now && !m.unmerged(&d) || max(d.until, d.toldUntil) > now+safety.LongestMerge

@@ -33,8 +33,8 @@ const (
 // ageEvery is how long an entry of a large cache lasts unused, at least.
 const ageEvery = time.Hour
 
-// shunFor is how long a run goes unheard after it has shown an untrusted certificate. Another may have shown that in its name.
-const shunFor = 10 * time.Minute
+// askAgainAfter is how long after a run has shown an untrusted certificate it is asked once more. Another may have shown that in its name.
+const askAgainAfter = 10 * time.Minute
 
 // Parts are the layers below, and what the guard asks of those above.
 type Parts struct {
@@ -215,6 +215,16 @@ func (g *Guard) Barred(gateway wire.Pointer, boot uint64) (credential.Number, bo
 	if found && at.boot == boot {
 		return at.number, g.Revoked(at.number)
 	}
-	since, untrusted := g.untrusted.Get(answer{Pointer: gateway, boot: boot}, aFew)
-	return at.number, untrusted && (g.Self.Now-since).Abs() < shunFor && !g.Lenient()
+	_, untrusted := g.untrusted.Get(answer{Pointer: gateway, boot: boot}, aFew)
+	return at.number, untrusted && !g.Lenient()
+}
+
+// askIfUntrusted gives such a run another chance now and then. To hear it meanwhile would have it call the whole fleet anew.
+func (g *Guard) askIfUntrusted(from *session.Sender) {
+	run := answer{Pointer: from.Pointer, boot: from.Boot}
+	since, untrusted := g.untrusted.Get(run, aFew)
+	if untrusted && (g.Self.Now-since).Abs() >= askAgainAfter && !g.answers(run.Pointer, run.boot) {
+		run.nonce = nonceOf(0)
+		g.demand(from, run)
+	}
 }

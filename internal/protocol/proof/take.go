@@ -30,6 +30,7 @@ func (g *Guard) Take(from *session.Sender, messages []byte) {
 			g.takeProof(sender, m)
 		}
 	}
+	g.askIfUntrusted(from)
 }
 
 func (g *Guard) takeProof(from netip.AddrPort, m *wire.Proof) {
@@ -56,6 +57,7 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 	key, err := g.Certificates.KeyOf(m.ID, number, from)
 	if errors.Is(err, credential.ErrUntrusted) && m.Step == wire.Answered && m.Address == from {
 		g.untrusted.Put(answer{Pointer: m.Pointer, boot: m.Boot}, g.Self.Now, aFew)
+		g.outbox.Post(from, &wire.Keying{Step: wire.Refusal})
 	}
 	if err != nil {
 		return false

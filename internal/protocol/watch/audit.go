@@ -22,6 +22,7 @@ func (w *Watcher) Audit() {
 	w.members = slices.CompactFunc(w.members, func(a, b *member) bool { return a.ID == b.ID })
 	w.cover()
 	w.auditReturns()
+	w.auditMarks()
 	rollCall{w}.plan()
 	w.delegations.audit(now)
 	// Junk may have hidden a change, so any sign of it has everything looked at again.

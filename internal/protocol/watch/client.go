@@ -95,7 +95,7 @@ func (w *Watcher) tell(m *member, event Event) {
 // tellUp follows the answer to a question that was first asked at a time. All watches hear of a change, and new ones in any case.
 func (w *Watcher) tellUp(m *member, askedAt base.Time, changed, senior bool) {
 	up := m.event(Up)
-	up.Senior, up.Returns, up.Marks = senior, w.returnsOf(m), m.marks
+	up.Senior, up.Returns, up.Marks = senior, w.returnsOf(m), w.marks[m.ID]
 	before := m.provedAt
 	m.provedAt = max(before, askedAt)
 	for _, c := range w.clients {

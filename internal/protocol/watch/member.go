@@ -70,9 +70,6 @@ type member struct {
 	owed, again, inBulk bool
 	// missed: it has been up, and has missed the quick tries. The clients may not have been told yet.
 	missed bool
-	// marks are those of its last answer. misses are for how long it had missed the gateway on each side, at heardAt.
-	marks  wire.AddressMarks
-	misses [2]wire.Span
 	// surroundings is the hash of its last update.
 	surroundings uint32
 }
@@ -82,6 +79,8 @@ type sight struct {
 	end              skipplus.ID
 	mark             uint32
 	doubted, vouched bool
+	// missed is for how long it had tried the gateway there in vain, when it was last heard.
+	missed wire.Span
 }
 
 func newMember(l listing) *member {

@@ -19,7 +19,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 	}
 	first, onGoodbye := m.run == 0, w.OnGoodbye
 	m.heardAt, m.spread, m.narrow = w.Self.Now, update.Spread.Duration(), update.Narrow
-	m.checkedAt, m.misses = [...]base.Time{w.Self.Now, w.Self.Now}, update.Missed
+	m.checkedAt = [...]base.Time{w.Self.Now, w.Self.Now}
 	w.crowd, m.surroundings = max(w.crowd, m.spread), hashOf(&update.Surroundings)
 	switch {
 	case m.question.Matches(update.Nonce) && update.Run != 0:
@@ -31,7 +31,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 		w.listLater(skipplus.WholeLine, ReasonBehind) // other news is being lost
 	}
 	w.askIfBehind(m, update.Returns)
-	if update.Marks.Relayed != m.marks.Relayed {
+	if update.Marks.Relayed != w.marks[m.ID].Relayed {
 		w.scheduleAll(memberList{m})
 	}
 	for _, side := range base.BothSides {
@@ -50,7 +50,8 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 				n.checkedAt[base.SideOf(n.ID, m.ID)] = w.Self.Now
 			}
 		}
-		m.sides[side] = sight{end, markOf(next.Pointer, next.Mark), next.Doubted, next.Vouched}
+		m.sides[side] = sight{end, markOf(next.Pointer, next.Mark), next.Doubted, next.Vouched, update.Missed[side]}
+		before.missed = update.Missed[side]
 		// Two members that disagree would otherwise have each other asked for ever.
 		if update.Nonce == 0 || m.sides[side] != before {
 			w.checkSkipped(m, side, next)

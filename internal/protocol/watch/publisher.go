@@ -159,10 +159,7 @@ func (p *Publisher) Advance() base.Time {
 	if len(p.subscribers) == 0 {
 		return base.Never
 	}
-	if relayed := p.relayed(); relayed != p.toldRelayed {
-		p.toldRelayed = relayed
-		p.tellSparingly()
-	}
+	p.followRelays()
 	p.startRound()
 	for p.pending {
 		if p.limiter.opensAt > p.Self.Now {
@@ -172,8 +169,6 @@ func (p *Publisher) Advance() base.Time {
 	}
 	return p.repeatAt
 }
-
-func (p *Publisher) relayed() bool { return p.MarksAt(netip.AddrPort{}).Relayed }
 
 // tellSparingly is for a change that is not urgent. Each subscriber is told once, and then in the late rounds until it asks.
 func (p *Publisher) tellSparingly() {

@@ -24,6 +24,6 @@ func WouldRaise(w *Watcher, update *wire.Update) bool {
 		return false
 	}
 	otherRun := update.Run != m.run || update.Boot != m.boot
-	otherAddress := update.At != m.Address || update.Twin != m.twin() || update.Marks != m.marks
+	otherAddress := update.At != m.Address || update.Twin != m.twin() || update.Marks != w.marks[m.ID]
 	return otherRun || otherAddress || m.suspect || m.missed
 }

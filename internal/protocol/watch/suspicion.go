@@ -66,7 +66,7 @@ func (s suspicion) missedSince(m *member) base.Time {
 	for _, beside := range s.watcher.members.around(skipplus.Only(m.ID), 1) {
 		side := base.SideOf(beside.ID, m.ID)
 		if seen := beside.sides[side]; beside != m && seen.doubted && seen.end+skipplus.ID(side.Step()) == m.ID {
-			since = min(since, beside.heardAt-beside.misses[side].Duration())
+			since = min(since, beside.heardAt-seen.missed.Duration())
 		}
 	}
 	return max(since, m.heardAt)

@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
@@ -28,6 +29,7 @@ type Watcher struct {
 	members memberList
 	// returns has those members that have come back from an outage in their run.
 	returns     map[skipplus.ID]counted
+	marks       map[skipplus.ID]wire.AddressMarks
 	searches    searches
 	delegations delegations
 	// turn is where the pages that have no caller are next called from.

@@ -27,12 +27,14 @@ type Unmerged struct {
 	// IDs are in order. With More, any id between the first and the last may be one of theirs.
 	IDs  []skipplus.ID
 	More bool
+	// Outside: they are of this fleet, whether or not a roster has them, and cannot be given its key. That is passed on to all.
+	Outside bool
 	// Seconds is how much longer they are remembered.
 	Seconds uint16
 }
 
 func (m *Unmerged) fields(c *codec) {
 	c.ascending(&m.IDs, 0)
-	c.flags(&m.More)
+	c.flags(&m.More, &m.Outside)
 	integer(c, &m.Seconds, 2)
 }

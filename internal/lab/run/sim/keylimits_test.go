@@ -66,10 +66,28 @@ func TestARevocationDuringStepTwoSparesThoseBeyondACut(t *testing.T) {
 	}
 	nodes[0].Revoke(next.Revocation(1))
 	heal()
-	f.RunFor(2 * time.Minute)
-	knownbug.Always(t, "r121-authority-change-splits-the-fleet", unmarkedDenial(nodes[0], straggler))
+	f.RunFor(30 * time.Second)
+	for i := range 300 {
+		if i == 100 {
+			trustBoth(nodes[i%11])
+		}
+		f.must(unmarkedDenial(nodes[i%11], straggler))
+		f.RunFor(5 * time.Second)
+	}
+	if answer := nodes[0].Lookup(straggler.ID() - 1); answer.Outcome != search.NotFound || answer.Partitioned {
+		t.Errorf("an absent id gets %+v", answer)
+	}
+	var excluded error
+	if nodes[0].Lookup(straggler.ID()).Outcome != search.Found {
+		excluded = errors.New("it is kept out")
+	}
+	knownbug.Always(t, "r121-authority-change-splits-the-fleet", excluded)
 	trustBoth(straggler)
 	f.mustSettle(nodes)
+	straggler.PowerCut()
+	if f.RunFor(2 * time.Minute); unmarkedDenial(nodes[0], straggler) == nil {
+		t.Error("the mark outlasts its cause")
+	}
 }
 
 func TestAnEndedKeyFileAdmitsNobodyAtAGatewayThatHasLostItsDisk(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -145,11 +144,15 @@ func TestAGatewayThatIsStuckFloodsNoLinkAndSaysWhy(t *testing.T) {
 	}
 }
 
-// It still has the group key, so it is heard again each time that its shunning lapses.
+// It still has the group key, and those who shun it ask for its certificate again every ten minutes.
 func TestAMemberThatIsNoLongerTrustedSendsNoMoreThanAStuckNewcomer(t *testing.T) {
 	t.Parallel()
-	run := stuckRun{others: 12, certificates: true, member: true, most: 6}
-	f := run.start(t, (*stuckFleet).distrust)
-	f.RunFor(10 * time.Minute)
-	knownbug.Always(t, "n-untrusted-member-floods", f.excessOver(run.most, base.WarnUntrusted))
+	for _, others := range []int{12, 60} {
+		run := stuckRun{others: others, certificates: true, member: true, most: 6}
+		f := run.start(t, (*stuckFleet).distrust)
+		f.RunFor(10 * time.Minute)
+		for range 3 {
+			f.must(f.excessOver(run.most, base.WarnUntrusted))
+		}
+	}
 }
