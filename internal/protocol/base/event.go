@@ -25,6 +25,8 @@ const (
 	EventRegisterChanged
 	// EventHostsChanged: so are a leaf's hosts.
 	EventHostsChanged
+	// EventManySuspects: several neighbors have stopped answering at once, and others have not. That is how a cut begins.
+	EventManySuspects
 )
 
 // Event is a change in a gateway's state.

@@ -19,6 +19,9 @@ func (e Event) step(r *Recorder) {
 		r.noticeRegister()
 		r.noticeSighting()
 		return
+	case base.EventManySuspects:
+		r.noticeSuspects()
+		return
 	case base.EventRosterChanged:
 		r.noticeRoster()
 		r.findNewcomers()

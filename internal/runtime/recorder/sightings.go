@@ -27,13 +27,18 @@ type sightingSaves struct {
 	savedAt, pause base.Time
 	// cutAt is when the first save of the present cut was made, or zero.
 	cutAt base.Time
+	// alarmAt is when to save them at the first sign of a cut, and calmAt when to say that it was none.
+	alarmAt, calmAt base.Time
 }
 
 func newSightingSaves() sightingSaves {
-	return sightingSaves{lookAt: base.Never, secondAt: base.Never, thirdAt: base.Never}
+	return sightingSaves{lookAt: base.Never, secondAt: base.Never, thirdAt: base.Never, alarmAt: base.Never, calmAt: base.Never}
 }
 
-func (s *sightingSaves) wakeAt() base.Time { return min(s.lookAt, s.secondAt, s.thirdAt) }
+func (s *sightingSaves) wakeAt() base.Time { return min(s.lookAt, s.promisedAt()) }
+
+// promisedAt is the next save on which others rely, and which so waits for no rest.
+func (s *sightingSaves) promisedAt() base.Time { return min(s.secondAt, s.thirdAt, s.alarmAt, s.calmAt) }
 
 // noticeSighting follows a neighbor's coming or going, or a new timeline.
 func (r *Recorder) noticeSighting() {
@@ -49,18 +54,23 @@ func (r *Recorder) noticeLoss() {
 	}
 }
 
+// noticeSuspects comes seconds before this gateway can know that it is cut off, and so before the other side can retire anybody here.
+func (r *Recorder) noticeSuspects() {
+	if r.HasFolder && r.sightings.calmAt == base.Never && r.sightings.cutAt == 0 {
+		r.sightings.alarmAt, r.sightings.calmAt = r.now, r.now+cutOffSightingPause
+	}
+}
+
 func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 	s, core := &r.sightings, r.Host.Core()
 	if s.wakeAt() > r.now {
 		return nil
 	}
-	// These come at most every 30 s, and others rely on them, so they wait for no rest.
-	promised := min(s.secondAt, s.thirdAt) <= r.now
-	if s.secondAt <= r.now {
-		s.secondAt = base.Never
-	}
-	if s.thirdAt <= r.now {
-		s.thirdAt = base.Never
+	promised := s.promisedAt() <= r.now
+	for _, at := range [...]*base.Time{&s.secondAt, &s.thirdAt, &s.alarmAt, &s.calmAt} {
+		if *at <= r.now {
+			*at = base.Never
+		}
 	}
 	unfit := situation.Paused || situation.Loading || situation.Doubted != nil
 	due := !unfit && (promised || s.maySave(r.now, core.CutOff()))
@@ -78,6 +88,9 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 		witnessed.NextSave = max(witnessed.NextSave, s.lookAt-r.now)
 	} else {
 		s.cutAt = 0
+	}
+	if s.calmAt != base.Never {
+		witnessed.NextSave = max(witnessed.NextSave, s.calmAt-r.now)
 	}
 	if witnessed.Timeline == 0 {
 		return nil // No other run could use them.

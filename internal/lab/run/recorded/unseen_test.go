@@ -114,12 +114,32 @@ func TestARunWhoseWitnessesAreAllDestroyedIsOnNoDisk(t *testing.T) {
 	knownbug.Always(t, "r001-run-that-no-disk-has", shown)
 }
 
-// The site has yet to learn that it is cut off, and the center is on the large side. So neither raises a doubt.
+// The site has yet to learn that it is cut off, and the center is on the large side. The gateway is retired as soon as it can be.
 func TestARunInASiteThatLosesPowerInACutsFirstSecondsIsListed(t *testing.T) {
 	t.Parallel()
-	var shown error
-	if _, dark := (story{inSite: true, retired: 6 * time.Second, blackout: 7 * time.Second}).play(t); !dark {
-		shown = errors.New("it has run after its retirement, and stays retired")
+	const site, step = 3, 100 * time.Millisecond
+	for seed := range uint64(12) {
+		p := newPlay(t, seed)
+		p.RunFor(10*time.Minute + time.Duration(seed)*2*step)
+		center, g, cutAt := p.centers[0], p.targets[2], p.Now()
+		p.cutOff(site)
+		if !p.RunUntil(time.Minute, func() bool { _, dark := p.has(center, ledger.Dark, g.id); return dark }) {
+			t.Fatal("it never goes dark")
+		}
+		center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+		if !p.RunUntil(time.Minute, func() bool { _, retired := p.has(center, ledger.Retired, g.id); return retired }) {
+			t.Fatal("it is never retired")
+		}
+		p.RunFor(step)
+		after := p.Now() - cutAt
+		for _, a := range p.Agents[fleetSize-site:] {
+			a.PowerCut()
+		}
+		p.RunFor(time.Minute)
+		p.settle()
+		t.Log(after)
+		if _, dark := p.has(center, ledger.Dark, g.id); !dark {
+			t.Errorf("seed %d: it has run after its retirement %v into the cut, and stays retired", seed, after)
+		}
 	}
-	knownbug.Always(t, "n-retired-in-a-cuts-first-seconds", shown)
 }
