@@ -29,6 +29,9 @@ func (g *Gateway) audit() {
 	g.tenure.Audit()
 	g.roster.Audit()
 	g.merge.Audit()
+	if g.roster.LongOnIsland() {
+		g.retirements.NeedTimeline()
+	}
 	g.retirements.Audit()
 	g.identity.audit()
 	g.leaves.audit()

@@ -184,7 +184,7 @@ func AgeAtBirth(e Entry, darkFor time.Duration) uint64 {
 }
 
 func (r *Retirements) present() Moment {
-	r.needTimeline()
+	r.NeedTimeline()
 	return r.timeline.momentOf(r.Self.Now)
 }
 

@@ -172,7 +172,8 @@ func (r *Retirements) restoreAges() {
 	}
 }
 
-func (r *Retirements) needTimeline() {
+// NeedTimeline begins one if it has none. Sightings are saved only with one.
+func (r *Retirements) NeedTimeline() {
 	if !r.timeline.exists() {
 		r.takeUp(r.Self.Random.Uint32()|1, r.Self.Now)
 	}
@@ -198,7 +199,7 @@ func (r *Retirements) Accompany(n *overlay.Neighbor) {
 func (r *Retirements) auditTimeline() {
 	t, now := &r.timeline, r.Self.Now
 	if r.Self.Joined && r.inUse() {
-		r.needTimeline()
+		r.NeedTimeline()
 	}
 	t.toldAt, t.pause = min(max(t.toldAt, base.LongAgo), now), min(max(t.pause, 0), lastTellPause)
 }

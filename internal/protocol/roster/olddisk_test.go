@@ -3,6 +3,7 @@ package roster_test
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -103,31 +104,49 @@ func TestADiskThatLeftThisFleetWeeksAgoBringsNoExpiredIDBack(t *testing.T) {
 	}
 }
 
-// Their disks have the fleet's timeline, so nothing hides how old they are.
+// Their disks have the fleet's timeline, so nothing hides how old they are. One of them dies before the backhaul is up.
 func TestOldDisksThatStartBeforeTheirBackhaulBringNoExpiredIDBack(t *testing.T) {
-	t.Parallel()
-	world := sim.NewWorld(sim.Settings{Seed: 1})
-	early := startCenters(world, 1000, 12, nil)
-	seed, dead, island := early[0], early[1], early[8:]
-	dead.PowerCut()
-	for _, n := range island {
-		n.Save()
-		n.PowerCut()
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts ", restarts), func(t *testing.T) {
+			t.Parallel()
+			world := sim.NewWorld(sim.Settings{Seed: 1})
+			early := startCenters(world, 1000, 12, nil)
+			seed, expired, island := early[0], early[1], early[7:]
+			expired.PowerCut()
+			for _, n := range island {
+				n.Config.Center = false
+				n.Save()
+				n.PowerCut()
+			}
+			startCenters(world, 9000, 24, seed)
+			letWeeksPass(world, 3*7*24*time.Hour)
+			heal := world.Partition(island)
+			for _, n := range island {
+				n.Start(seed.Address())
+			}
+			world.RunFor(3 * time.Minute)
+			dead := island[2]
+			dead.PowerCut()
+			world.RunFor(time.Minute)
+			for _, n := range island {
+				if restarts && n != dead {
+					n.Save()
+					n.PowerCut()
+					n.Start(seed.Address())
+				}
+			}
+			world.RunFor(time.Minute)
+			heal()
+			world.RunFor(3 * time.Minute)
+			if count := silentAt(world, dead.ID()); count != len(world.Up()) {
+				t.Errorf("%d of %d name the one that has just died", count, len(world.Up()))
+			}
+			// After a restart their disks no longer share a clock with the fleet.
+			if !restarts && silentAt(world, expired.ID()) > 0 {
+				t.Error("the expired id is named again")
+			}
+		})
 	}
-	startCenters(world, 9000, 24, seed)
-	letWeeksPass(world, 3*7*24*time.Hour)
-	heal := world.Partition(island)
-	for _, n := range island {
-		n.Start(seed.Address())
-	}
-	world.RunFor(3 * time.Minute)
-	heal()
-	world.RunFor(3 * time.Minute)
-	var shown error
-	if silentAt(world, dead.ID()) > 0 {
-		shown = errors.New("the expired id is named again")
-	}
-	knownbug.Always(t, "n-old-disks-on-an-island", shown)
 }
 
 // startCenters adds gateways that keep a timeline. With no seed, they found a fleet.

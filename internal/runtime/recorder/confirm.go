@@ -205,7 +205,7 @@ func (c *Confirmation) judgeOneDisk() (done bool, _ error) {
 	case c.count(func(w *witness) bool { return !w.diskless }) == 0:
 		return true, errNoWitness
 	}
-	limit := oneDiskTakes + oneDiskTrips*c.roundTrip()
+	limit := oneDiskTakes + oneDiskTrips*c.surroundings.roundTrip()
 	if c.now-c.began <= limit {
 		return false, nil
 	}
@@ -215,7 +215,7 @@ func (c *Confirmation) judgeOneDisk() (done bool, _ error) {
 func (c *Confirmation) judgeMost() (done bool, _ error) {
 	waited := c.now - c.began
 	if c.count(func(w *witness) bool { return !w.heard }) > 0 {
-		waited -= cutShowsIn * c.roundTrip()
+		waited -= cutShowsIn * c.surroundings.roundTrip()
 	}
 	late, alone := waited > allWitnessesTake, len(c.surroundings.Witnesses) == 0
 	stored, all := c.count(func(w *witness) bool { return w.stored }), len(c.witnesses)
@@ -231,9 +231,9 @@ func (c *Confirmation) judgeMost() (done bool, _ error) {
 }
 
 // roundTrip is the median of the neighbors'.
-func (c *Confirmation) roundTrip() time.Duration {
+func (s Surroundings) roundTrip() time.Duration {
 	var all []time.Duration
-	for _, w := range c.surroundings.Witnesses {
+	for _, w := range s.Witnesses {
 		if w.Neighbor {
 			all = append(all, w.RoundTrip)
 		}

@@ -1,11 +1,13 @@
 package recorder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -14,6 +16,8 @@ import (
 const (
 	// lookTakes is how long a retirement waits for a watch, which leaves a client half of its usual time.
 	lookTakes = 5 * time.Second
+	// spreadTakes is how long an undoing waits for a retirement that was just made elsewhere. Slow links add spreadTrips round trips, up to lookTakes.
+	spreadTakes, spreadTrips = 2 * time.Second, 6
 	// LookEvery is how often a request that waits looks again.
 	LookEvery = 20 * time.Millisecond
 )
@@ -112,6 +116,8 @@ type Decision struct {
 	// lookAt is when to look at the list next. LookUntil is zero until it has been found outdated.
 	lookAt, lookUntil base.Time
 	watching          bool
+	// began is when an undoing first waited for news, or zero.
+	began base.Time
 
 	confirmation *Confirmation
 	count        int
@@ -193,11 +199,26 @@ func (d *Decision) fetch(ready *DecisionReady) {
 		ready.WakeAt = d.now + LookEvery
 	case !fetched.Ever:
 		d.end(ErrUnfetched)
+	case d.change.Undo && d.awaitsNews():
+		ready.WakeAt = d.now + LookEvery
 	case d.change.Undo:
-		d.stage, d.change.unfetched = making, !fetched.ThisRun
+		d.stage, d.change.unfetched = making, !fetched.ThisRun || d.recorder.Host.Core().RetirementsFetching()
 	default:
 		d.stage = looking
 	}
+}
+
+// awaitsNews reports whether a retirement that another agent has confirmed may still be on its way. An undoing would pass over that, and exit 0.
+func (d *Decision) awaitsNews() bool {
+	core, ids := d.recorder.Host.Core(), d.change.IDs
+	around := d.Subject().Surroundings(d.now, core)
+	held := ids.From == ids.To && register.IsRetired(core.Retirements().Get(ids.From).Version)
+	if held || len(around.Witnesses) == 0 {
+		return false
+	}
+	d.began = cmp.Or(d.began, d.now)
+	waited := d.now - d.began
+	return waited < lookTakes && (waited < spreadTakes+spreadTrips*around.roundTrip() || core.RetirementsFetching())
 }
 
 // look has a watch vouch for the range, if the list has only what was last seen there. To a gateway that reaches no other, all are dark.

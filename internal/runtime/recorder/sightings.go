@@ -38,7 +38,9 @@ func newSightingSaves() sightingSaves {
 func (s *sightingSaves) wakeAt() base.Time { return min(s.lookAt, s.promisedAt()) }
 
 // promisedAt is the next save on which others rely, and which so waits for no rest.
-func (s *sightingSaves) promisedAt() base.Time { return min(s.secondAt, s.thirdAt, s.alarmAt, s.calmAt) }
+func (s *sightingSaves) promisedAt() base.Time {
+	return min(s.secondAt, s.thirdAt, s.alarmAt, s.calmAt)
+}
 
 // noticeSighting follows a neighbor's coming or going, or a new timeline.
 func (r *Recorder) noticeSighting() {
