@@ -261,17 +261,17 @@ func (k *Keyring) onRefusal(from netip.AddrPort, m *wire.Keying) {
 	}
 }
 
-// isRefused reports whether refusals have gone on for a while, and still do.
-func (k *Keyring) isRefused() bool {
+// Refused reports whether refusals have gone on for a while, and still do.
+func (k *Keyring) Refused() bool {
 	s := &k.exchange.refused
-	return s.key == k.ring.best().ID && (s.lastAt-s.firstAt).Abs() >= refusedFor && (k.Self.Now-s.lastAt).Abs() < refusedFor
+	return s.key == k.ring.best().ID && (s.lastAt-s.firstAt).Abs() >= refusedFor && (k.Self.Now-s.lastAt).Abs() < 2*refusedGap
 }
 
 // heedRefusals gives the group key up once they have gone on for a while. With it, this gateway would call the whole fleet for ever.
 // If they were false, the next greeting brings it back.
 func (k *Keyring) heedRefusals() {
 	k.exchange.refused.lasts(k.Self.Now, k.ring.best().ID)
-	if k.isRefused() && k.ring.current.Rank > lone && !k.Lenient() {
+	if k.Refused() && k.ring.current.Rank > lone && !k.Lenient() {
 		k.ring, k.loan = ring{}, loan{}
 		k.review()
 		k.changed()

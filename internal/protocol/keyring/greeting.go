@@ -50,7 +50,7 @@ func (k *Keyring) greet(to netip.AddrPort, step wire.KeyingStep) {
 	if step == wire.Hello && !k.isNeighbor(to) && !e.repeats.Allow(to, now, vainGreetings) {
 		return
 	}
-	if k.isRefused() && !e.despite.allows(now, refusedGap, 1) {
+	if k.Refused() && !e.despite.allows(now, refusedGap, 1) {
 		return
 	}
 	chain := k.chain()

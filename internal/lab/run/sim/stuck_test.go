@@ -144,15 +144,26 @@ func TestAGatewayThatIsStuckFloodsNoLinkAndSaysWhy(t *testing.T) {
 	}
 }
 
-// It still has the group key, and those who shun it ask for its certificate again every ten minutes.
+// It starts with the group key, and those who shun it ask for its certificate again every ten minutes.
 func TestAMemberThatIsNoLongerTrustedSendsNoMoreThanAStuckNewcomer(t *testing.T) {
 	t.Parallel()
-	for _, others := range []int{12, 60} {
-		run := stuckRun{others: others, certificates: true, member: true, most: 6}
-		f := run.start(t, (*stuckFleet).distrust)
-		f.RunFor(10 * time.Minute)
-		for range 3 {
-			f.must(f.excessOver(run.most, base.WarnUntrusted))
-		}
+	run := stuckRun{others: 12, certificates: true, member: true, most: 6}
+	f := run.start(t, (*stuckFleet).distrust)
+	f.RunFor(10 * time.Minute)
+	for range 3 {
+		f.must(f.excessOver(run.most, base.WarnUntrusted))
+	}
+}
+
+func TestAMemberThatIsNoLongerTrustedSendsNoMoreInALargerFleet(t *testing.T) {
+	t.Parallel()
+	const mostBytes, seconds = 600, 120
+	f := stuckRun{others: 60, certificates: true, member: true}.start(t, (*stuckFleet).distrust)
+	f.RunFor(5 * time.Minute)
+	before := f.stuck.Meter().PacketBytes
+	f.RunFor(seconds * time.Second)
+	sent := (f.stuck.Meter().PacketBytes - before) / seconds
+	if t.Logf("it sends %d bytes a second", sent); sent > mostBytes {
+		t.Fail()
 	}
 }
