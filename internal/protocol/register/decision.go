@@ -53,6 +53,8 @@ type Decision struct {
 	Unordered bool
 	// Run is only for an imported retirement, which came after it. That did not spread, so a return may have failed to undo it.
 	Run uint32
+	// Follows is the entry's: see marks.go.
+	Follows [2]uint32
 }
 
 // A note begins with a date. Its length says what follows: a moment, one zero, two zeros or a run.
@@ -72,7 +74,7 @@ const (
 
 // Read takes any entry. A note of an unknown length counts as unplaced.
 func Read(e Entry) Decision {
-	d := Decision{ID: e.Key, Version: e.Version, Kind: Unretired}
+	d := Decision{ID: e.Key, Version: e.Version, Kind: Unretired, Follows: e.Follows}
 	if IsRetired(e.Version) {
 		d.Kind = Retired
 	}
@@ -119,7 +121,7 @@ func (d *Decision) readMoment(timeline, seconds uint32) {
 
 // Entry is the inverse of [Read]. A date before 1970 becomes zero.
 func (d Decision) Entry() Entry {
-	e := Entry{Key: d.ID, Version: d.Version}
+	e := Entry{Key: d.ID, Version: d.Version, Follows: d.Follows}
 	if d.Form == Bare {
 		return e
 	}

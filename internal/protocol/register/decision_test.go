@@ -2,11 +2,9 @@ package register
 
 import (
 	"encoding/hex"
-	"errors"
 	"math/rand/v2"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -32,39 +30,52 @@ func TestEachKindOfDecisionHasItsNote(t *testing.T) {
 	}
 }
 
-// hiddenByChance plays decisions that no clock orders, and returns an error for each in which the retirement stands.
+// hidden plays decisions that no clock orders, and counts the runs in which the retirement stands.
 // Both sides have had the same undoings. Then each undoes once more, and the one whose clock is ahead retires again.
-func hiddenByChance(shared, runs int) (hidden []error) {
+func hidden(shared, runs int, named bool) (count int) {
 	random := rand.New(rand.NewPCG(uint64(shared), 0))
+	decide := func(held Entry, date int64, timeline uint32) Entry {
+		d := Decision{Version: Reversed(held.Version), Form: Placed, Date: date, Moment: Moment{Timeline: timeline}}
+		if IsRetired(held.Version) {
+			d.Version = Undone(held.Version, date)
+		}
+		if !named {
+			return d.Entry()
+		}
+		return after(held, d.Entry())
+	}
 	for range runs {
-		date, version := random.Int64N(1<<40), Reversed(0)
+		date := random.Int64N(1 << 40)
+		held := decide(Entry{}, date, 5)
 		for range shared {
 			date += random.Int64N(1 << 30)
-			version = Reversed(Undone(version, date))
+			held = decide(decide(held, date, 5), date, 5)
 		}
 		early, late := date+1+random.Int64N(1<<20), date+1<<21+random.Int64N(1<<20)
-		undoing := Decision{Version: Undone(version, early), Form: Placed, Date: early, Moment: Moment{Timeline: 1}}.Entry()
-		retirement := Decision{Version: Reversed(Undone(version, late)), Form: Placed, Date: late, Moment: Moment{Timeline: 3}}.Entry()
+		undoing, retirement := decide(held, early, 1), decide(decide(held, late, 3), late, 3)
 		lower, higher := newItem(undoing, 0), newItem(retirement, 0)
 		if outranks(undoing, retirement) {
 			lower, higher = higher, lower
 		}
 		if stands, _ := settleUnordered(lower, higher); IsRetired(stands.Version) {
-			hidden = append(hidden, errors.New("the retirement stands"))
+			count++
 		}
 	}
-	return hidden
+	return count
 }
 
-func TestACrossingPassesForASuccessionOnlyByChance(t *testing.T) {
-	const runs = 10_000
-	for shared, most := range []int{35, 65, 150, 560} {
-		hidden := hiddenByChance(shared, runs)
-		t.Logf("after %d undoings: %d of %d", shared, len(hidden), runs)
-		if len(hidden) > most {
-			t.Errorf("after %d undoings that is more than %d", shared, most)
+func TestACrossingNeverPassesForASuccession(t *testing.T) {
+	for shared := range 8 {
+		if count := hidden(shared, 10_000, true); count > 0 {
+			t.Errorf("after %d undoings the retirement stands in %d runs", shared, count)
 		}
 	}
-	const usedUp = markCount/marksEach - 1
-	knownbug.Always(t, "n-marks-agree-by-chance", errors.Join(hiddenByChance(usedUp, 1)...))
+}
+
+func TestACrossingThatHasLostItsNamesPassesForASuccessionOnlyByChance(t *testing.T) {
+	for shared, most := range []int{35, 65, 150, 560} {
+		if count := hidden(shared, 10_000, false); count > most {
+			t.Errorf("after %d undoings the retirement stands in %d runs", shared, count)
+		}
+	}
 }

@@ -67,7 +67,8 @@ func reverse(at *sim.Node, ids ...skipplus.ID) (entries []register.Entry) {
 	}
 	at.WriteRetirements(entries...)
 	for i, e := range entries {
-		entries[i].Note = at.Retirements().Get(e.Key).Note // It has gained a moment.
+		held := at.Retirements().Get(e.Key)
+		entries[i].Note, entries[i].Follows = held.Note, held.Follows // It has gained those.
 	}
 	return entries
 }
@@ -80,7 +81,7 @@ func (f fleet) mustAgree(what string, within time.Duration, entries ...register.
 	lacks := func(e register.Entry) bool {
 		held := up[0].Retirements().Get(e.Key)
 		if register.Read(e).Kind == register.Returned && register.Read(held).Kind == register.Returned {
-			e.Note = held.Note
+			e.Note, e.Follows = held.Note, held.Follows
 		}
 		return held != e
 	}

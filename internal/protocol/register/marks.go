@@ -2,6 +2,7 @@ package register
 
 import (
 	"math/bits"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -9,8 +10,10 @@ import (
 // A retirement that follows an undoing must stand, however old the disk that brings that undoing back. One that has only crossed it must not,
 // unless a clock shows it to be the later. Their counts do not tell the two apart, and a note has no room left.
 //
-// So each undoing by an operator sets a few bits of its version, its marks, and every later version keeps them.
-// A retirement that lacks any has surely crossed that undoing. One that has them all by chance passes for its successor: see journal/bugs/n-marks-agree-by-chance.md.
+// So each entry names the last two undoings that came before it, beside its note. A retirement that does not name an undoing may have crossed it.
+//
+// Release 0.6.1 drops those names. For entries that it has handled, each undoing by an operator also sets a few bits of its version, its marks,
+// and every later version keeps them. A retirement that lacks any has surely crossed that undoing, but one may have them all by chance.
 
 const (
 	// The marks lie between the count and the bit that begins beyondDates.
@@ -38,6 +41,35 @@ func withMarks(version, other uint64) uint64 {
 }
 
 func lacksMarks(version, other uint64) bool { return withMarks(version, other) != version }
+
+// nameOf returns that of an operator's undoing, which is the end of its date. It is zero for any other entry.
+func nameOf(e Entry) uint32 {
+	d := Read(e)
+	if d.Kind != Unretired || d.Date == 0 || d.Form == Imported {
+		return 0
+	}
+	return max(uint32(d.Date), 1)
+}
+
+// after returns an entry that also names another, and what that names as far as there is room.
+func after(earlier, e Entry) Entry {
+	var names []uint32
+	for _, name := range slices.Concat([]uint32{nameOf(earlier)}, e.Follows[:], earlier.Follows[:]) {
+		if name != 0 && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	e.Follows = [2]uint32{}
+	copy(e.Follows[:], names)
+	return e
+}
+
+// hasCrossed reports whether the higher of two entries may have been made with no knowledge of the lower.
+func hasCrossed(lower, higher Entry) bool {
+	name, namesAny := nameOf(lower), higher.Follows != [2]uint32{}
+	unnamed := IsRetired(higher.Version) && namesAny && name != 0 && !slices.Contains(higher.Follows[:], name)
+	return unnamed || lacksMarks(higher.Version, lower.Version)
+}
 
 // Undone is [Reversed] for an operator who undoes a retirement. It adds marks that the version lacks, while there are any.
 // The date only draws them, so that all of one request are alike.

@@ -76,7 +76,7 @@ func (r *Retirements) settle(lower, higher item) (Entry, item) {
 		return proved(lower.Entry, higher.Entry, higher.Entry), lower
 	case !r.isSurelyLater(higher, lower):
 		return settleUnordered(lower, higher)
-	case lacksMarks(higher.Version, lower.Version):
+	case hasCrossed(lower.Entry, higher.Entry):
 		return proved(higher.Entry, lower.Entry, higher.Entry), higher
 	}
 	return higher.Entry, higher
@@ -89,18 +89,21 @@ func proved(later, earlier, higher Entry) Entry {
 	if !onOneTimeline(later, earlier) {
 		both = pastDates(both) + 2
 	}
-	return above(Entry{Version: both}, later)
+	return above(Entry{Version: both}, after(earlier, later))
 }
 
 // settleUnordered is settle where no clock shows the order.
 func settleUnordered(lower, higher item) (Entry, item) {
-	crossed, later := lacksMarks(higher.Version, lower.Version), seemsLater(lower.Entry, higher.Entry)
+	crossed, later := hasCrossed(lower.Entry, higher.Entry), seemsLater(lower.Entry, higher.Entry)
 	alike := IsRetired(lower.Version) == IsRetired(higher.Version)
 	switch {
 	case alike && later:
-		return above(higher.Entry, lower.Entry), lower
+		return above(higher.Entry, after(higher.Entry, lower.Entry)), lower
 	case alike:
 		e := higher.Entry
+		if crossed {
+			e = after(lower.Entry, e)
+		}
 		e.Version = withMarks(e.Version, lower.Version)
 		return e, higher
 	case !crossed && !later:

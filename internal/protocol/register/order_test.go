@@ -117,7 +117,8 @@ func TestOfDecisionsThatNoClockOrdersTheUndoingStandsAndSaysWhy(t *testing.T) {
 	t.Parallel()
 	const day = 24 * 3600 * 1000
 	for name, c := range map[string]struct {
-		first, last int
+		// shared are made before the cut.
+		shared, first, last int
 		// skew is that of the last side's clock.
 		skew      int64
 		unordered bool
@@ -127,11 +128,17 @@ func TestOfDecisionsThatNoClockOrdersTheUndoingStandsAndSaysWhy(t *testing.T) {
 		"a_later_undoing_with_an_early_date":    {first: 3, last: 2, skew: -day, unordered: true},
 		"the_same_after_many_decisions":         {first: 5, last: 2, skew: -day, unordered: true},
 		"the_same_against_a_lower_retirement":   {first: 1, last: 2, skew: -day, unordered: true},
+		"the_same_with_all_marks_used_up":       {shared: 10, first: 3, last: 2, skew: -day, unordered: true},
+		"the_same_after_many_more":              {shared: 10, first: 9, last: 2, skew: -day, unordered: true},
 		"a_later_undoing_that_nothing_disputes": {first: 1, last: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachFleet(t, func(f fleet) {
 				f.addCenter()
+				if c.shared > 0 {
+					f.decide(f.Nodes()[0], c.shared, func() int64 { return date + f.Now().Milliseconds() - 2*day })
+					f.RunFor(healsWithin)
+				}
 				parts := f.cutOff(*gateways / 2)
 				f.blackOut(parts.near)
 				f.RunFor(healsWithin)

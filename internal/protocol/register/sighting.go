@@ -158,9 +158,11 @@ func (r *Retirements) Write(entries ...Entry) {
 // WriteAged is Write, with ages from [AgeAtBirth].
 func (r *Retirements) WriteAged(entries ...wire.AgedEntry) {
 	entries = slices.DeleteFunc(slices.Clone(entries), func(e wire.AgedEntry) bool { return e.Version > MaxVersion })
+	made := map[skipplus.ID]Entry{} // One call may have an undoing, and the retirement that follows it.
 	for i, e := range entries {
 		if Read(e.Entry).Form == Fresh {
-			entries[i].Entry = r.placed(e.Entry, r.present())
+			entries[i].Entry = after(made[e.Key], r.placed(e.Entry, r.present()))
+			made[e.Key] = entries[i].Entry
 		}
 	}
 	rivals := r.rivals(r.aged(entries))
@@ -193,7 +195,7 @@ func (r *Retirements) placed(e Entry, at Moment) Entry {
 	if last, known := momentOf(r.table.Get(e.Key)); known && last.Timeline == at.Timeline {
 		at.Seconds = max(at.Seconds, last.Seconds)
 	}
-	return withMoment(e, at)
+	return after(r.table.Get(e.Key), withMoment(e, at))
 }
 
 // Rumored takes in gateways that are only said to run. Each that is retired is told so, and undoes that itself if it does run.

@@ -84,7 +84,7 @@ func (r *Retirements) listUnseen() {
 	for _, o := range r.outlived {
 		held := r.table.Get(o.ID)
 		if r.mayHaveOutlasted(o, held) {
-			r.Register.Write(unordered(Entry{Key: o.ID, Version: Reversed(held.Version), Note: held.Note}))
+			r.Register.Write(unordered(Entry{Key: o.ID, Version: Reversed(held.Version), Note: held.Note, Follows: held.Follows}))
 		}
 	}
 }

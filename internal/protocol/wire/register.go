@@ -24,6 +24,8 @@ type Entry struct {
 	// Version is never zero.
 	Version uint64
 	Note    Note
+	// Follows is only for retirements, and names the last two undoings that came before this entry. No digest covers it, and release 0.6.1 drops it.
+	Follows [2]uint32
 }
 
 // AgedEntry is an entry as it is sent.
@@ -141,6 +143,20 @@ func (c *codec) entries(entries *[]AgedEntry, from skipplus.ID) {
 		c.failed = c.failed || e.Version == 0 || e.Key < last.Key || i > 0 && e.Key == last.Key
 		(*entries)[i], last = e, e
 	}
+	c.follows(*entries)
+}
+
+// follows moves that field of each entry, as its difference from the one before. Mostly all are zero, and so take no room.
+func (c *codec) follows(entries []AgedEntry) {
+	var last [2]uint32
+	for i := range entries {
+		for j := range last {
+			difference := uint64(entries[i].Follows[j] ^ last[j])
+			c.varying(&difference)
+			last[j] ^= uint32(difference)
+		}
+		entries[i].Follows = last
+	}
 }
 
 func (c *codec) note(note *Note) {
@@ -160,7 +176,11 @@ func (e AgedEntry) repeats(last AgedEntry) bool {
 func FittingEntries(entries iter.Seq[AgedEntry], within skipplus.Range, room int) (fitting []AgedEntry, part skipplus.Range) {
 	var number [binary.MaxVarintLen64]byte
 	last := AgedEntry{Entry: Entry{Key: within.From}}
+	unsent := 0 // zeros that count only if something follows them
 	for e := range entries {
+		if unsent += len(e.Follows); e.Follows != last.Follows {
+			room, unsent = room-unsent-len(e.Follows)*binary.MaxVarintLen32, 0
+		}
 		if room -= binary.PutVarint(number[:], int64(e.Key-last.Key)) + 1; !e.repeats(last) {
 			room -= binary.PutVarint(number[:], int64(e.Version)) + len(e.Note) + binary.PutVarint(number[:], int64(e.Age))
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -25,6 +26,9 @@ import (
 //
 //	fernmoor register 1 ENTRIES CRC
 //	KEY VERSION NOTE_IN_HEX CRC
+//	KEY 0 FOLLOWS_IN_HEX CRC
+//
+// The last form comes only just before an entry that follows some undoing. Release 0.6.1 passes over its version.
 const (
 	// RetirementsName is that of the register of retirements.
 	RetirementsName = "retirements"
@@ -107,12 +111,18 @@ func (r *Register) read(path string) (table register.Table, err error) {
 	}
 	defer file.Close()
 	var entries []register.Entry
+	var preface register.Entry
 	promised, faults, planted := "", 0, 0
 	err = readLines(file, 0, func(l line) bool {
 		switch e, sound := parseRegisterEntry(l.fields); {
 		case sound && e.Version > r.maxVersion:
 			planted++
+		case sound && e.Version == 0:
+			preface = e
 		case sound:
+			if preface.Key == e.Key {
+				_, _ = binary.Decode([]byte(preface.Note), binary.BigEndian, &e.Follows) // With none, it stays zero.
+			}
 			entries = append(entries, e)
 		case l.start == 0 && len(l.fields) == 4 && l.fields[2] == "1":
 			promised = l.fields[3]
@@ -176,6 +186,10 @@ func (r *Register) write() error {
 		text := endLine(fmt.Appendf(nil, registerHeader, r.table.Summary().Len))
 		_, _ = out.Write(text) // Flush has the error.
 		for e := range r.table.All() {
+			if e.Follows != [2]uint32{} {
+				text = endLine(fmt.Appendf(text[:0], "%s 0 %08x%08x", e.Key, e.Follows[0], e.Follows[1]))
+				_, _ = out.Write(text)
+			}
 			text = endLine(fmt.Appendf(text[:0], "%s %d %x", e.Key, e.Version, e.Note))
 			_, _ = out.Write(text)
 		}

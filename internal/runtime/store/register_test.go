@@ -90,3 +90,15 @@ func TestAFullRegisterRefusesNewIDsAndChangesNothing(t *testing.T) {
 		t.Errorf("of those that it has, retired %d: %v", count, err)
 	}
 }
+
+func TestARegisterKeepsWhichUndoingsAnEntryFollows(t *testing.T) {
+	folder, entries := openFolder(t, t.TempDir()), retirementsOf(0, 2, 3)
+	entries[1].Follows = [2]uint32{1<<32 - 1, 7}
+	whole, _ := register.Table{}.With(slices.Values(entries))
+	must(t, folder.Register(RetirementsName, "net").Save(whole))
+	r := folder.Register(RetirementsName, "net")
+	must(t, r.Refresh())
+	if got := slices.Collect(r.Table().All()); !slices.Equal(got, entries) {
+		t.Errorf("got %v", got)
+	}
+}
