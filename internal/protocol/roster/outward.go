@@ -90,7 +90,7 @@ func (r *Roster) begin() bool {
 // advanceOutward asks for what lies beyond the stretch, and returns when it is next needed.
 func (r *Roster) advanceOutward() base.Time {
 	o, now, next := &r.outward, r.self.Now, base.Never
-	pulls := r.metTrusted && r.lately(r.pull.quietSince, outwardLasts) // after junk, all may be waiting for a roster that none has
+	pulls := r.metTrusted && r.lately(r.pull.quietSince, safety.Patience) // after junk, all may be waiting for a roster that none has
 	if r.built() || len(r.table.Neighbors) == 0 || !o.begun && (!r.self.Joined || pulls || !r.begin()) {
 		return next
 	}
