@@ -33,5 +33,5 @@ A serial number has its second, and a cutoff ends an id's certificates before on
 Both are ordinary revocations, so 0.6.1 checks, stores, confirms and renews them, and a rollback keeps them. With 16,384 cutoffs and 60,000 gateways, the chance that any honest one matches is 4 in a million.
 
 **The cost.** An id takes three entries, not one, and so three times as long to spread and to fetch. At first every command had cutoffs. With 1,000 ids revoked, 300 real newcomers on three busy cores had all joined after 49 s on 0.6.1, and 138 and 165 had after two minutes with cutoffs.
-So a command with over 100 ids, which is no theft of a few gateways, has none and says so. The same crowd then took 59 s. Many small commands still add up to that cost. Cutoffs also stop at half of the register, which leaves room for 65,536 ids in all. A gateway keeps 8 bytes more for each certificate that it has checked.
+So for a while a command with over 100 ids had none, and the same crowd took 59 s. That [missed certificates](bugs/n-old-copy-without-cutoffs.md), so the cost is paid. Cutoffs stop at half of the register, which leaves room for 65,536 ids in all. A gateway keeps 8 bytes more for each certificate that it has checked.
 A certificate from an earlier release's `enroll` has no date, and counts as the earliest. The other choice would leave every certificate of today's fleets beyond a cutoff's reach.

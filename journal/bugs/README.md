@@ -35,7 +35,7 @@ A *limit* has a proof that a second reader has checked, and a test of its rate. 
 | K23 | [Starved machines hold up answers about others](k23-starved-machines-hold-up-answers.md) | fixed |
 | K24 | [The mass rejoin has not been shown at 60,000](k24-mass-rejoin-at-full-size.md) | open |
 | K25 | [A lookup passed a gateway twice, and a settled fleet kept knocking](k25-loops-knocks-and-unnamed-causes.md) | fixed |
-| K26 | [A snapshot that is resumed twice reuses nonces, and replays count again](k26-nonces-of-a-resumed-snapshot.md) | open |
+| K26 | [A snapshot that is resumed twice reuses nonces, and replays count again](k26-nonces-of-a-resumed-snapshot.md) | fixed |
 | K27 | [A retirement was confirmed during a stop, and lost](k27-retirement-lost-in-a-stop.md) | fixed |
 | K28 | [A record that could not be read was overwritten](k28-unreadable-record-destroyed.md) | fixed |
 | K29 | [A record that was mounted late or restored was overwritten](k29-swapped-record-overwritten.md) | fixed |
@@ -279,12 +279,12 @@ Some came from the fixes above, and were in no release.
 | Bug | Status |
 |---|---|
 | [A retired gateway stays retired if no disk has its last run](r001-run-that-no-disk-has.md) | limit |
-| [A retirement in a cut's first seconds outlasts the gateway's last run](n-retired-in-a-cuts-first-seconds.md) | open |
+| [A retirement in a cut's first seconds outlasts the gateway's last run](n-retired-in-a-cuts-first-seconds.md) | fixed |
 | [A leap of the timeline could undo a retirement](r002-leap-undoes-a-retirement.md) | fixed |
 | [A gateway that joined as an agent began to watch could be listed as dark](r004-joiner-at-an-agents-start.md) | fixed |
 | [A retirement between two blackouts of a cut-off center outlasts the gateway's last run](n-retired-between-two-blackouts.md) | open |
 | [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | limit |
-| [Old disks that start before their backhaul bring expired ids back](n-old-disks-on-an-island.md) | open |
+| [Old disks that start before their backhaul bring expired ids back](n-old-disks-on-an-island.md) | fixed |
 | [A blackout could forget a gateway that had joined in the last 30 s](r006-newcomer-within-30-s.md) | fixed |
 | [A gateway that returned and died beyond a cut kept its old date](r008-return-beyond-a-cut.md) | fixed |
 | [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | fixed |
@@ -301,7 +301,7 @@ Some came from the fixes above, and were in no release.
 | [The audit exited 0 over a dead gateway that a remark named](r032-audit-passes-a-mentioned-id.md) | fixed |
 | [With a fleet key, a member could retire a running gateway for good](r034-last-version-with-a-fleet-key.md) | fixed |
 | [Old copies and lost disks miss revocations](r040-old-copies-miss-revocations.md) | limit |
-| [An old copy of the authority misses a certificate where there is no cutoff](n-old-copy-without-cutoffs.md) | open |
+| [An old copy of the authority misses a certificate where there is no cutoff](n-old-copy-without-cutoffs.md) | fixed |
 | [DNS clients were charged to no allowance](r045-dns-clients-are-not-charged.md) | fixed |
 | [On a frozen disk the agent cannot exit](r046-frozen-disk-holds-the-process.md) | limit |
 | [A watch goes stale if its link cannot carry the roll call](r047-wide-watch-on-a-narrow-link.md) | open |
@@ -324,7 +324,7 @@ Some came from the fixes above, and were in no release.
 | [A spare from a bench with another key or authority brought its ids and retirements](r080-bench-with-another-key.md) | fixed |
 | [A gateway can be found at an address that works only at its own site](r083-address-that-works-only-at-its-site.md) | limit |
 | [A lone gateway behind NAT is found at its router's address](r084-lone-gateway-behind-nat.md) | limit |
-| [A watch and DNS give a doubtful address with no mark](n-watch-lacks-address-marks.md) | open |
+| [A watch and DNS give a doubtful address with no mark](n-watch-lacks-address-marks.md) | fixed |
 | [A hub took 140 s over 10,000 dead pointers](r086-hub-drains-too-slowly.md) | fixed |
 | [Strangers can crowd newcomers out of the key exchange](r092-strangers-crowd-out-newcomers.md) | fixed |
 | [The proofs of 60,000 gateways took up to 28 MB](r093-proofs-of-a-whole-fleet.md) | fixed |
@@ -343,7 +343,7 @@ Some came from the fixes above, and were in no release.
 | [The history took 251 MB with long names](r117-history-passes-100-mb.md) | fixed |
 | [A confirmed revocation never reached the fleet](r118-confirmed-revocation-is-lost.md) | fixed |
 | [`revoke` exited 0 while the gateway stayed in](r120-revoke-misses-a-certificate.md) | fixed |
-| [A revocation while the authority is being replaced splits the fleet](r121-authority-change-splits-the-fleet.md) | open |
+| [A revocation while the authority is being replaced splits the fleet](r121-authority-change-splits-the-fleet.md) | limit |
 | [A rotation of the fleet key stranded gateways that have only credentials](r122-rotation-strands-a-gateway.md) | fixed |
 | [A bad line of the callers file kept a withdrawn token working](r123-bad-line-keeps-a-withdrawn-token.md) | fixed |
 | [An empty `--prefix` or `--expires` made a token with no limit](r124-empty-limits.md) | fixed |
@@ -389,7 +389,7 @@ Some came from the fixes above, and were in no release.
 | [After a clock was set back, the history's gaps named the wrong times](n-clock-set-back-leaves-no-gap.md) | fixed |
 | [The earlier of two decisions can stand if each side of a cut loses power](n-crossing-after-two-power-cuts.md) | fixed |
 | [A torn line of the history is made whole, and hides the next event](n-torn-line-is-made-whole.md) | fixed |
-| [A retirement that has crossed an undoing can pass for its successor](n-marks-agree-by-chance.md) | open |
+| [A retirement that has crossed an undoing can pass for its successor](n-marks-agree-by-chance.md) | fixed |
 | [A run of a moment, just after a retirement, does not end it](n-moments-run-after-a-retirement.md) | fixed |
 | [A picture's cursor missed an undoing for a gateway that had left the inventory](n-cursor-misses-a-hidden-undoing.md) | fixed |
 | [Damage to the history's newest events lost an outage with no gap](n-damaged-last-events-leave-no-gap.md) | fixed |
@@ -496,7 +496,7 @@ Some came from the fixes above, and were in no release.
 | [A watch with `down_after` panicked in a storm](n-held-down-panics-beside-a-suspect.md) | fixed |
 | [`outage --history` never crossed a link that keeps breaking](n-history-command-does-not-resume.md) | fixed |
 | [A merged outage list omitted a gateway that was unretired beyond a cut](n-merged-list-omits-the-unretired.md) | fixed |
-| [On poor links, a cut of 9 s was in no event and no gap](n-long-suspicion-leaves-no-gap.md) | open |
+| [On poor links, a cut of 9 s was in no event and no gap](n-long-suspicion-leaves-no-gap.md) | fixed |
 | [The page undid retirements that it had not named](n-page-undoes-the-unnamed.md) | fixed |
 | [The page denied names that its agent knew, or was about to](n-page-denies-a-known-name.md) | fixed |
 | [The forwarder stayed with a webhook's old address](n-webhook-stays-at-its-old-address.md) | fixed |
@@ -515,7 +515,9 @@ Some came from the fixes above, and were in no release.
 | [`silent` gave addresses at which a gateway never ran](n-silent-gives-a-garbage-address.md) | fixed |
 | [A site that started before its name server stayed apart](n-site-before-its-resolver.md) | fixed |
 | [A gateway that could not join flooded its link and its fleet](n-stuck-gateway-floods.md) | fixed |
-| [A member that is no longer trusted floods every ten minutes](n-untrusted-member-floods.md) | open |
+| [A member that is no longer trusted floods every ten minutes](n-untrusted-member-floods.md) | fixed |
+| [An undoing that overtook its retirement changed nothing, and exited 0](n-undoing-overtakes-a-retirement.md) | fixed |
+| [After junk, rosters waited 30 s for a whole one that nobody had](n-scrambled-rosters-wait-for-one-another.md) | fixed |
 | [Retries kept a router's stale translation alive](n-stale-translation.md) | fixed |
 | [One gap in one view had hosts mark thousands of answers in a storm](n-one-gap-halves-the-count.md) | fixed |
 | [A leaf that reaches only a site that is gone is denied](n-leaf-reaches-only-a-lost-site.md) | limit |

@@ -1,6 +1,6 @@
 # A snapshot that is resumed twice reuses nonces, and replays count again
 
-Status: open. It is fixed but for replays of a third gateway's word. No nonce is reused since revision 2: see [nonces](../nonces.md).
+Status: fixed. No nonce is reused since revision 2: see [nonces](../nonces.md).
 
 ## Found by
 A model that read the manual's own list of what security leaves out.
@@ -22,9 +22,10 @@ Since revision 2 the cipher is AES-SIV, so copies that cannot tell that they are
 A datagram from before a neighbor's last Sync no longer puts off its verdict, nor vetoes its denial afterwards. One of another run may be of any age, and so may a repeat of the newest.
 Those count for 60 s, as long as a neighbor that is only heard is kept. After that only an echo does, until the gateway is forgotten some 40 s later.
 
+Another gateway's word of the dead one echoes no challenge either. The receiver keeps, for the last 128 to 256 runs that have brought such word, the counter that each had reached a minute before. It drops any word from below that. No honest datagram is so late, so this changes nothing where nobody replays.
+
 ## What is left
-A replay of a living gateway's Sought or Veto about the dead one still holds up its denial, once the driver has forgotten the datagram. The answer is `retry`, and never wrong.
-Those messages carry ages, but echo no challenge of their receiver. A fix would add one to each, which 0.6.1 does not send.
+Each recorded run still counts once, for about two minutes. Somebody with recordings of over 128 runs, sent in turn, can go on for longer. The answer is `retry`, and never wrong. To end that, each such word would need a round trip.
 
 ## Cost
 32 KiB, a hash for each datagram and a reading of the clock for each turn. After a step of the clock, the gateway proves its neighbors again, which takes a round trip. A goodbye within that time may count as silence.
@@ -47,5 +48,4 @@ A hypervisor's generation id could tell a copy that it is one, but only after th
 
 ## Test
 `TestANodeThatHasMissedTimeSealsWithNewNonces`, `TestCopiesThatAreRenewedShareNoNonceOrChallenge`, `TestARenewedGatewayKeepsItsPlace`, `TestADatagramCountsOnlyOnceFromOneSource`, `TestReplaysDoNotKeepADeadGatewayFromBeingDenied`.
-`TestASnapshotThatIsResumedWithItsClocksSealsWithNewNonces`, `TestForgottenReplaysDoNotKeepADeadGatewayFromBeingDenied`, `TestReplaysOfRunsThatWereNeverHeardHoldUpADenialOnlyForAWhile`.
-Expected to fail: `TestReplaysOfAnothersWordDoNotKeepADeadGatewayFromBeingDenied`.
+`TestASnapshotThatIsResumedWithItsClocksSealsWithNewNonces`, `TestForgottenReplaysDoNotKeepADeadGatewayFromBeingDenied`, `TestReplaysOfRunsThatWereNeverHeardHoldUpADenialOnlyForAWhile`. `TestReplaysOfAnothersWordDoNotKeepADeadGatewayFromBeingDenied`.

@@ -38,12 +38,8 @@ Not yet tried: clock steps past the true time, wrong clocks across reboots, the 
 
 | Lead | Seen |
 |---|---|
-| `TestTwoCentersAgreeAndWhatARestoredOneDecidesStands` undoes at a gateway that may not have heard of the retirement yet, and then changes nothing | 2 failures in 1,750 runs, 350 at a time; one was read |
 | `TestHalvesOfANewFleetDenyNobodyWhileOneSeedStillCallsTheOther` founds its fleet after 24 s, not 8, probably since word of a silent seed is not taken back | 1 of 10 shifts |
 | With the shift 1,000, the case `junk-planted-during-a-pause` had a refusal in a settled fleet | Once, on an early build |
-| Answers have `relayed` with no block, just after a restart or a stop nearby | 82 of 26,220 |
-| An old copy of the authority refuses to revoke an id that only another copy has issued | 2 of 2 |
-| `revoke --renew --adopt` does not adopt what another copy of the same authority has revoked | Once |
 | A twin's id is refused with `conflict` for 30 s after the listed twin crashes, as on 0.6.1 | Each time |
 | The manual does not say that `--down-after` holds back `unretired`, nor that a restored center can give an earlier outage's id | Seen in real feeds |
 

@@ -264,7 +264,7 @@ A model that had written none of them read every line that a test, checker or ge
 | The checker's deadline | It allows a late answer its origin's wait for a turn | Wider, but by P1's own words and the run's true state. A case 10 ms outside fails |
 | The history's size | 200 MB in place of 100, with longer addresses | Outdated by the order. So is the outside script `history-of-long-names-passes-100-mb.py`. A copy, `history-of-long-names-passes-200-mb.py`, has `200 * 10**6` for `100 * 2**20` and no other change. It passes with 166 MB, and its control with 44 |
 | Decisions at one disk, or with no link | Fleets got data folders, and a lone center demands exit 3 | Outdated by the order. The marked test of r009 became a plain one |
-| Decisions that cross | A later retirement that no clock orders now ends dark. `TestTwoCentersAgree...` waits 7 s before its second decision | **Looser** in that wait, by the ordered rule that a doubt lists. The old case with clocks that agree has [its own open page](n-marks-agree-by-chance.md) |
+| Decisions that cross | A later retirement that no clock orders now ends dark. `TestTwoCentersAgree...` waits 7 s before its second decision | **Looser** in that wait, by the ordered rule that a doubt lists. The old case with clocks that agree has [its own page](n-marks-agree-by-chance.md) |
 | r001 | Its `Sometimes`, on the small side, became an `Always` on the large side, with the real recorder | Stricter as a mark. Both sides have since got plain tests, and the search lost its excuse for them |
 | The lone gateway behind NAT | Its router also drops new flows | Equal. The old layout has a plain test, which demands the gateway's own address |
 | The split LAN | Its demand for the mark passed if no answer had the address, and its `Sometimes` could not fail | **Tightened:** it fails unless the address is given. 6 runs of 6 passed |

@@ -22,7 +22,7 @@ So now [the undoing stands](../crossing-decisions.md), and the list says why.
 ## Cost
 
 With right clocks, a retirement that was the later must be made again.
-The dates still decide if the undoing was made under 0.6.1, or if [a retirement has its marks by chance](n-marks-agree-by-chance.md).
+The dates still decide [where gateways of 0.6.1 have handled the decisions](n-marks-agree-by-chance.md).
 
 ## Test
 

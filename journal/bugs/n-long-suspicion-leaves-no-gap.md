@@ -1,6 +1,6 @@
 # On poor links, a cut of 9 s was in no event and no gap
 
-Status: open. It is mended in four cuts of six. A silence of which the agent hears for under 5 s still leaves no trace: see the cost.
+Status: fixed.
 
 ## Found by
 A model testing the history under 8% loss, once.
@@ -14,10 +14,11 @@ On such links a verdict takes 9 to 19 s. The gateway was only a suspect, and the
 ## Fix
 A suspect that answers again after 5 s or more leaves a gap for its id. Those of one second share a gap. On good links a verdict follows within 3 s of the suspicion, so this adds nothing there.
 
-## Cost
-An event for each such silence.
+At first those 5 s counted from when the agent heard of the suspicion, which took up to 8.5 s. Two cuts of six then still had no gap.
+Now an Update says for how long the neighbor on each side has been tried in vain, and the suspicion dates from the first such try. In 12 simulated cuts of 9 s, on round trips of 0.7 s with 12% loss, that was at most 3.5 s into the cut.
 
-In the same test, four of six cuts then had a gap. In the other two the agent heard of the suspicion only 8.5 s into the cut, and it lasted 1.4 and 2 s. Those look like the brief suspicions that loss brings all day, since a report does not say how long the gateway has been silent.
+## Cost
+An event for each such silence, and up to 7 bytes in an Update that names a suspect. A silence that ends before the watch has a suspect leaves nothing, as the manual says.
 
 ## Tried in vain
 To repeat it on fast links. With 8% loss among 24 agents, all 12 cuts of one gateway and all 12 of a feeder were stored. So were 24 of 24 with 15% loss.
@@ -26,4 +27,4 @@ On paper: a `down` and an `up` after the fact. The suspicion may be due to the n
 
 ## Test
 `TestALongSilenceThatEndsBeforeItsVerdictLeavesAGapForItsGateway` in runtime/ledger.
-`TestALongSilenceOfWhichTheAgentHearsLateLeavesAGap` there is marked. A report that said how long the gateway has been silent would mend it.
+`TestALongSilenceOfWhichTheAgentHearsLateLeavesAGap` there, and `TestASuspicionOnPoorLinksSaysHowLongTheSilenceHasLasted` in protocol/watch.

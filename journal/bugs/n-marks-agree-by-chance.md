@@ -1,6 +1,6 @@
 # A retirement that has crossed an undoing can pass for its successor
 
-Status: open.
+Status: fixed. While gateways of 0.6.1 handle the decisions, the rates below remain, as `docs/upgrading.md` says.
 
 ## Found by
 
@@ -31,12 +31,19 @@ A version has only 15 idle bits, and 0.6.1 admits no longer note.
 
 ## Fix
 
-None yet. Once no fleet has 0.6.1, a note can name the undoings that its maker knew, which is exact.
+Each entry names the last two undoings that came before it, by 32 bits of their dates. A retirement that does not name an undoing has crossed it.
+The names travel after the entries of a message, and lie in a line of their own in the file, with the version 0. Release 0.6.1 passes over both, and no digest covers them, so a mixed fleet still agrees. An entry that has lost them goes by its marks.
+
+In 80,000 crossings after up to seven earlier undoings, the retirement never stood.
+
+## Cost
+
+8 bytes an entry in memory. A disk that was off through three undoings of one id, and through a blackout, has that gateway listed again with `order_unknown`. That is the safe way to err.
 
 ## Tried in vain
 
-Not built: a doubt wherever the marks are used up. Any gateway that was off during a later retirement of such an id would undo that.
+On paper: a doubt wherever the marks are used up would undo a retirement for any disk that missed it. A longer note cannot wait for the end of an upgrade, since a rollback reads the same file. A second register of superseded undoings can arrive after the retirement, and so needs a wait.
 
 ## Test
 
-`TestACrossingPassesForASuccessionOnlyByChance` in protocol/register bounds those rates, and marks the last.
+`TestACrossingNeverPassesForASuccession`, and the cases with shared decisions of `TestOfDecisionsThatNoClockOrdersTheUndoingStandsAndSaysWhy`, in protocol/register. `TestACrossingThatHasLostItsNamesPassesForASuccessionOnlyByChance` bounds the rates above. `TestARegisterKeepsWhichUndoingsAnEntryFollows` in runtime/store.

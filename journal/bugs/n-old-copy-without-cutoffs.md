@@ -1,6 +1,6 @@
 # An old copy of the authority misses a certificate where there is no cutoff
 
-Status: open.
+Status: fixed. Gateways of 0.6.1 heed no cutoff, as `docs/upgrading.md` says.
 
 ## Found by
 The author of [the cutoffs](r040-old-copies-miss-revocations.md). A second reader, a model, split it from that page, whose proof does not cover it.
@@ -12,7 +12,15 @@ By reading. `revoke` from an old copy of the folder exits 0, and a dark gateway'
 A cutoff takes two entries for each id, which every gateway with an empty disk must fetch and check.
 
 ## Fix
-None yet. One cutoff for a range of ids would cost a district no more than one gateway.
+Every command has cutoffs. If they would pass half of the register, it exits 2 until the operator says with `--newest-copy` that none are needed.
+
+Two more faults of old copies went with it. One refused an id that only another copy had enrolled. It now signs a cutoff if the fleet knows that id, and otherwise takes it for mistyped, unless it is forced. And `--renew --adopt` passed over what another copy of the same authority had signed.
+
+## Cost
+A district takes three times the entries, as many small commands always did. [That slows a crowd of newcomers](../authority-list.md#cutoffs).
+
+## Tried in vain
+On paper: one cutoff for a range would also end the ids in between that were not named. One time for a whole command saves a third, but every check of a certificate would then try each such time.
 
 ## Test
-`TestARevocationOfADistrictHasCutoffs` in runtime/authority is marked.
+`TestALargeCommandFromAnOldCopyRevokesALaterCertificate`, `TestAnOldCopyRevokesAnIDThatOnlyAnotherHasEnrolled` and `TestAFolderAdoptsWhatAnotherCopyOfItHasRevoked` in cmd/fernmoor.

@@ -1,6 +1,6 @@
 # A retirement in a cut's first seconds outlasts the gateway's last run
 
-Status: open.
+Status: fixed. Witnesses that run 0.6.1 save no more than they did, as `docs/upgrading.md` says.
 
 ## Found by
 A second reader, a model, who checked [the proof for a run that no disk has](r001-run-that-no-disk-has.md).
@@ -13,8 +13,13 @@ Witnesses that run 0.6.1 raise none of the doubts, so there a later retirement c
 By reading: the site has not yet saved that it is cut off. The center is on the large side, and so does not say since when it has missed the gateway.
 
 ## Fix
-None yet. Any center could say that of a gateway which it retires within seconds of losing it. But the site's last save may be hours old, so any unended sighting would have to count. A neighbor that had been off for a week would then undo such a retirement. That is not built.
+A site misses the fleet as soon as the fleet misses the site, and a suspicion comes seconds before a denial. So a gateway saves its sightings at once when three neighbors, or half of them, are suspects while others answer. It says that the next save is due in 12 s, which is all that the doubt for a small side needs. If it was no cut, that next save takes the doubt back.
+
+## Cost
+Two more saves for each storm near a gateway, and at most two in 12 s.
+
+## Tried in vain
+On paper: any center could say since when it has missed a gateway that it retires within seconds. But the site's last save may be hours old, so any unended sighting would have to count. If a feeder died and was retired at once, the first of it to return would then undo the rest.
 
 ## Test
-`TestARunInASiteThatLosesPowerInACutsFirstSecondsIsListed` in lab/run/recorded is marked.
-It first retired 5 s into the cut, and now does so at 6 s. At 5 s the center has not always reached its verdict: on 1 of 12 shifts it retired nothing, so the test had nothing to judge. The bug showed on the other 11, and must show at 6 s.
+`TestARunInASiteThatLosesPowerInACutsFirstSecondsIsListed` in lab/run/recorded retires the gateway as soon as it is dark, which is 4 to 8 s into the cut, and cuts the power 0.1 s later.

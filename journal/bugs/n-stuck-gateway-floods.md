@@ -1,6 +1,6 @@
 # A gateway that could not join flooded its link and its fleet
 
-Status: fixed. [A member that is no longer trusted](n-untrusted-member-floods.md) still floods now and then.
+Status: fixed. [A member that is no longer trusted](n-untrusted-member-floods.md) was mended later.
 
 ## Found by
 A model, on real agents: with certificates, one gateway behind a NAT that keeps its port used 143 GB a month. A simulated test of eleven ways to be stuck then found the others.

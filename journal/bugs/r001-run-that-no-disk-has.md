@@ -1,6 +1,6 @@
 # A retired gateway stays retired if no disk has its last run
 
-Status: limit. That is so if no witness returns with a disk that could save. A cut's first seconds are [an open bug](n-retired-in-a-cuts-first-seconds.md), whose page also says why its test retires a second later than at first.
+Status: limit. That is so if no witness returns with a disk that could save. [A cut's first seconds](n-retired-in-a-cuts-first-seconds.md) are fixed.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Old copies and lost disks miss revocations
 
-Status: limit. That is so for a key file with no data folder. A revocation that has no cutoff is [an open bug](n-old-copy-without-cutoffs.md). The rest is fixed.
+Status: limit. That is so for a key file with no data folder. The rest is fixed, as is [a revocation that had no cutoff](n-old-copy-without-cutoffs.md).
 
 ## Found by
 
@@ -19,7 +19,7 @@ Nothing else at hand has that knowledge.
 
 [A gateway that runs](r120-revoke-misses-a-certificate.md) is noticed. A folder that answers late, or is mounted late, gives its revocations.
 `issued` has each line twice, in a form that 0.6.0 skips, and both readings are revoked. The fingerprints in `ended-keys` are read before the revocations, so the key is not used while those are checked.
-An old copy signs [a cutoff](../authority-list.md), which ends every certificate of the id that was issued before it. Gateways of 0.6.1 pass that on, and do not heed it. A command with over 100 ids has none, and says so.
+An old copy signs [a cutoff](../authority-list.md), which ends every certificate of the id that was issued before it. Gateways of 0.6.1 pass that on, and do not heed it.
 
 ## What is left
 

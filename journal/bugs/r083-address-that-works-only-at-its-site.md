@@ -1,6 +1,6 @@
 # A gateway can be found at an address that works only at its own site
 
-Status: limit. The answer says `relayed`. That some answers lack the mark is [an open bug](n-watch-lacks-address-marks.md).
+Status: limit. The answer says `relayed`. So do [watches and DNS](n-watch-lacks-address-marks.md).
 
 ## Found by
 A model that replayed [the stated limits](../limits-checked.md#addresses-and-returns) on real agents.
@@ -29,7 +29,7 @@ In run B a neighbor reaches G, so P8 and P4 demand `found` within 10 s, and G ha
 
 **Rate.** In three sites of that layout, on real agents, both far gateways with only the LAN were given there in all 120 answers of two runs, and each answer said `relayed`.
 
-**Not covered.** Watches and DNS give the address with no mark. So do answers that a gateway of 0.6.1 gives or collects, and those about a gateway whose neighbors are all at its own site. A device that refuses the datagram would tell the runs apart.
+**Not covered.** Answers that a gateway of 0.6.1 gives or collects have no mark. Nor have those about a gateway whose neighbors are all at its own site. A device that refuses the datagram would tell the runs apart.
 
 ## Tried in vain
 With [a patch](../patches/r083-split-link-confines.patch), a split link keeps its gateways out, as a shared one does. The test then showed no such address in 3 runs of 3.

@@ -1,6 +1,6 @@
 # A lone gateway behind NAT is found at its router's address
 
-Status: limit. The answer says `translated`. That some answers lack the mark is [an open bug](n-watch-lacks-address-marks.md).
+Status: limit. The answer says `translated`. So do [watches and DNS](n-watch-lacks-address-marks.md).
 
 ## Found by
 A model that replayed [the stated limits](../limits-checked.md#addresses-and-returns) on real agents.

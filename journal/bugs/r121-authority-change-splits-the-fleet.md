@@ -1,6 +1,6 @@
 # A revocation while the authority is being replaced splits the fleet
 
-Status: open. It is fixed while the old authority's key is at hand. The proof below, for a lost key, covers the exclusion, but not the denial.
+Status: limit. That is so for the exclusion of a gateway, if the old authority's key is lost. The rest is fixed.
 
 ## Found by
 
@@ -27,7 +27,7 @@ The word that step 5 has begun is signed. If `--renew` leaves revocations to lap
 
 ## What is left
 
-If the old key is lost, the new one signs. The roll call misses gateways that are dark or cut off. If step 2 has not reached one, it stays out until it has, and is denied.
+If the old key is lost, the new one signs. The roll call misses gateways that are dark or cut off. If step 2 has not reached one, it stays out until it has.
 
 **The proof.** D trusts only the old authority. It returns, and greets a member M, which shows it a revocation of T under a key that D has never heard of. Then T greets D, with a certificate of the old authority.
 
@@ -37,8 +37,10 @@ If the old key is lost, the new one signs. The roll call misses gateways that ar
 D's disk, and all that it can check, are the same in both for as long as T's other ways are cut: without the old key, the operator can sign nothing that M could not.
 Run 2 demands that D hands T any group key that it has. So in run 1 the fleet must keep that key from D, which then cannot be a member, against P4 and P8.
 
-**What it does not cover.** The fleet does hear D's signed greetings, so it could tell D from a dead gateway, and answer `retry` in place of not-found. P4 would be broken all the same.
-That would need a veto that lasts from one knock to the next, up to 90 s, on a greeting that anybody can replay. A gateway that has missed a rotation of a fleet key is denied in the same way.
+**The answer is marked.** D knows that it has been shown revocations which it cannot check. After 5 s of that it says so in a signed hail. The member passes that on to all, and every answer that leaves D out says `partitioned`, until 90 s after its last hail. Beyond 32 such gateways, the rest share one range.
+A recorded hail can keep that mark on D's id. A D that runs 0.6.1 sends none.
+
+A member could not judge that by D's greetings alone: newcomers that wait to fetch many revocations look the same, and a crowd of them would have marked the whole fleet.
 
 **A second, offline root** was not added. It helps only if it is kept apart from the first key, and then a copy of that key in its place does the same.
 It would also be one more key that can enroll, and would change which certificate step 5 deletes.
@@ -59,10 +61,10 @@ Keeping whatever the disk holds, as the prototype did, shuts out every empty dis
 
 The proof shows that D cannot be given the group key. But the wrong answer is the fleet's unmarked `not_found`, and the two runs are alike only to D.
 The fleet hears D's greetings, under a certificate that it trusts, and a fresh challenge would rule out a replay. So it can tell D from a dead gateway, and `retry` or a marked answer for that id would be true. Answers that leave out another fleet which is heard are marked already.
-The bug stays open. Once the answer is mended, the exclusion is a limit.
+Once the answer is mended, the exclusion is a limit.
 
 ## Test
 
 `TestEveryProcedureOfTheManualBearsFaultsAtEachStep` in lab/run/sim, `TestKeysFollowTheOldAuthorityUntilAGatewayDropsIt` and `TestANewcomerInStepFiveGivesNoKeyToAThiefWhoseRevocationLapses`. `TestARevocationDuringStepTwoSparesADarkGateway`, `TestNoRevocationSplitsAFleetWhoseAuthorityIsBeingReplaced` and `TestRevocationsOutlastTheirRevoker` in cmd/fernmoor. `TestARenewalLeavesAFullRegisterToLapse` in runtime/authority.
 [The drills](../identity-drills.md) play all steps on real agents.
-Expected to fail: `TestARevocationDuringStepTwoSparesThoseBeyondACut`.
+`TestARevocationDuringStepTwoSparesThoseBeyondACut` demands the mark for 25 minutes, and is marked for the exclusion.
