@@ -17,6 +17,8 @@ One that has lost half of them passes on all, since some of the dead may have no
 
 That note is on no disk. So an island that has run for 30 s begins a timeline of its own, and its disks then no longer date from the fleet. After a restart they pass on all, which loses nobody.
 
+At first the disks were judged before the fleet's timeline had come, on four seeds of eight. An island that meets its fleet now shows its own timeline, which draws the fleet's, and waits up to 15 s for that.
+
 ## What is left
 An island that restarts, loses half of its gateways or gains one with an empty disk still brings the expired ids back. Those were in the fleet, are dead and were never retired, so the list says nothing false of them. To end that, the roster's file and its pulls would need a third set of ids.
 

@@ -29,7 +29,7 @@ func (g *Gateway) audit() {
 	g.tenure.Audit()
 	g.roster.Audit()
 	g.merge.Audit()
-	if g.roster.LongOnIsland() {
+	if g.roster.LongOnIsland() || g.roster.AwaitsTimeline() {
 		g.retirements.NeedTimeline()
 	}
 	g.retirements.Audit()

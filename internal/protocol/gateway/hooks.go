@@ -87,6 +87,9 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	h.port.Put(&m)
 	h.leaves.accompany()
 	h.tenure.Accompany(n)
+	if h.roster.AwaitsTimeline() {
+		h.retirements.CompareTimelines()
+	}
 	h.retirements.Accompany(n)
 	h.identity.accompany(n)
 	h.merge.Accompany(n)

@@ -179,6 +179,9 @@ func (r *Retirements) NeedTimeline() {
 	}
 }
 
+// CompareTimelines has the next Sync show this gateway's. A neighbor with a senior one answers with that.
+func (r *Retirements) CompareTimelines() { r.timeline.pause = 0 }
+
 // Accompany may also tell of the timeline. An edge that is new may follow a stall that no clock here has counted.
 func (r *Retirements) Accompany(n *overlay.Neighbor) {
 	r.Register.Accompany(n)

@@ -106,10 +106,11 @@ func TestADiskThatLeftThisFleetWeeksAgoBringsNoExpiredIDBack(t *testing.T) {
 
 // Their disks have the fleet's timeline, so nothing hides how old they are. One of them dies before the backhaul is up.
 func TestOldDisksThatStartBeforeTheirBackhaulBringNoExpiredIDBack(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		t.Run(fmt.Sprint("restarts ", restarts), func(t *testing.T) {
+	for seed := range uint64(16) {
+		restarts := seed%2 == 1
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			world := sim.NewWorld(sim.Settings{Seed: 1})
+			world := sim.NewWorld(sim.Settings{Seed: seed})
 			early := startCenters(world, 1000, 12, nil)
 			seed, expired, island := early[0], early[1], early[7:]
 			expired.PowerCut()

@@ -24,6 +24,7 @@ func TestAMemberIsMarkedRelayedJustWhileItNeedsARelay(t *testing.T) {
 	mustMark(false)
 	unblock := f.Block(f.feeder(2)[6:8], f.feeder(2)[5:6])
 	mustMark(true)
+	f.RunFor(5 * time.Minute) // until the block is no longer news
 	unblock()
 	mustMark(false)
 }
