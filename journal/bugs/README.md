@@ -282,7 +282,7 @@ Some came from the fixes above, and were in no release.
 | [A retirement in a cut's first seconds outlasts the gateway's last run](n-retired-in-a-cuts-first-seconds.md) | fixed |
 | [A leap of the timeline could undo a retirement](r002-leap-undoes-a-retirement.md) | fixed |
 | [A gateway that joined as an agent began to watch could be listed as dark](r004-joiner-at-an-agents-start.md) | fixed |
-| [A retirement between two blackouts of a cut-off center outlasts the gateway's last run](n-retired-between-two-blackouts.md) | open |
+| [A retirement between two blackouts of a cut-off center outlasts the gateway's last run](n-retired-between-two-blackouts.md) | fixed |
 | [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | limit |
 | [Old disks that start before their backhaul bring expired ids back](n-old-disks-on-an-island.md) | fixed |
 | [A blackout could forget a gateway that had joined in the last 30 s](r006-newcomer-within-30-s.md) | fixed |

@@ -1,6 +1,6 @@
 # A retirement between two blackouts of a cut-off center outlasts the gateway's last run
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,9 +16,17 @@ The retirement is dated on a clock that began and ended within the cut. So its a
 
 ## Fix
 
-None yet. No clock shows the order, so the gateway should be listed with `order_unknown`.
-A plan, not built: each timeline names the last known moment of those before it (`register/past.go`). A side that takes up a live timeline which is in its own past knows that it has run beside that one. So a retirement on a timeline in between was made no earlier than that last moment plus its own reading. The side could say so in the second register, and a neighbor with a later sighting would list the gateway. One that died before the cut would stay retired. A center that was alone has no sighting on the timeline in between, so its past would have to name that too.
+No clock shows the order, so the gateway is listed with `order_unknown`.
+Each timeline names the last known moment of those before it. A side that takes up a live timeline which is in its own past has run beside that one. So a retirement on a timeline in between was made no earlier than that last moment plus its own reading.
+The side says so in a third register, with one entry for each such timeline, and a neighbor whose sighting may be later lists the gateway. One that died before the cut stays retired.
+
+A center that was alone has no sighting on the timeline in between, so it names every timeline of its retirements. For an older one that is harmless, since a later sighting ends such a retirement anyway.
+A side whose timeline has lasted until the heal says that too. Otherwise one of its gateways that was off at the heal would raise the doubt where ages had shown the order.
+
+## Cost
+
+A gateway that died on the far side shortly before such a retirement is listed again. *Shortly* is the time for which the center's side was off, and the age of its last save.
 
 ## Test
 
-`TestARunBehindACutIsListedThoughTheCentersSideLosesPowerTwice` in lab/run/recorded is marked. The search does not excuse it, and so fails on the seeds that meet it.
+`TestARunBehindACutIsListedThoughTheCentersSideLosesPowerTwice` in lab/run/recorded, and the search there.

@@ -38,10 +38,16 @@ func (w Witnessed) ended() (past wire.Past) {
 		past[0] = w.Sightings[count-1].Moment
 		copy(past[1:], w.Past[:])
 	}
-	if past[0].Timeline == past[1].Timeline { // That run had yet to see anybody.
+	if len(w.Sightings) == 0 || w.sawNobody() {
 		return w.Past
 	}
 	return past
+}
+
+// sawNobody reports whether the last sighting is from before that run's timeline.
+func (w Witnessed) sawNobody() bool {
+	count := len(w.Sightings)
+	return count > 0 && w.Sightings[count-1].Timeline == w.Past[0].Timeline
 }
 
 // Since returns for how long the fleet has run since a moment, and zero if that is on none of its timelines.

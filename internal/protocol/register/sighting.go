@@ -29,6 +29,9 @@ type Retirements struct {
 	timeline  timeline
 	disk      disk
 	unseen    Register
+	beside    Register
+	// ranAlone: the last run had a timeline of its own, and saw nobody.
+	ranAlone base.Checked[bool]
 	// Each of outlived is kept until there is a newer sighting.
 	outlived []outlived
 	// compared: this copy has, in this run, had all that another had.
@@ -78,7 +81,7 @@ func NewRetirements(parts Parts, saved Table, earlier Witnessed, center bool, ce
 		return len(e.Note) <= placedNote && e.Version <= ceiling()
 	}
 	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), center: center, timeline: timeline{toldAt: base.LongAgo}}
-	r.unseen = newUnseen(parts)
+	r.unseen, r.beside = newUnseen(parts), newBeside(parts)
 	r.Recall(earlier)
 	return r
 }
@@ -103,6 +106,7 @@ func (r *Retirements) Recall(earlier Witnessed) {
 		r.restoreAges()
 	default:
 		t.setPast(earlier.ended())
+		r.ranAlone.Set(earlier.sawNobody())
 	}
 	for _, s := range r.sightings {
 		if r.Self.Joined && s.check == s.hash() {
@@ -281,6 +285,7 @@ func (r *Retirements) addSighting(s sighting) *sighting {
 // Hear also holds each retirement that a message has against what this gateway has seen.
 func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 	r.unseen.Hear(from, message)
+	r.beside.Hear(from, message)
 	var entries []wire.AgedEntry
 	if m, is := message.(*wire.Digest); is && m.Topic == retirementTopic {
 		entries = m.News
@@ -360,7 +365,7 @@ func (r *Retirements) Advance() base.Time {
 	if r.askNeighbor() {
 		next = r.Register.Advance()
 	}
-	return min(next, r.unseen.Advance())
+	return min(next, r.unseen.Advance(), r.beside.Advance())
 }
 
 // Audit also drops junk sightings.
@@ -370,4 +375,6 @@ func (r *Retirements) Audit() {
 	r.sightings = slices.DeleteFunc(r.sightings, func(s sighting) bool { return s.check != s.hash() })
 	r.unseen.Audit()
 	r.listUnseen()
+	r.beside.Audit()
+	r.listBeside()
 }

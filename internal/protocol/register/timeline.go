@@ -112,6 +112,7 @@ func (r *Retirements) onTimeline(from skipplus.ID, m *wire.Timeline) {
 		t.set(t.name, now-max(theirs, ours))
 		t.hearPast(m)
 	case !t.exists(), same && theirs > ours, !same && cmp.Or(seniority(theirs)-seniority(ours), cmp.Compare(m.Name, t.name)) > 0:
+		r.noteBeside(m.Name)
 		t.hearPast(m)
 		r.takeUp(m.Name, now-theirs)
 	default:
@@ -186,6 +187,7 @@ func (r *Retirements) CompareTimelines() { r.timeline.pause = 0 }
 func (r *Retirements) Accompany(n *overlay.Neighbor) {
 	r.Register.Accompany(n)
 	r.unseen.Accompany(n)
+	r.beside.Accompany(n)
 	r.noteChallenge(n)
 	t, now := &r.timeline, r.Self.Now
 	due := n.ID == t.behind || now >= t.toldAt+t.pause || !n.Confirmed() || n.Joining

@@ -84,9 +84,15 @@ func (r *Retirements) listUnseen() {
 	for _, o := range r.outlived {
 		held := r.table.Get(o.ID)
 		if r.mayHaveOutlasted(o, held) {
-			r.Register.Write(unordered(Entry{Key: o.ID, Version: Reversed(held.Version), Note: held.Note, Follows: held.Follows}))
+			r.listAgain(held)
 		}
 	}
+}
+
+// listAgain undoes a retirement for want of an order.
+func (r *Retirements) listAgain(retirement Entry) {
+	retirement.Version = Reversed(retirement.Version)
+	r.Register.Write(unordered(retirement))
 }
 
 func (r *Retirements) mayHaveOutlasted(o outlived, retirement Entry) bool {
