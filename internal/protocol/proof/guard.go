@@ -225,6 +225,6 @@ func (g *Guard) askIfUntrusted(from *session.Sender) {
 	since, untrusted := g.untrusted.Get(run, aFew)
 	if untrusted && (g.Self.Now-since).Abs() >= askAgainAfter && !g.answers(run.Pointer, run.boot) {
 		run.nonce = nonceOf(0)
-		g.demand(from, run)
+		g.demand(&held{from: *from}, run)
 	}
 }
