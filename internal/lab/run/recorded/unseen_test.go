@@ -137,7 +137,6 @@ func TestARunInASiteThatLosesPowerInACutsFirstSecondsIsListed(t *testing.T) {
 		}
 		p.RunFor(time.Minute)
 		p.settle()
-		t.Log(after)
 		if _, dark := p.has(center, ledger.Dark, g.id); !dark {
 			t.Errorf("seed %d: it has run after its retirement %v into the cut, and stays retired", seed, after)
 		}
