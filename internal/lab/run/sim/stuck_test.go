@@ -167,3 +167,16 @@ func TestAMemberThatIsNoLongerTrustedSendsNoMoreInALargerFleet(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// The others come to trust it with no restart, which is as if a liar had shown the first certificate in its name.
+func TestARunThatWasShunnedByMistakeIsAskedAgainAndJoins(t *testing.T) {
+	t.Parallel()
+	f := stuckRun{others: 12, certificates: true, member: true}.start(t, (*stuckFleet).distrust)
+	f.RunFor(5 * time.Minute)
+	for _, n := range f.others {
+		n.Config.Credentials.Trust = f.stuck.Config.Credentials.Trust
+	}
+	f.RunFor(6 * time.Minute)
+	f.mustJoin(f.stuck)
+	f.mustSettle(f.Nodes())
+}
