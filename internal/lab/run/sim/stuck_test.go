@@ -169,7 +169,7 @@ func TestAMemberThatIsNoLongerTrustedSendsNoMoreInALargerFleet(t *testing.T) {
 }
 
 // The others come to trust it with no restart, which is as if a liar had shown the first certificate in its name.
-func TestARunThatWasShunnedByMistakeIsAskedAgainAndJoins(t *testing.T) {
+func TestAGatewayThatHasGivenUpItsKeyByMistakeJoins(t *testing.T) {
 	t.Parallel()
 	f := stuckRun{others: 12, certificates: true, member: true}.start(t, (*stuckFleet).distrust)
 	f.RunFor(5 * time.Minute)
