@@ -284,7 +284,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway that joined as an agent began to watch could be listed as dark](r004-joiner-at-an-agents-start.md) | fixed |
 | [A retirement between two blackouts of a cut-off center outlasts the gateway's last run](n-retired-between-two-blackouts.md) | fixed |
 | [An old disk brings expired ids back as dark](r005-old-disk-brings-expired-ids.md) | limit |
-| [Old disks that start before their backhaul bring expired ids back](n-old-disks-on-an-island.md) | fixed |
+| [Old disks that start before their backhaul bring expired ids back](n-old-disks-on-an-island.md) | open |
 | [A blackout could forget a gateway that had joined in the last 30 s](r006-newcomer-within-30-s.md) | fixed |
 | [A gateway that returned and died beyond a cut kept its old date](r008-return-beyond-a-cut.md) | fixed |
 | [Emptying a running agent's folder, and a crash, lose retirements that have not spread](r009-emptied-folder-and-a-crash.md) | fixed |

@@ -1,6 +1,6 @@
 # Old disks that start before their backhaul bring expired ids back
 
-Status: fixed. Disks that have lost their date come under [the limit for old disks](r005-old-disk-brings-expired-ids.md).
+Status: open. It is fixed unless the island restarts, loses half of its gateways or gains a new one.
 
 ## Found by
 The author of [the fix for one old disk](r005-old-disk-brings-expired-ids.md). A second reader, a model, split it from that page, whose proof does not cover it.
@@ -26,4 +26,4 @@ An island that restarts, loses half of its gateways or gains one with an empty d
 Letting all expire ([patch](../patches/r005-expiry-on-an-island.patch)). A gateway that had just run and died there was then in none of 35 rosters.
 
 ## Test
-`TestOldDisksThatStartBeforeTheirBackhaulBringNoExpiredIDBack` in protocol/roster. One of the island dies in it, and must be named.
+`TestOldDisksThatStartBeforeTheirBackhaulBringNoExpiredIDBack` in protocol/roster. One of the island dies in it, and must be named. Its runs with a restart are marked.

@@ -1,6 +1,6 @@
 # An old disk brings expired ids back as dark
 
-Status: limit. It is fixed where a timeline shows that the disk was last in this fleet. That holds for [disks that first run apart from the fleet](n-old-disks-on-an-island.md) too.
+Status: limit. It is fixed where a timeline shows that the disk was last in this fleet. Some disks that first run apart from the fleet are [an open bug](n-old-disks-on-an-island.md).
 
 ## Found by
 

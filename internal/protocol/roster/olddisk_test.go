@@ -142,9 +142,14 @@ func TestOldDisksThatStartBeforeTheirBackhaulBringNoExpiredIDBack(t *testing.T) 
 			if count := silentAt(world, dead.ID()); count != len(world.Up()) {
 				t.Errorf("%d of %d name the one that has just died", count, len(world.Up()))
 			}
-			// After a restart their disks no longer share a clock with the fleet.
-			if !restarts && silentAt(world, expired.ID()) > 0 {
-				t.Error("the expired id is named again")
+			var shown error
+			if silentAt(world, expired.ID()) > 0 {
+				shown = errors.New("the expired id is named again")
+			}
+			if restarts {
+				knownbug.Always(t, "n-old-disks-on-an-island", shown)
+			} else if shown != nil {
+				t.Error(shown)
 			}
 		})
 	}
