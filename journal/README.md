@@ -68,7 +68,7 @@ The rest of this page lists every decision by its subject.
 | [busy-agent](busy-agent.md) | A control center remembers addresses, and what a lookup costs it | Stands. An express lane for HTTP won too, and is not merged |
 | [confirming](confirming.md) | A decision is confirmed only by another machine's disk | Stands |
 | [crossing-decisions](crossing-decisions.md) | Where no clock orders two decisions, the gateway is listed | Stands |
-| [recorder](recorder.md) | Saving and confirming are a state machine, which the simulator runs too | Stands. It lists what is left |
+| [recorder](recorder.md) | Opening, saving and confirming have no goroutine, lock or clock, so the simulator runs them too | Stands. It lists what is left |
 | [returns](returns.md) | A return that crosses a retirement | Stands. Two losers are in the patches |
 | [history](history.md) | A history that consumers can resume | Stands |
 | [identity](identity.md) | Certificates, the group key and revocations | Stands |

@@ -16,12 +16,33 @@ At 0.6.1, `runtime/node` decided what is stored and confirmed, among 11 mutexes 
 | `FolderCheck` | Whether a folder that was kept under another key is this fleet's |
 | `Confirmation` | [Who must have stored it](confirming.md), for revocations too |
 
-`store.Saver` and `store.Record.Update` do the writes, on any `files.System`. There are two drivers: `node/recording.go`, with one timer, and `lab/run/recorded`, over `memdisk`.
+`store.Saver` and `store.Record.Update` do the writes, on any `files.System`. Only the keeper calls them.
 
 - **It reads the core through a `Host`,** and is not handed copies. Most events only move a deadline, so copying the core's state for each would cost more than the work.
-- **A request is a machine of its own,** driven by the client's goroutine. In one machine, each wait for the ledger would have needed a queue of requests in the node.
+- **A request is a machine of its own.** In one machine, each wait for the ledger would have needed a queue of requests.
 - **The ledger keeps its mutex and the scribe.** Clients can lock it for long, and the protocol must not wait. So `Ready` returns a `Feed`, which is applied elsewhere.
 - **Only fleets made by `recorded` have it in the simulator.** Giving it to all would change what every other test's disk holds.
+
+## The keeper
+
+The first step left 5,463 lines in `node`. They still decided whose a folder is, how it is opened, what the keyring saves and when a revocation is confirmed. The simulator had a shorter copy of some of that, and none of the rest.
+
+`runtime/keeper` now has all of it, with no goroutine, lock, clock or file, which a test checks. It asks a `Driver` for turns, for a wake-up, for requests to the fleet, and for jobs at the disk. There are two drivers: `node/keeping.go`, and `lab/run/recorded` over `memdisk`.
+
+- **It calls its driver, and has no `Ready`.** A save of the record must call the core in its middle, and setting a folder aside does so four times. Returned as lists of work, each would have been cut into several states. That form was not built.
+- **So the simulator runs each job as a coroutine.** It waits at every sync, and before every turn, while the fleet goes on. That gives slow and hung disks, and kills in mid-job.
+- **Jobs wait in one queue,** where goroutines used to race for a mutex. A job takes its snapshot when it begins, so an old one cannot overwrite a newer.
+
+| Where the lines are | Before | After | What happened |
+|---|---|---|---|
+| `node` | 5,463 | 2,357 | It has 6 mutexes for 11, and 9 timers and sleeps for 19 |
+| `keeper` | | 2,701 | Made deterministic. Loops that slept are timers, and goroutines that waited are callbacks |
+| `watches` | | 507 | Moved behind an interface. It keeps its locks, and the simulator runs it too |
+| `outlet`, `resolve`, `seat`, `clock`, and `transport/replay.go` | | 1,007 | Only moved |
+
+**Nothing was saved in all: the sum grew by about 1,100 lines,** for interfaces, callbacks, comments and imports. What was deleted is the simulator's copy of the opening, the saves and the requests, about 200 lines, and its driver has taken more than that.
+
+Tests caught two mistakes of the move. The disk's queue shifted before it read its first job. And events that were each dated by the clock no longer shared their dates, which two tests of memory showed.
 
 ## The search
 
@@ -33,9 +54,8 @@ Its model keeps only whether the last thing to happen to a gateway retired it. A
 | Another disk must confirm | 20 |
 | A retirement says that only an inventory named its id | 6 |
 
-It excuses two cases, by the true state of the run, and logs them: a gateway that is listed with `order_unknown` after another lost power during the cut in which it was retired, and a run behind a cut that [the limits](../docs/limits.md#a-retired-gateway-that-ran-behind-a-partition) cover.
-
-After its last fix, none of 2,000 fresh runs failed (seeds 20000 to 21999). It excused 5 hidden outages, each after two power cuts in one partition, and 5 listings with `order_unknown`.
+It has two excuses, in `excuses_test.go`. They once covered any power cuts in a partition. Each now needs the conditions of [its proof](bugs/r001-run-that-no-disk-has.md): who lost power, on which side, and in which order with the run.
+With the earlier ones, and before the keeper, none of 2,000 fresh runs failed (seeds 20000 to 21999).
 
 | It found | Cause |
 |---|---|
@@ -47,10 +67,34 @@ After its last fix, none of 2,000 fresh runs failed (seeds 20000 to 21999). It e
 
 Real agents also played the lead about undoings under 0.5.0: an upgrade straight or by way of 0.6.1, a rollback with more decisions, and a second upgrade. All 8 checks of the lists were right.
 
+## The searches of the keeper
+
+`TestNorWithSlowDisksAndFoldersInDoubt` adds disks that are slow or hang, wrong keys, a new key for all, crash loops and kept pictures. `TestNoConfirmedRevocationIsLost` revokes among such disks. `TestNoRecordCrossesBetweenTwoFleets` moves a center between two fleets.
+
+| With this fix undone | Runs of 20 that fail |
+|---|---|
+| Another disk must confirm | 20 |
+| A retirement says that only an inventory named its id | 8 |
+| [A change that has failed is not made later](bugs/n-failed-retirement-takes-later-deaths.md) | 8. None, until a step had the disk hang just as the request came |
+| A witness says that it has stored a retirement only after the write | 8. None, until a step made all witnesses slow at once |
+| Nor does it say so of revocations whose write has failed | 2 |
+
+**5 of 2,000 fresh runs of the first failed** (seeds 30000 to 31999), and 8 listings were excused. The first 460 or so came before the fix of the lineage, and all before that of the late return.
+
+| Seed | What happened |
+|---|---|
+| 30099 | [A hidden outage](bugs/n-retired-between-two-blackouts.md), which the earlier excuse would have covered |
+| 31760 | [A lost retirement](bugs/n-late-return-undoes-a-retirement.md), now fixed |
+| 30728, 31113 | Listed with `order_unknown`, after decisions that crossed in a partition with two blackouts. By their logs the manual's rule covers both, and the model lacks that case |
+| 31772 | Listed so too. A witness lost power 3 s after the death, in the save that had that. The excuse allows no time for that save |
+
+The excuses were not widened for those three.
+The search between two fleets [found a leak](bugs/n-record-saved-before-its-lineage.md) in 5 of its first 40 runs. After the fix, 200 fresh runs of it passed, as did 200 of the revocations (seeds 40000 to 40199).
+
 ## What is left
 
-- **When a folder is in doubt, and what follows its check** (`node/heritage.go`), **kept pictures** (`picture.go`), **the crash loop, doubted ids, and the keyring's saves** are still decided in `node`, so the simulator runs none of them.
-- **`node` has not halved.** Most of the rest is sockets, seats and watches.
-- **Each row of `--gateways` still has a recorder and a record of its own** ([r145](bugs/r145-each-api-of-a-site-keeps-a-record.md)). One recorder would need the feeds of several cores.
-- **The simulated driver** opens no watch for a request, pauses nothing, and its writes take no time. So a slow or hung disk is tested only in `node`. Its start repeats `node/opening.go` in ten lines.
-- `sim/disk.go`, which all other simulated tests use, still has its own simpler timer, with the recorder's pauses.
+- **Each row of `--gateways` still has a keeper and a record of its own.** [Its page](bugs/r145-each-api-of-a-site-keeps-a-record.md) says what stands in the way.
+- **The model needs those two cases,** each as exact as the others, and then 2,000 fresh runs.
+- **A return that only a center's list has seen waits for that center's disk.** If that hangs, the return gets a late date, and may undo a retirement from beyond a cut. Sharing it at each tick would end that.
+- **The simulated driver** has no pause, last gasp or late mount, and no search plays a roll call or a change of authority. Real agents test those.
+- **All other simulated tests use `sim/disk.go`.** It shares the recorder's growing pause, but has none of its early saves, and its own stand-in for the keyring's file. Giving them keepers would change every seeded run.

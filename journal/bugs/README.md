@@ -101,6 +101,7 @@ Some came from the fixes above, and were in no release.
 | [The manual's last step for an embedded gateway could strand it](n-embedded-step-3-strands-the-gateway.md) | fixed |
 | [Exact SKIP+ on a fixed budget can pass the brief's bounds on neighbors and time](n-exact-skip-plus-passes-two-bounds.md) | impossible |
 | [A retirement that had failed on a hung disk took in gateways that died afterwards](n-failed-retirement-takes-later-deaths.md) | fixed |
+| [A center whose disk had hung undid a later retirement](n-late-return-undoes-a-retirement.md) | fixed |
 | [A link that flapped no longer warned `link_outage`](n-flapping-link-loses-its-warning.md) | fixed |
 | [A frozen second agent delayed a held down](n-frozen-agent-delays-a-held-down.md) | fixed |
 | [A frozen agent on another machine holds a denial for 3.7 s](n-frozen-remote-agent-holds-denials.md) | impossible |

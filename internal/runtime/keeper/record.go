@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 	"fernmoor.example/fernmoor/internal/runtime/store"
@@ -45,6 +46,9 @@ func (f *Folder) Share(entries []register.Entry) (table register.Table) {
 	if len(entries) > 0 {
 		aged := k.Ledger.Aged(entries, k.steady())
 		share := func() {
+			held := k.retirements()
+			entries = slices.DeleteFunc(slices.Clone(entries), func(e register.Entry) bool { return overtaken(e, held) })
+			aged = slices.DeleteFunc(aged, func(e wire.AgedEntry) bool { return overtaken(e.Entry, held) })
 			if !k.heritage.holdBack(entries) && !k.stopped {
 				k.driver.Drive(func(now base.Time, core *gateway.Gateway) { core.WriteAgedRetirements(now, aged...) })
 			}
@@ -55,6 +59,13 @@ func (f *Folder) Share(entries []register.Entry) (table register.Table) {
 	table, _ = table.With(slices.Values(entries))
 	k.Watches.Flush() // The ledger must have all that was seen before that copy was.
 	return table
+}
+
+// overtaken reports whether an entry is a return that has waited for a slow disk, while the fleet noted that run and decided anew.
+// The core would date it now, and so undo that decision. If the run was the later after all, the list's testimony says so.
+func overtaken(e register.Entry, held register.Table) bool {
+	decision := register.Read(e)
+	return decision.Kind == register.Returned && decision.Form == register.Fresh && held.Get(e.Key).Version > e.Version
 }
 
 // saveRecordNow is a save that the recorder has not planned.

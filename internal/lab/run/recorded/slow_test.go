@@ -10,6 +10,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/keeper"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 // This file adds to the search: writes that take time or hang, folders in doubt, crash loops and kept pictures.
@@ -137,5 +139,22 @@ func (p *play) keepPicture(*recorded.Agent) {
 	p.start(a)
 	if a.Keeper().Watches.Len() == 0 {
 		p.fail("it watches that no longer")
+	}
+}
+
+func TestAReturnThatAHungDiskHeldUpUndoesNoLaterRetirement(t *testing.T) {
+	t.Parallel()
+	p := newPlay(t, 0)
+	slow, other, g := p.centers[0], p.centers[1], p.targets[0]
+	retire := func() { other.Decide(recorder.Request{IDs: skipplus.Only(g.id)}) }
+	hang, thaw := func() { slow.DiskWait = hung }, func() { slow.DiskWait = 0 }
+	for _, step := range []func(){g.agent.Stop, retire, hang, g.agent.Start, g.agent.Stop, retire, thaw} {
+		step()
+		p.RunFor(apart)
+	}
+	for _, center := range p.centers {
+		if _, retired := p.has(center, ledger.Retired, g.id); !retired {
+			t.Errorf("%d has lost the second retirement", center.Node.ID())
+		}
 	}
 }
