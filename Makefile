@@ -1,4 +1,5 @@
 GATEWAYS ?= 1000
+LEAVES ?= 200
 SEED ?= 1
 SHIFT ?= 1000
 LUCK = $(shell go list ./internal/base/luck)
@@ -11,7 +12,7 @@ PREVIOUS := out/releases/$(RELEASED)
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench scoreboard mixed rollback floors acceptance rollout old-manual failover verify mutations test test-real test-simulated test-shifted lint clean
+.PHONY: build demo bench scoreboard mixed rollback floors acceptance rollout old-manual failover verify verify-leaves mutations test test-real test-simulated test-shifted lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -67,7 +68,13 @@ failover: build ## A client with two agents follows 200 processes through a stor
 verify: build ## Check the promises from outside, with code that shares nothing with the rest
 	go build -o bin/verify ./verify
 	bin/verify --gateways $(GATEWAYS) --seed $(SEED); keyed=$$?; \
-	bin/verify --gateways $(GATEWAYS) --seed $(SEED) --certificates --only partition,site,theft,merge && exit $$keyed
+	bin/verify --gateways $(GATEWAYS) --seed $(SEED) --certificates --only partition,site,theft,merge; certified=$$?; \
+	bin/verify --gateways 30 --leaves $(LEAVES) --seed $(SEED) --only "leaf storm,nat,site off" && exit $$((keyed ? keyed : certified))
+
+verify-leaves: build ## Play every phase of leaves, which takes an hour, and measure their costs beside MQTT
+	go build -o bin/verify ./verify
+	bin/verify --gateways 30 --leaves $(LEAVES) --seed $(SEED) --only costs; costs=$$?; \
+	bin/verify --gateways 30 --leaves $(LEAVES) --seed $(SEED) --certificates && exit $$costs
 
 mutations: ## Take each safeguard against a false denial out in turn, and demand that its test fails
 	go run ./scripts/mutate

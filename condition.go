@@ -10,7 +10,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// StatusOf finds a gateway and asks how it is doing. It fails as [Gateway.Lookup] does, or with [ErrInvalid] for a leaf.
+// StatusOf finds a gateway and asks how it is doing. It fails as [Gateway.Lookup] does.
+// A leaf's hosts answer for it, as of its last keep-alive.
 func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeoutOf(ctx))
 	defer cancel()
@@ -19,11 +20,8 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	if err != nil {
 		return Condition{Caveats: found.Caveats}, err
 	}
-	if len(answer.Leaves) > 0 {
-		return Condition{}, errStatusOfLeaf
-	}
 	answer, err = g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
-		return g.node().Inquire(gateway.InquiryRequest{Gateway: wire.Pointer(found.Gateway.Peer), Timeout: timeout}, done)
+		return g.node().Inquire(gateway.InquiryRequest{Gateway: wire.Pointer(found.Gateway.Peer), Leaf: len(found.Leaves) > 0, Timeout: timeout}, done)
 	})
 	if err != nil {
 		return Condition{}, err
@@ -33,6 +31,7 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 		Gateway: found.Gateway, Caveats: found.Caveats, Run: far.Boot, Version: far.Version, Joined: far.Joined, Stable: far.Stable,
 		Neighbors: int(far.Neighbors), Reach: Reach{Now: int(far.Reachable), Before: int(far.Remembered), SeedsSilent: far.SeedsSilent},
 		Warnings: make([]Warning, len(far.Troubles)), Keys: make([]string, len(far.Keys)),
+		KeptOut: appendPeers(nil, far.KeptOut),
 	}
 	for i, trouble := range far.Troubles {
 		condition.Warnings[i] = explain(base.Warning{Code: base.WarningCode(trouble.Code), Peer: trouble.Peer})

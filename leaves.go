@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/directory"
-	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
@@ -21,7 +20,12 @@ func WithMaxAge(ctx context.Context, age time.Duration) context.Context {
 	return directory.WithMaxAge(ctx, age)
 }
 
-var errStatusOfLeaf = invalid.Errorf("that gateway runs, but is a leaf: only its own agent can give its status")
+var isolatedLeaf = Warning{
+	Code:        string(base.WarnIsolated),
+	Explanation: "No host holds this leaf, so it can neither find nor be found. New hosts take half a minute to begin.",
+	NextStep: "Check the link, that the seeds are hosts, and that the network name and key match the fleet's. " +
+		"It keeps trying by itself.",
+}
 
 func leafStatusOf(core *gateway.Status) *LeafStatus {
 	own := core.Leaf
@@ -38,7 +42,7 @@ func hostStatusOf(core *gateway.Status) *HostStatus {
 	if core.Host == nil {
 		return nil
 	}
-	return &HostStatus{Listening: core.Host.Listening, Leases: core.Host.Leases}
+	return &HostStatus{Listening: core.Host.Listening, Leases: core.Host.Leases, KeptOut: appendPeers(nil, core.Host.KeptOut)}
 }
 
 // explainLeaves explains the trouble that only a leaf or a host has.
@@ -49,6 +53,18 @@ func explainLeaves(w base.Warning) Warning {
 		warning.Explanation = "The host at " + w.Peer.String() + " does not answer this gateway, so leaves " +
 			"depend on the other site."
 		warning.NextStep = "Check that host, and the way to it. If it is gone for good, retire it."
+	case base.WarnNoHost:
+		warning.Explanation = "No host answers this gateway, so it can find no leaf. Members are found as usual."
+		warning.NextStep = "Start the hosts, or check the way to them. Leaves return within 30 s of that."
+	case base.WarnHostsOnly:
+		warning.Explanation = "This gateway reaches other members only through a relay, as on a private APN. " +
+			"That slows its neighbors' verdicts, and costs much data."
+		warning.NextStep = "Run it with --leaf, and hosts as its seeds. Or let UDP pass between all members."
+	case base.WarnKeptOut:
+		warning.Explanation = "Some gateways call this host as members and cannot join, one of them from " +
+			w.Peer.String() + ". They run, but are not found."
+		warning.NextStep = "This host's status has their ids. If they are behind NAT or reach only the hosts, " +
+			"run them with --leaf."
 	case base.WarnHostDeaf:
 		warning.Explanation = "Leaves seem not to reach this host, or most of its leaves are missing. " +
 			"It cannot be sure that they are off."

@@ -93,9 +93,10 @@ func (l *listing) page(ctx context.Context, r Range, limit int) (next *ID, err e
 
 // hear tells what an answer about the range has that is new.
 func (l *listing) hear(answer search.Answer) {
+	marks := marksOf(answer)
 	for i, member := range answer.Members {
 		line := Line{State: StateUp, Gateway: Record{Peer: Peer(member)}}
-		line.AddressMarks = marksOf(answer).MarksWithin(Range{From: member.ID, To: member.ID})
+		line.AddressMarks = marks.MarksWithin(Range{From: member.ID, To: member.ID})
 		if pair := slices.Index(answer.Conflict, member); pair >= 0 {
 			line.Conflict = appendPeers(nil, answer.Conflict[pair:pair+2])
 		}

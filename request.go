@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,7 +72,12 @@ func caveatsOf(answer search.Answer) Caveats {
 }
 
 func marksOf(answer search.Answer) AddressMarks {
-	return AddressMarks{Relayed: answer.Relayed, Translated: answer.Translated}
+	marks := AddressMarks{Relayed: answer.Relayed, Translated: answer.Translated}
+	for _, leaf := range answer.Leaves {
+		marks.Leaves = append(marks.Leaves, leaf.ID)
+	}
+	slices.Sort(marks.Leaves)
+	return marks
 }
 
 func appendPeers(peers []Peer, pointers []wire.Pointer) []Peer {

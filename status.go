@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/build"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 )
 
 // Status returns a snapshot of the gateway.
@@ -30,6 +31,9 @@ func (g *Gateway) Status() Status {
 	}
 	for i, warning := range core.Warnings {
 		status.Warnings[i] = explain(warning)
+		if core.Leaf != nil && warning.Code == base.WarnIsolated {
+			status.Warnings[i] = isolatedLeaf
+		}
 	}
 	return status
 }

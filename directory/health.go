@@ -9,11 +9,12 @@ import (
 const MaxGroupPeers = 8
 
 // Health is how the gateways of a range are doing. Each gave its own word, after the request began.
+// A leaf's is that of its last keep-alive.
 type Health struct {
 	// Answered counts the gateways that did.
 	Answered int `json:"answered"`
 	// Versions and Keys sort them all, the commonest first. That group names nobody, and the others are those that differ.
-	// A value of Keys is a gateway's fingerprints with commas between, the sealing key first.
+	// A value of Keys is a gateway's fingerprints with commas between, the sealing key first. A leaf with a certificate has none.
 	Versions []Group `json:"versions"`
 	Keys     []Group `json:"keys"`
 	// Warnings has a group for each code that some gateway reports.

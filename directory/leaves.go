@@ -55,4 +55,6 @@ type HostStatus struct {
 	Listening bool `json:"listening"`
 	// Leases counts the leaves that have one here.
 	Leases int `json:"leases"`
+	// KeptOut call it as members and cannot join, so they should be leaves. Each has the address that it calls from.
+	KeptOut []Peer `json:"kept_out,omitempty"`
 }

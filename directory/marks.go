@@ -10,6 +10,8 @@ type AddressMarks struct {
 	// Translated are given at a router's address, and not their machine's. Their other ports may be closed there.
 	// A leaf behind NAT is among them, and is given no address.
 	Translated []ID `json:"translated,omitempty"`
+	// Leaves call out to their hosts. An address that one has may be reachable only from there.
+	Leaves []ID `json:"leaves,omitempty"`
 }
 
 // JoinMarks returns all that either has.
@@ -22,7 +24,10 @@ func JoinMarks(a, b AddressMarks) AddressMarks {
 		slices.Sort(all)
 		return slices.Compact(all)
 	}
-	return AddressMarks{Relayed: union(a.Relayed, b.Relayed), Translated: union(a.Translated, b.Translated)}
+	return AddressMarks{
+		Relayed: union(a.Relayed, b.Relayed), Translated: union(a.Translated, b.Translated),
+		Leaves: union(a.Leaves, b.Leaves),
+	}
 }
 
 // MarksWithin returns the marks of the gateways in a range.
@@ -38,5 +43,5 @@ func (m AddressMarks) MarksWithin(r Range) AddressMarks {
 		}
 		return ids[from:to:to]
 	}
-	return AddressMarks{Relayed: within(m.Relayed), Translated: within(m.Translated)}
+	return AddressMarks{Relayed: within(m.Relayed), Translated: within(m.Translated), Leaves: within(m.Leaves)}
 }

@@ -95,13 +95,15 @@ type Condition struct {
 	Reach     Reach     `json:"reach"`
 	Warnings  []Warning `json:"warnings"`
 	Keys      []string  `json:"keys"`
+	// KeptOut are the first eight of [HostStatus.KeptOut].
+	KeptOut []Peer `json:"kept_out,omitempty"`
 	Caveats
 }
 
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, silent_seed, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, translated_address, over_budget, high_degree,
-	// host_missing, host_deaf, one_site, older_members, short_binding,
+	// host_missing, no_host, hosts_only, kept_out, host_deaf, one_site, older_members, short_binding,
 	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, bad_file, tls_expiry, address_gone, untrusted_certificate, revoked or fleet_key_in_use.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.

@@ -77,6 +77,30 @@ groups:
         annotations:
           summary: "More than a tenth of the gateways are dark to {{ $labels.instance }}."
 
+  # A control center knows of all hosts. The others here need the hosts, or the leaves, to be scraped.
+  - name: fernmoor-leaves
+    rules:
+      - alert: FernmoorNoHost
+        expr: last_over_time(fernmoor_warning{code="no_host"}[10m]) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No host answers {{ $labels.instance }}, so it can find no leaf."
+
+      - alert: FernmoorNoHostListens
+        expr: max by (job) (last_over_time(fernmoor_host_listening[10m])) == 0 and max by (job) (last_over_time(fernmoor_host_expected_leases[10m])) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: No host can be sure which leaves are off. Check the link to the carrier.
+
+      - alert: FernmoorLeafOverPlan
+        expr: increase(fernmoor_leaf_used_bytes_total[3d]) * 10 > last_over_time(fernmoor_leaf_plan_bytes[1d])
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "At the rate of its last three days, {{ $labels.instance }} will pass its data plan."
+
   # The rules of the next group, for the gateways that are not scraped. They go by a control center's surveys.
   - name: fernmoor-survey
     rules:
@@ -95,7 +119,7 @@ groups:
           summary: "{{ $value }} gateways reach less than half of their fleet. 'fernmoor status 0/0' names them."
 
       - alert: FernmoorFleetTrouble
-        expr: max by (code) (last_over_time(fernmoor_fleet_lasting_warnings{code=~"isolated|revoked|silent_seed|exposed_secret|bad_file|tls_expiry|unreachable_address|translated_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget"}[10m])) > 0
+        expr: max by (code) (last_over_time(fernmoor_fleet_lasting_warnings{code=~"isolated|revoked|silent_seed|exposed_secret|bad_file|tls_expiry|unreachable_address|translated_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget|host_missing|host_deaf|one_site|older_members|kept_out|hosts_only"}[10m])) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -146,7 +170,7 @@ groups:
           summary: "{{ $labels.instance }} cannot be found. Run 'fernmoor status' there for the cause."
 
       - alert: FernmoorTrouble
-        expr: last_over_time(fernmoor_warning{code=~"isolated|revoked|silent_seed|exposed_secret|bad_file|tls_expiry|unreachable_address|translated_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget"}[10m]) == 1
+        expr: last_over_time(fernmoor_warning{code=~"isolated|revoked|silent_seed|exposed_secret|bad_file|tls_expiry|unreachable_address|translated_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget|host_missing|host_deaf|one_site|older_members|kept_out|hosts_only"}[10m]) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:

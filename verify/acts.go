@@ -21,10 +21,12 @@ type act struct {
 	needsCertificates bool
 	// alone: it needs no earlier act either, though it draws on from them.
 	alone bool
+	// always: --only cannot leave it out. onRequest: only that plays it.
+	always, onRequest bool
 }
 
 var acts = []act{
-	{phase: phase{Name: "cold start", Founds: true}, deal: (*schedule).boot},
+	{phase: phase{Name: "cold start", Founds: true}, deal: (*schedule).boot, always: true},
 	{phase: phase{Name: "churn"}, deal: (*schedule).churn},
 	{phase: phase{Name: "arrivals"}, deal: (*schedule).arrivals},
 	{phase: phase{Name: "cut links"}, deal: (*schedule).cuts},
@@ -44,25 +46,29 @@ var acts = []act{
 	{phase: phase{Name: "mixed links"}, deal: (*schedule).stormOnMixedLinks, afterRepair: (*schedule).rest, stream: 14},
 }
 
-// chooseActs returns the cold start and the acts that a list names, or all if it is empty.
-func chooseActs(list string, certified bool) ([]act, error) {
-	acts := slices.DeleteFunc(slices.Clone(acts), func(a act) bool { return a.needsCertificates && !certified })
-	if list == "" {
-		return acts, nil
+// chooseActs returns the cold start and the acts that --only names, or all if it is empty.
+func chooseActs(o options) ([]act, error) {
+	acts := slices.Clone(acts)
+	if o.leaves > 0 {
+		acts = append(acts[:1], leafActs...)
+	}
+	acts = slices.DeleteFunc(acts, func(a act) bool { return a.needsCertificates && !o.certified })
+	if o.only == "" {
+		return slices.DeleteFunc(acts, func(a act) bool { return a.onRequest }), nil
 	}
 	var alone []string
 	for _, a := range acts {
-		if a.Founds || a.stream != 0 || a.alone {
+		if a.always || a.stream != 0 || a.alone {
 			alone = append(alone, a.Name)
 		}
 	}
-	wanted := strings.Split(list, ",")
+	wanted := strings.Split(o.only, ",")
 	for _, name := range wanted {
 		if !slices.Contains(alone, name) {
 			return nil, fmt.Errorf("--only takes any of %q, not %q", alone, name)
 		}
 	}
-	return slices.DeleteFunc(acts, func(a act) bool { return !a.Founds && !slices.Contains(wanted, a.Name) }), nil
+	return slices.DeleteFunc(acts, func(a act) bool { return !a.always && !slices.Contains(wanted, a.Name) }), nil
 }
 
 // playActs ends at the first phase that is not repaired, as the later ones assume a whole fleet.
@@ -86,7 +92,7 @@ func (s *schedule) playActs(chosen []act) {
 		if p.Repaired == never {
 			return
 		}
-		fmt.Printf("%-11s  faults %v, exact SKIP+ %.1f s later\n", p.Name, p.Faults, (p.Repaired - p.Faults.To).Seconds())
+		fmt.Printf("%-12s  faults %v, exact SKIP+ %.1f s later\n", p.Name, p.Faults, (p.Repaired - p.Faults.To).Seconds())
 		s.watchCalm(s.now() + 2*time.Second)
 		if next.afterRepair != nil {
 			next.afterRepair(s, p)
@@ -138,9 +144,9 @@ func (s *schedule) asking(tag string, origins []id, q question, about id) (send 
 
 func (s *schedule) oneOf(ids []id) id { return ids[s.random.IntN(len(ids))] }
 
-// liveIDs is in order.
+// liveIDs are those of the members, in order.
 func (f *fleet) liveIDs() (ids []id) {
-	for _, a := range f.live() {
+	for _, a := range f.members() {
 		ids = append(ids, a.ID)
 	}
 	return ids

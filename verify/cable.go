@@ -16,7 +16,8 @@ import (
 const (
 	coresPerSocket   = 2
 	cableBufferBytes = 4 << 20
-	sourceOffset     = 12 // In an IPv4 header.
+	// In an IPv4 header.
+	protocolOffset, sourceOffset = 9, 12
 )
 
 // bySender gives all packets from one address to the same socket. They must reach its link's queue in order, so that a full one drops the last.
@@ -80,6 +81,25 @@ func (c *cable) drain(fd int, packet []byte, handle func(packet []byte, sent tim
 func (c *cable) send(fd int, packet []byte) error {
 	to := c.gateways // Sendto writes into its address.
 	return unix.Sendto(fd, packet, 0, &to)
+}
+
+// finishChecksum does what a packet's sender left to the device. For UDP, zero means none.
+func finishChecksum(packet []byte) {
+	const udpChecksum, tcpChecksum = 6, 16
+	segment := packet[ipHeaderBytes:]
+	if packet[protocolOffset] != unix.IPPROTO_TCP {
+		clear(segment[udpChecksum:][:2])
+		return
+	}
+	clear(segment[tcpChecksum:][:2])
+	sum := unix.IPPROTO_TCP + len(segment)
+	for n, b := range packet[sourceOffset:] { // Both addresses, and the segment.
+		sum += int(b) << (8 - n%2*8)
+	}
+	for sum > 0xffff {
+		sum = sum>>16 + sum&0xffff
+	}
+	binary.BigEndian.PutUint16(segment[tcpChecksum:], ^uint16(sum))
 }
 
 // missed returns how many packets the kernel dropped since the last call, because the router read too slowly.

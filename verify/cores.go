@@ -64,6 +64,6 @@ func (r *record) loaded() []span {
 // inDoubt tells whether a violation rests on timing, and the machine was loaded around its start. That excuses nothing.
 // It only helps to tell a fault of the product from a machine that is too small.
 func (r *record) inDoubt(v violation) bool {
-	timed := slices.Contains([]string{"P1 late", "P2", "P4", "P8", "P9", "watch", "last gasp", "two agents", "command", "cut off", "history", "forwarder", "outage list"}, v.Promise)
+	timed := slices.Contains([]string{"P1 late", "P2", "P4", "P8", "P9", "L3", "L4", "watch", "last gasp", "two agents", "command", "cut off", "history", "forwarder", "outage list"}, v.Promise)
 	return timed && slices.ContainsFunc(r.loaded(), span{v.At - requestTimeout, v.At + requestTimeout}.overlaps)
 }

@@ -34,7 +34,7 @@ func (c *court) quiet(s span) bool {
 
 // due tells whether one attempt had to succeed: all was quiet on field links, and its timeout suited its round trip.
 func (c *court) due(r *request) bool {
-	return c.quiet(r.During) && !c.Mixed.overlaps(r.During) && cmp.Or(r.Timeout, requestTimeout) >= c.stretch(requestTimeout, c.Lives[r.Origin].ID, r.asked(), r.During)
+	return c.quiet(r.During) && c.answerable(r) && !c.Mixed.overlaps(r.During) && cmp.Or(r.Timeout, requestTimeout) >= c.stretch(requestTimeout, c.Lives[r.Origin].ID, r.asked(), r.During)
 }
 
 // exact tells whether s lies between a repair and the next fault.
@@ -54,9 +54,9 @@ func (c *court) upheaval(p phase) span {
 	return s
 }
 
-// apart tells whether a partition lay between two gateways all through s.
+// apart tells whether a partition lay between two gateways all through s. Leaves are on both sides.
 func (c *court) apart(a, b id, s span) bool {
-	return slices.ContainsFunc(c.Splits, func(cut split) bool { return s.within(cut.Stands) && cut.Sides[a] != cut.Sides[b] })
+	return !c.isLeaf(a) && !c.isLeaf(b) && slices.ContainsFunc(c.Splits, func(cut split) bool { return s.within(cut.Stands) && cut.Sides[a] != cut.Sides[b] })
 }
 
 // merging tells whether a partition, its heal or garbage came between two gateways during s.
@@ -83,6 +83,9 @@ func (c *court) forbidden(origin, target *life, s span, marked bool) bool {
 // undeniable tells whether nothing excuses the denial of a reachable target. What happened to others is no excuse, and
 // the origin is one of those. While a fleet is founded, a denial needs the mark of a gateway that is cut off.
 func (c *court) undeniable(origin, target *life, s span, marked bool) bool {
+	if target != nil && target.isLeaf() { // L2 knows no excuse but the leaf's own. L4 has the mark.
+		return !marked && !target.troubled(s.since(quietTime))
+	}
 	if target == nil || c.merging(origin.ID, target.ID, s) {
 		return false
 	}

@@ -91,7 +91,7 @@ func (c *court) owedByClient(cmd *command, target *life) bool {
 func (c *court) mustAnswer(r request, origin int) bool {
 	r.Origin = origin
 	inTime := c.stretch(commandTimeout, c.Lives[origin].ID, r.asked(), r.During) == commandTimeout
-	return inTime && (c.quiet(r.During) || c.shielded(&vigil{r, commandTimeout}))
+	return inTime && c.answerable(&r) && (c.quiet(r.During) || c.shielded(&vigil{r, commandTimeout}))
 }
 
 func exitCode(a *answer) int {

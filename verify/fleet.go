@@ -28,6 +28,7 @@ type agent struct {
 	api         string
 	cmd         *exec.Cmd
 	listening   bool
+	older       bool // It knows no leaves in a fleet that has some, so no client may ask it.
 	// asked joins the record when the run is over. One list for all agents grows to 50 MB, and copying
 	// that as it grew stopped the router for up to 0.4 s.
 	asked []request
@@ -43,6 +44,9 @@ type fleet struct {
 	watched             map[id][]idRange
 	watches             sync.WaitGroup
 	calm                atomic.Bool // The last fault is over.
+	idle                atomic.Bool // The load rests.
+	idleTime            time.Duration
+	fieldTerms          map[id]leafTerms
 
 	mu      sync.Mutex // Guards all below, and the agents and lives in it.
 	rec     *record
@@ -81,7 +85,7 @@ func (f *fleet) agent(i id) (a *agent) {
 // listener returns a gateway's agent if its API is up.
 func (f *fleet) listener(i id) (a *agent) {
 	f.locked(func() {
-		if running := f.running[i]; running != nil && running.listening {
+		if running := f.running[i]; running != nil && running.listening && !running.older {
 			a = running
 		}
 	})
@@ -102,17 +106,23 @@ func (f *fleet) programOf(i id) string {
 func (f *fleet) start(i id, slot int, disk string, seedSlots ...int) {
 	f.must(f.prepareDisk(i, disk))
 	a := f.newLife(i, slot, disk)
-	program, role := f.programOf(i), []string(nil)
+	program, role := f.programOf(i), f.roleOf(i)
+	if role != nil {
+		program = f.program
+	}
 	f.locked(func() {
 		if slices.Contains(f.centers, i) {
 			program, role = f.program, []string{"--picture", "0/0"}
 		}
+		a.older = program != f.program && len(f.fieldTerms) > 0
 	})
-	a.cmd = exec.Command("nice", "-n", "15", program, "agent", "--listen", a.Address, "--api", a.api,
+	a.cmd = exec.Command("nice", "-n", "15", program, "agent", "--listen", slotAddress(slot), "--api", a.api,
 		"--data", f.dataDir(i), "--allow-faults")
 	a.cmd.Args = slices.Concat(a.cmd.Args, f.identity(i), role)
 	for _, seed := range seedSlots {
-		a.cmd.Args = append(a.cmd.Args, "--seed", slotAddress(seed))
+		if !a.isLeaf() {
+			a.cmd.Args = append(a.cmd.Args, "--seed", slotAddress(seed))
+		}
 	}
 	if err := f.launch(a.cmd, i.String()); err != nil {
 		f.fail(err)
@@ -135,7 +145,13 @@ func (f *fleet) launch(cmd *exec.Cmd, name string) error {
 func (f *fleet) newLife(i id, slot int, disk string) *agent {
 	a := &agent{slot: slot, life: &life{
 		pointer: pointer{i, slotAddress(slot)}, Disk: disk, Exists: span{f.now(), never}, Serves: span{never, never},
+		leafTerms: f.fieldTerms[i],
 	}}
+	if a.Network == behindNAT {
+		a.Address = ""
+	}
+	f.router.radios[slot].leaf.Store(a.isLeaf())
+	f.router.radios[slot].wired.Store(isHost(i))
 	f.locked(func() {
 		a.index = len(f.agents)
 		a.api = fmt.Sprintf("127.1.%d.%d:7471", a.index>>8, a.index&0xff)
@@ -154,7 +170,7 @@ func (f *fleet) awaitAcknowledgement(a *agent) {
 		asked := f.now()
 		got, err := call(http.MethodGet, a.api, "/readyz", nil, nil)
 		f.locked(func() {
-			if ranges := f.watched[a.ID]; err == nil && !a.listening && ranges != nil && a.Serves.To == never {
+			if ranges := f.watched[a.ID]; err == nil && !a.listening && ranges != nil && !a.older && a.Serves.To == never {
 				f.watches.Go(func() { f.follow(a, ranges) })
 			}
 			a.listening = a.listening || err == nil
@@ -225,8 +241,9 @@ func (f *fleet) hurt(i id, kind string, length time.Duration) {
 	a := f.agent(i)
 	f.impose(a, kind, length, func(on bool) {
 		radio := &f.router.radios[a.slot]
-		radio.mute.Store(on && (kind == mute || kind == severed || kind == fade))
-		radio.deaf.Store(on && (kind == deaf || kind == severed || kind == fade))
+		bothWays := slices.Contains([]string{severed, fade, leafFade, carrierOut}, kind)
+		radio.mute.Store(on && (kind == mute || bothWays))
+		radio.deaf.Store(on && (kind == deaf || bothWays))
 		radio.slow.Store(on && kind == slow)
 		radio.slowest.Store(on && kind == slowest)
 		radio.lossy.Store(on && kind == lossy)
@@ -273,6 +290,9 @@ func (f *fleet) live() (agents []*agent) {
 	slices.SortFunc(agents, func(a, b *agent) int { return cmp.Compare(a.ID, b.ID) })
 	return agents
 }
+
+// members returns those of them that are no leaves.
+func (f *fleet) members() []*agent { return slices.DeleteFunc(f.live(), (*agent).isLeaf) }
 
 // each runs do for all items, 32 at a time.
 func each[T any](items []T, do func(int, T)) {

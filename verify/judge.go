@@ -22,10 +22,11 @@ const (
 // court holds a record, indexed for judging.
 type court struct {
 	*record
-	line       []id
-	lives      map[id][]*life
-	firstMarks map[exile]time.Duration
-	violations []violation
+	line, leaves []id
+	unheard      []span // When no leaf could reach a host.
+	lives        map[id][]*life
+	firstMarks   map[exile]time.Duration
+	violations   []violation
 }
 
 func newCourt(rec *record) *court {
@@ -34,6 +35,7 @@ func newCourt(rec *record) *court {
 		c.lives[l.ID] = append(c.lives[l.ID], l)
 	}
 	c.line = slices.Sorted(maps.Keys(c.lives))
+	c.noteLeaves()
 	c.noteMarks()
 	return c
 }
@@ -48,7 +50,12 @@ func judge(rec *record) []violation {
 		}
 	}
 	for _, i := range c.line {
-		c.judgeBudget(i)
+		if !isHost(i) {
+			c.judgeBudget(i)
+		}
+	}
+	for _, u := range rec.Usages {
+		c.judgeUsage(u)
 	}
 	for _, l := range rec.Lives {
 		c.judgeWatch(l)
@@ -98,9 +105,11 @@ func (c *court) judgeVigil(v *vigil) {
 		return
 	}
 	const format = "no definite answer in %v; the last was %s %s"
-	if c.quiet(v.During) {
+	switch {
+	case !c.answerable(&v.request):
+	case c.quiet(v.During):
 		c.blame("P4", &v.request, format, v.Patience, v.Answer.Status, v.Answer.Reason)
-	} else if c.shielded(v) {
+	case c.shielded(v):
 		c.blame("P9", &v.request, format, v.Patience, v.Answer.Status, v.Answer.Reason)
 	}
 }
@@ -192,6 +201,8 @@ func (c *court) judgeMark(r *request) {
 	}
 	if r.Answer.Partitioned && c.quiet(r.During) {
 		c.blame("cut off", r, "marked partitioned after %v without faults", quietTime)
+	} else if r.Answer.Partitioned && c.forbidsMark(r) {
+		c.blame("L4", r, "marked partitioned, though a site listened or no leaf was asked about")
 	}
 }
 
@@ -225,15 +236,18 @@ func (c *court) judgeLookup(r *request) {
 	if path := slices.Sorted(slices.Values(r.Answer.Path)); len(slices.Compact(path)) < len(r.Answer.Path) {
 		c.blame("P6", r, "looped: %v", r.Answer.Path)
 	}
+	if c.isLeaf(r.From) {
+		c.judgeLeafLookup(r)
+	}
 	target := c.reachable(r.From, r.During)
 	switch {
 	case r.Answer.Status == found:
 		c.judgeFound(r)
 	case target != nil && c.due(r):
-		c.blame("P4", r, "%s %s after %v without faults", r.Answer.Status, r.Answer.Reason, quietTime)
+		c.blame(c.promiseAbout(r.From, "P4"), r, "%s %s after %v without faults", r.Answer.Status, r.Answer.Reason, quietTime)
 	case r.Answer.Status == notFound:
 		if c.owed(r, target) {
-			c.blame("P8", r, "not found, but %s", c.standing(r, target))
+			c.blame(c.promiseAbout(r.From, "P8"), r, "not found, but %s", c.standing(r, target))
 		}
 		if origin := c.Lives[r.Origin]; r.During.To < origin.UnjoinedAt || origin.silenced(r.During) {
 			c.blame("P8", r, "not found, said by a gateway that had not joined or had no word from anyone")
@@ -252,13 +266,17 @@ func (c *court) judgeFound(r *request) {
 	}
 }
 
-// judgeReturned holds a gateway that was found or listed against P1.
+// judgeReturned holds a gateway that was found or listed against P1 or L1.
 func (c *court) judgeReturned(r *request, got pointer) {
-	switch origin, l := c.Lives[r.Origin], c.ran(got, r.During); {
+	promise, heard := c.promiseAbout(got.ID, "P1"), r.During
+	if c.isLeaf(got.ID) {
+		heard = heard.since(r.MaxAge)
+	}
+	switch origin, l := c.Lives[r.Origin], c.ran(got, heard); {
 	case l == nil:
-		c.blame("P1", r, "returned %v, which did not run there then", got)
-	case l != origin && (l.silenced(r.During) || origin.silenced(r.During) || c.apart(origin.ID, l.ID, r.During)):
-		c.blame("P1", r, "returned %v, which cannot have answered after the request began", got)
+		c.blame(promise, r, "returned %v, which did not run there then", got)
+	case l != origin && (l.silenced(heard) || origin.silenced(r.During) || c.apart(origin.ID, l.ID, r.During)):
+		c.blame(promise, r, "returned %v, which cannot have answered after the request began", got)
 	}
 }
 
@@ -299,7 +317,7 @@ func (c *court) judgeOmissions(r *request, last id, owed func(*life) bool) {
 			if c.quiet(r.During) {
 				promise = "P4"
 			}
-			c.blame(promise, r, "%s without %v, %s", r.Answer.Status, member, c.standing(r, l))
+			c.blame(c.promiseAbout(member, promise), r, "%s without %v, %s", r.Answer.Status, member, c.standing(r, l))
 		}
 	}
 }

@@ -19,17 +19,17 @@ type flow struct {
 // flows are the field's load, three crowds, and extra requests aimed at whatever has just happened.
 func (f *fleet) flows(p *plan, random *rand.Rand) []flow {
 	const field, commandsPerSecond = 1.0 / 3, 5
-	anyone := func() id { return p.line[random.IntN(len(p.line))] }
-	rank := newZipf(len(p.line))
+	anyone := func() id { return p.all[random.IntN(len(p.all))] }
+	rank := newZipf(len(p.all))
 	nearTrouble := func() id {
 		target := anyone()
 		f.locked(func() {
 			if n := len(f.touched); n > 0 {
-				target = f.touched[n-1-random.IntN(min(n, 1+random.IntN(len(p.line)/5)))]
+				target = f.touched[n-1-random.IntN(min(n, 1+random.IntN(len(p.all)/5)))]
 			}
 		})
-		at, _ := slices.BinarySearch(p.line, target)
-		return p.line[min(max(at+random.IntN(5)-2, 0), len(p.line)-1)]
+		at, _ := slices.BinarySearch(p.all, target)
+		return p.all[min(max(at+random.IntN(5)-2, 0), len(p.all)-1)]
 	}
 	asking := func(q question, send func(*agent, request, string)) func(string, func() id) func(*agent) func() {
 		return func(tag string, pick func() id) func(*agent) func() {
@@ -54,12 +54,12 @@ func (f *fleet) flows(p *plan, random *rand.Rand) []flow {
 		agents, about := []*agent{origin, f.listener(nearTrouble())}, []id{anyone(), nearTrouble()}[random.IntN(2)]
 		agents, q := shuffled(agents, random), []question{lookup, lookup, listFeeder}[random.IntN(3)]
 		return func() {
-			if !slices.Contains(agents, nil) && agents[0] != agents[1] {
+			if !slices.Contains(agents, nil) && agents[0] != agents[1] && agents[0].PlanMB+agents[1].PlanMB == 0 {
 				f.askBoth(agents[0], agents[1], q, about)
 			}
 		}
 	}
-	return []flow{
+	flows := []flow{
 		{field * 0.85, lookups("zipf", func() id { return p.popular[rank.draw(random)] })},
 		{field * 0.05, asking(lookup, untilAnsweredInCalm)("absent", func() id { return []id{anyone() + 1, id(random.Uint64()), p.founders[0]}[random.IntN(3)] })},
 		{field * 0.10, feeders("feeder", anyone)},
@@ -71,7 +71,7 @@ func (f *fleet) flows(p *plan, random *rand.Rand) []flow {
 		{0.04, asking(lookup, f.insist)("insistent", nearTrouble)},
 		{0.01, asking(lookup, f.insist)("insistent", func() id { return nearTrouble() + 1 })},
 		{0.01, asking(listFeeder, f.insist)("insistent", nearTrouble)},
-		{commandsPerSecond / float64(len(p.line)), twoAgents},
+		{commandsPerSecond / float64(len(p.askers)), twoAgents},
 		{0.001, func(origin *agent) func() {
 			a, b, limit := anyone(), anyone(), []int{16, 64, 256}[random.IntN(3)]
 			return func() { f.listPages(origin, min(a, b), max(a, b), limit) }
@@ -79,6 +79,14 @@ func (f *fleet) flows(p *plan, random *rand.Rand) []flow {
 		{0.01, asking(streamed(listFeeder), untilAnsweredInCalm)("stream", anyone)},
 		{0.01, asking(streamed(listFeeder), f.insist)("stream", nearTrouble)},
 	}
+	if len(p.leaves) > 0 {
+		anyLeaf := func() id { return p.leaves[random.IntN(len(p.leaves))] }
+		flows = append(flows, flow{0.3, lookups("leaf", anyLeaf)},
+			flow{0.1, asking(aged(lookup), once)("max age", anyLeaf)},
+			flow{0.05, asking(aged(lookup), once)("max age", nearTrouble)},
+			flow{0.01, asking(aged(listFeeder), f.insist)("max age", anyLeaf)})
+	}
+	return flows
 }
 
 // load sends requests from all gateways whose API is up, joined or not, paused or not, until ctx ends.
@@ -93,8 +101,8 @@ func (f *fleet) load(ctx context.Context, p *plan, random *rand.Rand) {
 	for ctx.Err() == nil {
 		next := slices.Index(due, slices.Min(due))
 		f.sleepUntil(due[next])
-		due[next] += time.Duration(random.ExpFloat64() / flows[next].perGatewaySecond / float64(len(p.line)) * float64(time.Second))
-		if origin := f.listener(p.line[random.IntN(len(p.line))]); origin != nil {
+		due[next] += time.Duration(random.ExpFloat64() / flows[next].perGatewaySecond / float64(len(p.askers)) * float64(time.Second))
+		if origin := f.listener(p.askers[random.IntN(len(p.askers))]); origin != nil && !f.idle.Load() {
 			outstanding.Go(flows[next].draw(origin))
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 )
 
 const (
@@ -22,6 +23,7 @@ const (
 	// The phases that --only can name need fewer victims than the others.
 	minGateways, minGatewaysForSome = 100, 30
 	maxGateways                     = 2000
+	minLeaves, maxLeaves            = 60, 1000
 )
 
 type options struct {
@@ -31,6 +33,8 @@ type options struct {
 	out       string
 	record    string
 	gateways  int
+	leaves    int
+	idle      time.Duration
 	seed      uint64
 	certified bool
 }
@@ -39,9 +43,11 @@ func main() {
 	var o options
 	flag.StringVar(&o.program, "fernmoor", "bin/fernmoor", "the program to check")
 	flag.StringVar(&o.other, "other", "", "another build, which half of the agents run")
-	flag.StringVar(&o.only, "only", "", "play only the cold start and these phases, with commas between: any of cold start, partition, garbage, stalls, center, district, history, forwarder, site, register, theft, merge and mixed links")
+	flag.StringVar(&o.only, "only", "", "play only the cold start and these phases, with commas between: any of cold start, partition, garbage, stalls, center, district, history, forwarder, site, register, theft, merge and mixed links; or with --leaves, any of leaf storm, nat, crowd, sites apart, site off, leaf theft, hosts off, hosts frozen, carrier and costs")
 	flag.StringVar(&o.out, "out", "out/verify", "where each run gets a folder for its record and logs")
 	flag.IntVar(&o.gateways, "gateways", 1000, "agent processes")
+	flag.IntVar(&o.leaves, "leaves", 0, "add four hosts and so many leaves, and play the phases of leaves in place of the others")
+	flag.DurationVar(&o.idle, "idle", 2*longKeepalive, "how long the phase costs counts bytes: a multiple of 5m")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides the ids, the faults and the load")
 	flag.StringVar(&o.record, "record", "", "judge this record.json again, all but the budget, and run nothing")
 	flag.BoolVar(&o.certified, "certificates", false, "give each gateway a certificate in place of the fleet key, and add the phase theft")
@@ -66,8 +72,14 @@ func dispatch(o options) (int, error) {
 		}
 		return verdict(rec), nil
 	}
-	if o.gateways < minGatewaysForSome || o.only == "" && o.gateways < minGateways || o.gateways > maxGateways {
-		return 0, fmt.Errorf("--gateways must be from %d to %d, or from %d with --only", minGateways, maxGateways, minGatewaysForSome)
+	if o.gateways < minGatewaysForSome || o.only == "" && o.leaves == 0 && o.gateways < minGateways || o.gateways > maxGateways {
+		return 0, fmt.Errorf("--gateways must be from %d to %d, or from %d with --only or --leaves", minGateways, maxGateways, minGatewaysForSome)
+	}
+	if o.leaves != 0 && (o.leaves < minLeaves || o.leaves > maxLeaves) {
+		return 0, fmt.Errorf("--leaves must be from %d to %d", minLeaves, maxLeaves)
+	}
+	if o.idle <= 0 || o.idle%longKeepalive != 0 {
+		return 0, fmt.Errorf("--idle must be a multiple of %v", longKeepalive)
 	}
 	if _, err := os.Stat(o.program); err != nil {
 		return 0, fmt.Errorf("run make build first: %w", err)
@@ -75,7 +87,7 @@ func dispatch(o options) (int, error) {
 	if _, err := os.Stat(cmp.Or(o.other, o.program)); err != nil {
 		return 0, fmt.Errorf("--other: %w", err)
 	}
-	if _, err := chooseActs(o.only, o.certified); err != nil {
+	if _, err := chooseActs(o); err != nil {
 		return 0, err
 	}
 	if !isolated() {

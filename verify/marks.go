@@ -43,7 +43,7 @@ func (c *court) noteMarks() {
 func (c *court) smallSides(cut *split) map[int]bool {
 	sizes, all := map[int]int{}, 0
 	for _, l := range c.Lives {
-		if (span{cut.Stands.From, cut.Stands.From}).within(l.Exists) {
+		if !l.isLeaf() && (span{cut.Stands.From, cut.Stands.From}).within(l.Exists) {
 			sizes[cut.Sides[l.ID]]++
 			all++
 		}

@@ -15,13 +15,20 @@ const (
 
 // plan is what the seed decides before anything runs.
 type plan struct {
-	line     []id // All gateways, sorted.
-	popular  []id // The same, by rank of popularity.
+	line     []id // All members but the hosts, sorted.
+	all      []id // The same, with hosts and leaves.
+	askers   []id // Those that have clients.
+	popular  []id // All, by rank of popularity.
 	founders []id // The only seeds. No fault touches them until they all die for good.
 	// Crowds ask for these: hot and warm by id, and head by its feeder, whose first gateway it is.
 	hot, warm, head id
 	distant         []id // They get long round trips, and no other fault.
 	newcomers       []id // They have never run, until their phase.
+
+	hosts   []id
+	leaves  []id // Sorted, without the metered one.
+	metered id
+	terms   map[id]leafTerms
 }
 
 func newPlan(gateways int, random *rand.Rand) *plan {
@@ -34,7 +41,7 @@ func newPlan(gateways int, random *rand.Rand) *plan {
 			p.line = append(p.line, next)
 		}
 	}
-	p.popular = shuffled(p.line, random)
+	p.all, p.askers, p.popular = p.line, p.line, shuffled(p.line, random)
 	others := shuffled(p.line, random)
 	p.head = p.line[slices.IndexFunc(p.line, func(i id) bool { return i&^feederMask == others[0]&^feederMask })]
 	others = slices.DeleteFunc(others, func(i id) bool { return i == p.head })

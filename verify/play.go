@@ -19,14 +19,14 @@ import (
 
 // play runs the whole schedule under load, and returns what happened.
 func play(o options, dir string) (*record, error) {
-	chosen, err := chooseActs(o.only, o.certified)
+	chosen, err := chooseActs(o)
 	if err != nil {
 		return nil, err
 	}
 	ctx, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	f := &fleet{
-		clock: clock{time.Now()}, program: o.program, other: o.other, dir: dir, certified: o.certified, fail: fail, running: map[id]*agent{},
+		clock: clock{time.Now()}, program: o.program, other: o.other, dir: dir, certified: o.certified, idleTime: o.idle, fail: fail, running: map[id]*agent{},
 		rec: &record{Gateways: o.gateways, Seed: o.seed, Faults: map[string]int{}, Far: span{never, never}, Mixed: span{never, never}},
 	}
 	f.rec.Zero = f.zero
@@ -40,8 +40,18 @@ func play(o options, dir string) (*record, error) {
 	if f.router, err = startRouter(f.clock, o.seed, fail); err != nil {
 		return nil, err
 	}
+	random := rand.New(rand.NewPCG(o.seed, 1))
+	s := &schedule{fleet: f, plan: newPlan(o.gateways, random), random: random}
+	f.watched = s.plan.watched(random)
+	if o.leaves > 0 {
+		measures := slices.ContainsFunc(chosen, func(a act) bool { return a.Name == costsPhase })
+		s.addLeaves(o.leaves, measures, rand.New(rand.NewPCG(o.seed, 3)))
+		f.fieldTerms, f.rec.Keepalive = s.terms, map[bool]time.Duration{false: usualKeepalive, true: longKeepalive}[measures]
+		f.idle.Store(measures)
+		f.must(openCarrier())
+	}
 	done := make(chan struct{})
-	go func() { f.play(ctx, chosen); close(done) }()
+	go func() { f.play(ctx, s, chosen); close(done) }()
 	select {
 	case <-ctx.Done():
 	case <-done:
@@ -49,10 +59,7 @@ func play(o options, dir string) (*record, error) {
 	return f.rec, context.Cause(ctx)
 }
 
-func (f *fleet) play(ctx context.Context, chosen []act) {
-	random := rand.New(rand.NewPCG(f.rec.Seed, 1))
-	s := &schedule{fleet: f, plan: newPlan(f.rec.Gateways, random), random: random}
-	f.watched = s.plan.watched(random)
+func (f *fleet) play(ctx context.Context, s *schedule, chosen []act) {
 	loading, endLoad := context.WithCancel(ctx)
 	watching, endWatch := context.WithCancel(ctx)
 	var watch, load sync.WaitGroup

@@ -62,21 +62,25 @@ const (
 	lossiest   = "lossiest link"
 	blocked    = "blocked from neighbors"
 	lengthened = "round trip lengthened"
+
+	leafFade   = "fade of a leaf"
+	carrierOut = "carrier out"
+	offCarrier = "host cut from the carrier"
 )
 
 // longestFade is also the longest pause that counts as a machine short of CPU.
 const longestFade = 1500 * time.Millisecond
 
-// tolerated tells whether P8 forbids a denial in spite of the outage.
+// tolerated tells whether P8 or L2 forbids a denial in spite of the outage.
 func (o outage) tolerated() bool {
 	if o.Kind == fade || o.Kind == paused {
 		return o.Maybe.To-o.Maybe.From <= longestFade
 	}
-	return slices.Contains([]string{slow, lossy, slowest, lossiest, blocked}, o.Kind)
+	return slices.Contains([]string{slow, lossy, slowest, lossiest, blocked, leafFade, carrierOut, offCarrier}, o.Kind)
 }
 
 func (o outage) silences() bool {
-	return slices.Contains([]string{paused, mute, deaf, severed, fade, revoked}, o.Kind)
+	return slices.Contains([]string{paused, mute, deaf, severed, fade, revoked, leafFade, carrierOut}, o.Kind)
 }
 
 type datagram struct {
@@ -93,7 +97,8 @@ const (
 
 // life is one process of one gateway. A process that outlives its last gasp begins another.
 type life struct {
-	pointer
+	pointer // A leaf behind NAT has no address.
+	leafTerms
 	Disk       string
 	Exists     span          // From before its start until it was reaped.
 	UnjoinedAt time.Duration // /readyz last said no after this.
@@ -167,6 +172,7 @@ type request struct {
 	Limit      int
 	Streamed   bool          `json:",omitempty"`
 	Timeout    time.Duration `json:",omitempty"` // 0 leaves it to the default.
+	MaxAge     time.Duration `json:",omitempty"`
 	During     span
 	Waited     time.Duration // As the kernel saw it, or 0 if unknown.
 	Code       int
@@ -268,6 +274,10 @@ type record struct {
 	Mixed            span                 // When whole feeders had slow links, which are no fault.
 	Distant          map[id]time.Duration // The round trips of some gateways,
 	Far              span                 // and when they had them.
+	Keepalive        time.Duration        // The longest that a leaf has.
+	Forgets          []span               // When the NAT lost mappings.
+	Usages           []usage
+	Wills            []time.Duration // How long those of MQTT clients took.
 	Faults           map[string]int
 	Stalls           []span
 	CoresFull        []span

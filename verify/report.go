@@ -19,6 +19,7 @@ func printReport(w io.Writer, rec *record, violations []violation) {
 	}
 	printRequests(w, rec)
 	printCoverage(w, rec)
+	printCosts(w, newCourt(rec))
 	printPhases(w, rec, violations)
 	counts, inDoubt := map[string]int{}, 0
 	for _, v := range violations {
@@ -52,8 +53,11 @@ func printRequests(w io.Writer, rec *record) {
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(table, "\nrequests\tsent\t%s\t%s\t%s\t%s\tno answer\t\n", found, notFound, complete, retry)
-	for _, tag := range []string{"zipf", "hot", "warm", "near trouble", "arrival", "absent", "feeder", "hot feeder", "page", "stream", "insistent", "center", "merge", "total"} {
+	for _, tag := range []string{"zipf", "hot", "warm", "near trouble", "arrival", "absent", "feeder", "hot feeder", "page", "stream", "insistent", "center", "merge", "leaf", "max age", "crowd", deathTag, survivorsTag, "total"} {
 		n := outcomes[tag]
+		if n == nil {
+			continue
+		}
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t\n", tag, n["sent"], n[found], n[notFound], n[complete], n[retry], n[unanswered])
 	}
 	_ = table.Flush() // Nobody is left to tell.
@@ -63,7 +67,7 @@ func printVigilsAndWatches(w io.Writer, c *court) {
 	var held, watches int
 	var longest time.Duration
 	for i := range c.Vigils {
-		if v := &c.Vigils[i]; c.quiet(v.During) || c.shielded(v) {
+		if v := &c.Vigils[i]; c.answerable(&v.request) && (c.quiet(v.During) || c.shielded(v)) {
 			held, longest = held+1, max(longest, v.During.To-v.During.From)
 		}
 	}

@@ -34,11 +34,17 @@ const (
 )
 
 // A slot is one address of the test network, which may be empty. Slots start at 1.
-func slotAddress(slot int) string { return fmt.Sprintf("10.0.%d.%d:7470", slot>>8, slot&0xff) }
+func slotIP(slot int) string { return fmt.Sprintf("10.0.%d.%d", slot>>8, slot&0xff) }
+
+func slotAddress(slot int) string { return slotIP(slot) + ":7470" }
 
 // radio is the link of one slot.
 type radio struct {
 	mute, deaf, slow, slowest, lossy, lossiest atomic.Bool
+	// A leaf is on all sides of a partition, but cannot reach a host that is off the carrier.
+	leaf, offCarrier atomic.Bool
+	// A host is wired: its link has the field's delay and loss, but no limit on its rate.
+	wired atomic.Bool
 
 	side   atomic.Int64 // Of a partition.
 	delay  atomic.Int64 // More, one way.
@@ -63,6 +69,9 @@ func (r *radio) pass(q *queue, at time.Duration, bytes int) (time.Duration, bool
 		return 0, false
 	}
 	byteTime := linkByteTime
+	if r.wired.Load() {
+		byteTime = 0
+	}
 	if r.slow.Load() {
 		byteTime = slowByteTime
 	}
@@ -104,7 +113,7 @@ func startRouter(c clock, seed uint64, fail func(error)) (*router, error) {
 }
 
 func (r *router) route(packet []byte, sent time.Duration, random *rand.Rand) {
-	if len(packet) < ipHeaderBytes+udpHeaderBytes || packet[9] != unix.IPPROTO_UDP {
+	if len(packet) < ipHeaderBytes+udpHeaderBytes || packet[protocolOffset] == unix.IPPROTO_ICMP {
 		return // Such as "port unreachable", which a dead radio would not send.
 	}
 	from, to := &r.radios[binary.BigEndian.Uint16(packet[14:])], &r.radios[binary.BigEndian.Uint16(packet[18:])]
@@ -117,7 +126,7 @@ func (r *router) route(packet []byte, sent time.Duration, random *rand.Rand) {
 		return
 	}
 	packet = slices.Clone(packet)
-	clear(packet[ipHeaderBytes+6:][:2]) // The sender left the checksum to the device. Zero means none.
+	finishChecksum(packet)
 	// Two distant gateways pay only the longer delay, as their sum would pass what is promised.
 	distance := time.Duration(max(from.delay.Load(), to.delay.Load()))
 	arrives := left + distance + linkDelay + time.Duration(random.Int64N(int64(linkJitter)))
@@ -168,7 +177,11 @@ func (r *router) deliver(f flight, fd int) {
 
 func (r *router) blocked(from, to *radio) bool {
 	_, barred := from.barred.Load(to)
-	return barred || r.blackout.Load() || from.mute.Load() || to.deaf.Load() || from.side.Load() != to.side.Load()
+	apart := from.side.Load() != to.side.Load()
+	if from.leaf.Load() || to.leaf.Load() {
+		apart = from.offCarrier.Load() || to.offCarrier.Load()
+	}
+	return barred || r.blackout.Load() || from.mute.Load() || to.deaf.Load() || apart
 }
 
 // watchLateness returns the times when the router delivered datagrams late.

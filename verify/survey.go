@@ -65,16 +65,16 @@ func without(these, those []pointer) []pointer {
 	return slices.DeleteFunc(slices.Clone(these), func(p pointer) bool { return slices.Contains(those, p) })
 }
 
-// survey asks every live gateway for its status. One that does not answer shows as wrong.
+// survey asks every live member for its status. One that does not answer shows as wrong.
 func (f *fleet) survey() findings {
-	agents := f.live()
+	agents := f.members()
 	live, statuses := make([]pointer, len(agents)), make([]status, len(agents))
 	each(agents, func(i int, a *agent) {
 		live[i] = a.pointer
 		if _, err := call(http.MethodGet, a.api, "/v1/status", nil, &statuses[i]); err != nil {
 			statuses[i] = status{pointer: pointer{Address: err.Error()}}
 		}
-		if peak := statuses[i].Budget.Peak; peak > roundDatagrams {
+		if peak := statuses[i].Budget.Peak; peak > roundDatagrams && !isHost(a.ID) {
 			f.saw("P5", "%v reports a round of %d datagrams", a.ID, peak)
 		}
 	})

@@ -157,6 +157,7 @@ func (r *roster) judgeList(at, age time.Duration) {
 			r.blame(at, i, "is missing, though acknowledged"+when)
 		case r.undeniable(r.watcher, l, s, r.marked) && e.At < l.Exists.From:
 			r.blame(at, i, "has had no event, though restarted"+when)
+		case r.isLeaf(i) && !r.deniable(i, s):
 		case e.Kind == up && r.ran(e.Gateway.pointer, s) == nil && !r.merging(r.watcher.ID, i, s):
 			r.blame(at, e.Gateway, "is up, though gone"+when)
 		}

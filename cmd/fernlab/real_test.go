@@ -48,6 +48,7 @@ func TestRealRuns(t *testing.T) {
 		"what agents cost":          func(t *testing.T) { testCost(t, p) },
 		"how long clients wait":     func(t *testing.T) { testWaits(t, p) },
 		"an agent crashes":          func(t *testing.T) { testCrashIsReported(t, p) },
+		"a fleet with leaves":       func(t *testing.T) { testUpWithLeaves(t, p) },
 		"killing the lab ends them": func(t *testing.T) { testNothingOutlivesTheLab(t, p) },
 	} {
 		cases.Go(func() { t.Run(name, test) })
@@ -185,6 +186,22 @@ func testNothingOutlivesTheLab(t *testing.T, p programs) {
 	defer connection.Close()
 	lab.kill(t)
 	awaitClosed(t, api)
+}
+
+// The first leaf is behind NAT, and the second on a private APN.
+func testUpWithLeaves(t *testing.T, p programs) {
+	lab := p.start(t, "up", "--gateways", "3", "--leaves", "2")
+	defer lab.kill(t)
+	for began := time.Now(); !strings.Contains(lab.output.String(), "Ctrl-C"); time.Sleep(time.Second) {
+		if time.Since(began) > 3*time.Minute {
+			t.Fatal("the leaves have not joined")
+		}
+	}
+	args := regexp.MustCompile(`range \S+ --api \S+`).FindString(lab.output.String())
+	output, err := exec.Command(filepath.Join(string(p), "fernmoor"), strings.Fields(args+" --json")...).Output()
+	if err != nil || !regexp.MustCompile(`"translated":\["\w+"\],"leaves":\["\w+","\w+"\]`).Match(output) {
+		t.Errorf("%s gives %v and %s", args, err, output)
+	}
 }
 
 func awaitClosed(t *testing.T, api string) {

@@ -52,28 +52,39 @@ func TestALeafBehindNATThroughTheWaysIn(t *testing.T) {
 	const leafID, leafText = 0x500, "0000000000000500"
 	key := nodetest.Key(t)
 	center := newProcess(t, key).start(t, 1, nil, "--picture", "0/0")
-	host := newProcess(t, key).start(t, hostid.Reserved.From, nil, "--host", "--seed", center.Listen)
+	listen := nodetest.LastingAddress()
+	forLeaves := translating(t, listen)
+	host := newProcess(t, key).start(t, hostid.Reserved.From, nil,
+		"--host", "--seed", center.Listen, "--listen", listen, "--host-address", forLeaves)
 	leaf := newProcess(t, key)
 	config := leaf.write(t, "agent.toml", "leaf = true\nmonthly_mb = 50\nname = \"recloser\"\n")
-	leaf.start(t, leafID, nil, "--config", config, "--seed", translating(t, host.Listen))
+	leaf.start(t, leafID, nil, "--config", config, "--seed", forLeaves)
 	for began := time.Now(); !leaf.hasLogged(`"joined"`); time.Sleep(100 * time.Millisecond) {
 		if time.Since(began) > 2*time.Minute {
 			t.Fatal("the leaf has not joined")
 		}
 	}
 
-	center.says(t, "lookup 500", 0, `(?s)address +none.*recloser`)
+	center.says(t, "lookup 500", 0, `(?s)address +none.*role +leaf.*recloser`)
 	center.says(t, "range 500/56 --stream --profile", 0, leafText+`.*recloser`)
 	center.says(t, "lookups 500", 0, leafText)
-	center.says(t, "status 500", 2, "is a leaf")
+	center.says(t, "range 500/56 --json", 0, `"leaves":\["`+leafText)
+	center.says(t, "status 500", 0, `(?s)role +leaf.*version +0\..*healthy.*keys +\w{8}`)
+	center.says(t, "status 0/0", 0, `(?s)3 +answered\s+0 +did not.*one_site`)
+	inventory := center.write(t, "inventory.csv", "id\n"+leafText+"\n")
+	center.says(t, "audit --csv "+inventory, 0, leafText+`.*found,,"a leaf behind NAT`)
+	center.await(t, "GET /metrics", "", "fernmoor_hosts 1\n")
+	host.await(t, "GET /metrics", "", "fernmoor_host_leases 1\n")
+	leaf.await(t, "GET /metrics", "", "fernmoor_leaf_plan_bytes 5e+07\n")
 	center.says(t, "lookup 500 --max-age soon", 2, "with its unit")
 	host.says(t, "status", 0, `(?s)1 leases.*4096 datagrams.*one_site`)
-	leaf.says(t, "status", 0, `(?s)plan +50.0 MB.*host +fffffffe00000000`)
+	leaf.says(t, "status", 0, `(?s)plan +50.0 MB.*host +fffffffe00000000 at `+forLeaves)
 	leaf.says(t, "lookup 1", 0, center.Listen)
 	leaf.says(t, "watch 0/0", 2, "a leaf cannot watch")
 
 	must(t, leaf.Process.Signal(syscall.SIGSTOP))
 	center.says(t, "lookup 500 --max-age 1m", 0, "recloser")
+	center.says(t, "status 500 --max-age 1m", 0, "recloser")
 	center.says(t, "range 500/56 --timeout 2s", 3, leafText+" is a leaf that has not answered")
 	must(t, leaf.Process.Signal(syscall.SIGCONT))
 
@@ -82,4 +93,11 @@ func TestALeafBehindNATThroughTheWaysIn(t *testing.T) {
 	center.await(t, outage, "", leafText)
 	// One that never saw it run expects it too.
 	newProcess(t, key).start(t, 2, nil, "--picture", "0/0", "--seed", center.Listen).await(t, outage, "", leafText)
+
+	must(t, host.Process.Kill())
+	for began := time.Now(); !center.hasLogged("no_host"); time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the center does not warn that all hosts are off")
+		}
+	}
 }

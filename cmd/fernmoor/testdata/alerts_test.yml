@@ -128,3 +128,24 @@ tests:
       - {series: fernmoor_fleet_unstable, values: 0 1x10}
     promql_expr_test:
       - {eval_time: 17m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="FernmoorFleetRepairStuck"}', value: 1}]}
+  - name: all hosts are off, or deaf
+    interval: 2m
+    input_series:
+      - {series: 'fernmoor_warning{code="no_host",instance="center"}', values: 0 1x2 0x10}
+      - {series: 'fernmoor_host_listening{instance="east"}', values: 0x13}
+      - {series: 'fernmoor_host_listening{instance="west"}', values: 1x2 0x10}
+      - {series: 'fernmoor_host_expected_leases{instance="west"}', values: 40x13}
+      - {series: 'fernmoor_fleet_lasting_warnings{code="kept_out"}', values: 1x13}
+    promql_expr_test:
+      - {eval_time: 5m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="FernmoorNoHost"}', value: 1}]}
+      - {eval_time: 20m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="FernmoorFleetTrouble"}', value: 1}]}
+      - {eval_time: 22m, expr: 'count by (alertname) (ALERTS{alertstate="firing",severity="page"})', exp_samples: [{labels: '{alertname="FernmoorNoHostListens"}', value: 1}]}
+  - name: one leaf keeps to its plan, and another does not
+    interval: 2h
+    input_series:
+      - {series: 'fernmoor_leaf_used_bytes_total{instance="thrifty"}', values: 0+130000x40}
+      - {series: 'fernmoor_leaf_used_bytes_total{instance="greedy"}', values: 0+150000x40}
+      - {series: 'fernmoor_leaf_plan_bytes{instance="thrifty"}', values: 50000000x40}
+      - {series: 'fernmoor_leaf_plan_bytes{instance="greedy"}', values: 50000000x40}
+    promql_expr_test:
+      - {eval_time: 78h, expr: 'count by (instance) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{instance="greedy"}', value: 1}]}

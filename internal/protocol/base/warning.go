@@ -90,8 +90,14 @@ const (
 	WarnOverBudget WarningCode = "over_budget"
 	// WarnHighDegree: SKIP+ gives this gateway more than 6·log2 n neighbors, by its estimate of n.
 	WarnHighDegree WarningCode = "high_degree"
-	// WarnHostMissing: the host at Peer has not lately answered this host or leaf.
+	// WarnHostMissing: the host at Peer has not lately answered this gateway.
 	WarnHostMissing WarningCode = "host_missing"
+	// WarnNoHost: no host has, and this gateway is a member.
+	WarnNoHost WarningCode = "no_host"
+	// WarnHostsOnly: this member reaches no neighbor but hosts without a relay, and so should be a leaf.
+	WarnHostsOnly WarningCode = "hosts_only"
+	// WarnKeptOut: gateways call this host as members and cannot join, one of them from Peer.
+	WarnKeptOut WarningCode = "kept_out"
 	// WarnHostDeaf: leaves seem not to reach this host.
 	WarnHostDeaf WarningCode = "host_deaf"
 	// WarnOneSite: all hosts are in one site.

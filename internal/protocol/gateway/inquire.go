@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/host"
 	"fernmoor.example/fernmoor/internal/protocol/inquiry"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -18,6 +19,8 @@ import (
 type InquiryRequest struct {
 	Tag     uint64
 	Gateway wire.Pointer
+	// Leaf says that it was found as one, so its hosts are asked.
+	Leaf    bool
 	Timeout time.Duration
 	// Collect, if set, asks instead for its Condition.Findings on the first page of this range.
 	Collect *skipplus.Range
@@ -38,7 +41,7 @@ type Commission = inquiry.Commission
 // Inquire starts an inquiry, which ends Found with a Condition, or Retry. The answer may be given before it returns.
 func (g *Gateway) Inquire(now base.Time, request InquiryRequest) {
 	g.setClock(now)
-	var about inquiry.Subject
+	about := inquiry.Subject{Leaf: request.Leaf}
 	if request.Collect != nil {
 		about = inquiry.Subject{Collect: true, Range: *request.Collect}
 	} else if request.Store != nil {
@@ -89,13 +92,10 @@ func (h *hooks) Describe() wire.Condition {
 	condition := wire.Condition{
 		Joined: status.Joined, Stable: status.Stable, Neighbors: uint16(min(len(status.Neighbors), math.MaxUint16)),
 		Reachable: uint32(status.Reach.Now), Remembered: uint32(status.Reach.Before), SeedsSilent: status.Reach.SeedsSilent,
-		Traits: wire.Traits{Version: h.config.Version}, Boot: h.port.Boot(),
+		Traits: traitsOf(h.config.Version, (*Gateway)(h).Keys(), status.Warnings), Boot: h.port.Boot(),
 	}
-	for _, key := range (*Gateway)(h).Keys() {
-		condition.Keys = append(condition.Keys, wire.KeyFingerprint(key))
-	}
-	for _, warning := range status.Warnings {
-		condition.Troubles = append(condition.Troubles, wire.Trouble{Code: string(warning.Code), Peer: warning.Peer})
+	if status.Host != nil {
+		condition.KeptOut = status.Host.KeptOut[:min(len(status.Host.KeptOut), host.MaxKeptOut)]
 	}
 	if h.config.Lineage != nil {
 		tags, displaced := h.config.Lineage()

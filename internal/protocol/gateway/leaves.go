@@ -202,13 +202,6 @@ func (l *leaves) send(lane pacer.Lane, to wire.Pointer, m wire.Message) bool {
 	return l.g.pacer.Post(lane, to.Address, m)
 }
 
-func (l *leaves) describe(status *Status) {
-	if h := l.hosting(); h != nil {
-		status.Host = new(h.Status())
-		status.Warnings = append(status.Warnings, status.Host.Warnings...)
-	}
-}
-
 func (l *leaves) hosting() *host.Host {
 	if l == nil {
 		return nil
@@ -247,6 +240,11 @@ func (g *Gateway) dispatchLeaves(from *session.Sender, message wire.Message, fre
 		if l.isFromHost(from) {
 			l.hearMember(from.Pointer, m)
 		}
+	case *wire.Sync:
+		if l.host != nil {
+			l.host.NoteCall(from.ID, from.Source, m.Joined)
+		}
+		return false
 	case *wire.Fellow:
 		if l.host != nil {
 			l.host.OnFellow(from, m)

@@ -59,7 +59,24 @@ func NewLeaf(now base.Time, config Config, driver Driver) *Leaf {
 	}
 	kept := Config{ID: config.ID, Network: config.Network, Keys: config.Keys, Troubles: config.Troubles}
 	kept.Address, kept.Round, kept.Budget = config.Address, config.Round, config.Budget
-	return &Leaf{leaf.New(now, own, driver), kept, driver}
+	kept.Version = config.Version
+	l := &Leaf{config: kept, driver: driver}
+	own.Traits = func(warnings []base.Warning) wire.Traits {
+		traits := traitsOf(l.config.Version, l.Keys(), l.withTroubles(warnings))
+		if own.Credentials != nil {
+			traits.Signers = own.Credentials.Trust.Tags()
+		}
+		return traits
+	}
+	l.Leaf = leaf.New(now, own, driver)
+	return l
+}
+
+func (l *Leaf) withTroubles(warnings []base.Warning) []base.Warning {
+	if l.config.Troubles == nil {
+		return warnings
+	}
+	return append(warnings, l.config.Troubles()...)
 }
 
 // Inquire refuses, since only a member reaches other gateways.
@@ -99,13 +116,9 @@ func (l *Leaf) Remembered() []wire.Pointer { return l.Hosts() }
 // Status has the leaf's own in it.
 func (l *Leaf) Status(now base.Time) Status {
 	own, c := l.Leaf.Status(now), &l.config
-	status := Status{
+	return Status{
 		ID: c.ID, Network: c.Network, Bits: skipplus.BitsOf(c.Network, c.ID), Address: cmp.Or(l.Address(), c.Address),
 		Run: own.Run, Joined: own.Joined, Stable: len(own.Holders) > 0, Round: c.Round, Budget: c.Budget,
-		Peak: own.Peak, Counters: own.Counters, Warnings: own.Warnings, Leaf: &own,
+		Peak: own.Peak, Counters: own.Counters, Warnings: l.withTroubles(own.Warnings), Leaf: &own,
 	}
-	if c.Troubles != nil {
-		status.Warnings = append(status.Warnings, c.Troubles()...)
-	}
-	return status
 }

@@ -51,7 +51,7 @@ func (g *Gateway) Status(now base.Time) Status {
 	if status.Reach.Partitioned() {
 		status.Warnings = slices.Insert(status.Warnings, 0, base.Warning{Code: base.WarnPartitioned})
 	}
-	g.leaves.describe(&status)
+	g.leaves.describe(now, &status)
 	status.Neighbors = slices.Grow(status.Neighbors, len(g.table.Neighbors))
 	for _, n := range g.table.Neighbors {
 		status.Neighbors = append(status.Neighbors, Neighbor{Pointer: n.Pointer, Level: skipplus.Level(g.self.Bits, n.Bits), RoundTrip: n.RoundTrip()})

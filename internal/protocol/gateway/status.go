@@ -46,6 +46,7 @@ type Status struct {
 	Peak     int
 	Counters base.Counters
 	Warnings []base.Warning
+	Hosting  Hosting
 	// Leaf and Host are nil unless the gateway is one.
 	Leaf *leaf.Status
 	Host *host.Status

@@ -188,6 +188,9 @@ func (h *Host) renew(e *entry, m *wire.Hold) {
 	if m.Described {
 		e.profile, e.described = string(m.Profile), true
 	}
+	if len(m.Traits) > 0 {
+		e.traits = string(m.Traits)
+	}
 	e.slow, e.alone = m.Slow, m.Alone
 	if now >= e.until {
 		e.leasedAt, e.proved = now, false

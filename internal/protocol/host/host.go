@@ -73,6 +73,7 @@ type Host struct {
 	news      news
 	errands   errands
 	members   memberLookups
+	joiners   joiners
 	// The answers to leaves wait here for the budget. Those to Holds go first, and errands cannot crowd them out.
 	helds, outcomes []owed
 	// leavesFirst takes turns, so that neither leaves nor origins can shut the others out.
@@ -84,7 +85,7 @@ type Host struct {
 
 // New returns a host that is not listening yet.
 func New(parts Parts, config Config) *Host {
-	h := &Host{Parts: parts, config: config, leases: newTable(), sweepAt: parts.Self.Now}
+	h := &Host{Parts: parts, config: config, leases: newTable(), joiners: joiners{}, sweepAt: parts.Self.Now}
 	h.listening.begin(parts.Self.Now)
 	h.fellows = fellows{byID: map[skipplus.ID]fellow{}, wokeAt: parts.Self.Now}
 	h.calls.byLeaf = map[skipplus.ID]*call{}
@@ -180,6 +181,7 @@ func (h *Host) Audit() {
 	h.leases.audit(h.Self.Now, isOwn)
 	h.reviewListed(isOwn)
 	h.auditNews()
+	h.joiners.audit(h.Self.Now)
 	h.enlisting.audit(h.Self.Now)
 	h.fellows.audit(h.Self.Now, hosts)
 	h.helds = h.helds[:min(len(h.helds), h.mostOwed())]
@@ -199,7 +201,9 @@ type Status struct {
 	// Leases counts the leaves that have one, and Own those of them that rank this host first.
 	// Expected is what Own should be.
 	Leases, Own, Expected int
-	Warnings              []base.Warning
+	// KeptOut are the gateways that call it as members, and cannot join.
+	KeptOut  []wire.Pointer
+	Warnings []base.Warning
 }
 
 // Status returns a snapshot as of the last sweep, and changes nothing.
@@ -220,6 +224,9 @@ func (h *Host) Status() Status {
 	}
 	if !slices.ContainsFunc(hosts, func(other leaflist.Host) bool { return !h.sameSite(other.ID) }) {
 		warn(base.WarnOneSite, netip.AddrPort{})
+	}
+	if status.KeptOut = h.keptOut(); len(status.KeptOut) > 0 {
+		warn(base.WarnKeptOut, status.KeptOut[0].Address)
 	}
 	if h.List.AmidOlder() {
 		warn(base.WarnOlderMembers, netip.AddrPort{})

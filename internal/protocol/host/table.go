@@ -42,6 +42,8 @@ type run struct {
 	profile string
 	// located is the address for which origins can be shown its signature.
 	located netip.AddrPort
+	// traits are packed.
+	traits string
 	// described: the profile has been given. left: it has said goodbye, and power: for lack of that.
 	// slow and alone are as in its last Hold.
 	described, left, power, slow, alone bool

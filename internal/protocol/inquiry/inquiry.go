@@ -6,11 +6,13 @@
 package inquiry
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -29,6 +31,10 @@ const (
 type Hooks interface {
 	// Describe returns this gateway's own condition.
 	Describe() wire.Condition
+	// DescribeLeaf returns that of a leaf, if this gateway is a host that has it.
+	DescribeLeaf(skipplus.ID) (wire.Condition, bool)
+	// HostsOf returns a leaf's other hosts, the likeliest to have it first.
+	HostsOf(leaf skipplus.ID) []wire.Pointer
 	// Store has the retirements saved, and sums up those of a range that already are.
 	Store(ids skipplus.Range) wire.Copy
 	// Detour sends a message through some neighbor.
@@ -50,6 +56,8 @@ type Commission struct {
 type Subject struct {
 	Collect, Store bool
 	Range          skipplus.Range
+	// Leaf: the gateway is one, and its hosts answer for it.
+	Leaf bool
 }
 
 // Inquiries are those that this gateway has under way.
@@ -81,7 +89,10 @@ func New(self *base.Self, pacer *pacer.Pacer, hooks Hooks) Inquiries {
 
 // Start begins an inquiry, and reports false if too many are under way.
 func (q *Inquiries) Start(tag uint64, to wire.Pointer, about Subject, timeout base.Time) bool {
-	switch {
+	switch kept, hosted := q.hooks.DescribeLeaf(to.ID); {
+	case about.Leaf && hosted:
+		kept.Boot = kept.LeafBoot
+		q.hooks.Inquired(tag, q.self.Now, &kept)
 	case to.ID == q.self.ID && !about.Collect:
 		own := q.hooks.Describe()
 		q.hooks.Inquired(tag, q.self.Now, &own)
@@ -97,6 +108,14 @@ func (q *Inquiries) Start(tag uint64, to wire.Pointer, about Subject, timeout ba
 func (q *Inquiries) try(i *inquiry, again bool) {
 	message := &wire.Inquiry{To: i.to.ID, Nonce: i.nonce, Collect: i.about.Collect, Store: i.about.Store, Range: i.about.Range}
 	i.dueAt = q.nextTry(i)
+	if i.about.Leaf {
+		for n, host := range q.hooks.HostsOf(i.to.ID) {
+			if n == 0 || again {
+				q.pacer.Post(pacer.Queries, host.Address, message)
+			}
+		}
+		return
+	}
 	if i.to.ID == q.self.ID {
 		q.OnInquiry(&session.Sender{Pointer: i.to}, message)
 		return
@@ -149,6 +168,10 @@ func (q *Inquiries) end(chosen func(inquiry) bool, condition *wire.Condition) {
 func (q *Inquiries) OnInquiry(from *session.Sender, m *wire.Inquiry) {
 	switch {
 	case m.To != q.self.ID:
+		if kept, hosted := q.hooks.DescribeLeaf(m.To); hosted {
+			kept.Nonce = m.Nonce
+			q.pacer.Post(pacer.Queries, from.Address, &kept)
+		}
 	case m.Collect:
 		q.hooks.Commissioned(Commission{from.Pointer, m.Nonce, m.Range})
 	default:
@@ -174,8 +197,11 @@ func (q *Inquiries) Fulfill(c Commission, findings wire.Findings) {
 // OnCondition takes in a reply.
 func (q *Inquiries) OnCondition(from *session.Sender, m *wire.Condition) {
 	kept := m.Detach()
-	kept.Boot = from.Boot
-	q.end(func(i inquiry) bool { return i.nonce == kept.Nonce && i.to.ID == from.ID }, kept)
+	kept.Boot = cmp.Or(kept.LeafBoot, from.Boot)
+	q.end(func(i inquiry) bool {
+		forLeaf := i.about.Leaf && hostid.Serves(from.ID, i.to.ID)
+		return i.nonce == kept.Nonce && (i.to.ID == from.ID || forLeaf)
+	}, kept)
 }
 
 // Audit pulls the timers back into their range.

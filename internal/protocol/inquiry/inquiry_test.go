@@ -34,6 +34,10 @@ func (a *asker) Store(skipplus.Range) wire.Copy      { return wire.Copy{} }
 func (a *asker) Describe() wire.Condition            { return wire.Condition{Stable: true} }
 func (a *asker) Commissioned(Commission)             {}
 func (a *asker) Detour(netip.AddrPort, wire.Message) {}
+func (a *asker) HostsOf(skipplus.ID) []wire.Pointer  { return nil }
+func (a *asker) DescribeLeaf(skipplus.ID) (wire.Condition, bool) {
+	return wire.Condition{}, false
+}
 func (a *asker) Inquired(tag uint64, _ base.Time, condition *wire.Condition) {
 	a.ended[tag] = condition
 }

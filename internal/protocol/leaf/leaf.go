@@ -37,6 +37,8 @@ type Config struct {
 	Settings
 	// Profile is returned, unread, with each found answer about this leaf.
 	Profile []byte
+	// Traits returns the rest of what an operator is told, with these warnings. It must not call the leaf.
+	Traits func([]base.Warning) wire.Traits
 	// Budget is the most datagrams sent in any stretch of time one Round long.
 	Round  time.Duration
 	Budget int

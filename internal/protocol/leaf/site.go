@@ -68,6 +68,8 @@ type site struct {
 	member netip.AddrPort
 	// told are the terms that the holder has confirmed, and telling those of the renewal under way.
 	told, telling wire.Terms
+	// toldTraits and tellingTraits are the sums of the traits, likewise.
+	toldTraits, tellingTraits uint32
 	// moves counts the keep-alives in a row that came from a new address.
 	moves     uint8
 	roundTrip base.Time
@@ -172,11 +174,14 @@ func (l *Leaf) try(s *site) {
 	if s.tries == wideTry {
 		eagerness = leafkey.Always
 	}
-	s.telling = l.terms(holder.address())
+	s.telling, s.tellingTraits = l.terms(holder.address()), l.traitsSum()
+	asBefore := s.tries == 0 && s.telling == s.told
 	switch {
-	case s.tries == 0 && s.telling == s.told && l.self.Joined && !full.Alone:
+	case asBefore && s.tellingTraits != s.toldTraits:
+		l.port.post(holder.reach(), &wire.Hold{Turn: full.Turn, Alone: full.Alone, Traits: l.traits()}, false)
+	case asBefore && l.self.Joined && !full.Alone:
 		l.port.postTick(holder.reach(), s.turn)
-	case s.tries == 0 && s.telling == s.told:
+	case asBefore:
 		l.port.post(holder.reach(), &wire.Hold{Turn: full.Turn, Alone: full.Alone}, false)
 	case s.tries < wideTry:
 		l.postInFull(holder.reach(), full, eagerness)
@@ -223,12 +228,15 @@ func (l *Leaf) trySlowly(s *site) {
 	s.tries, s.dueAt = s.tries+1, l.self.Now+gap
 }
 
-// postInFull adds the terms, and the profile if the Hold is to have that.
+// postInFull adds the terms, and the profile and traits if the Hold is to have those.
 // With certificates, a greeting may go first.
 func (l *Leaf) postInFull(to wire.Pointer, hold wire.Hold, eagerness leafkey.Eagerness) {
 	hold.Terms = l.terms(to.Address)
 	if hold.Described {
 		hold.Profile = l.config.Profile
+	}
+	if hold.Described && !hold.Slow {
+		hold.Traits = l.traits()
 	}
 	if l.port.keys != nil {
 		l.port.keys.Greet(to, eagerness)
@@ -268,7 +276,7 @@ func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
 		s.roundTrip = 0
 	}
 	s.state, s.holder, s.told, s.tested, s.better = held, holder, s.telling, true, m.Better
-	s.failing = false
+	s.failing, s.toldTraits = false, s.tellingTraits
 	l.prepareFellows(s)
 	s.dueAt = s.since + period - ((s.since-l.phase)%period+period)%period
 	s.listed, s.enlisting, s.member = !m.Unlisted, m.Enlisting, m.Member

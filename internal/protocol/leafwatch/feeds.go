@@ -48,6 +48,12 @@ func (fs *feeds) find(host skipplus.ID) *feed {
 	return nil
 }
 
+// Unanswered reports whether a host is followed, and is done without.
+func (f *Follower) Unanswered(host skipplus.ID) bool {
+	d := f.feeds.find(host)
+	return d != nil && d.silent
+}
+
 func (fs *feeds) confirm(sum uint32) bool {
 	return slices.ContainsFunc(fs.all, func(d feed) bool { return d.answers() && d.list == sum })
 }

@@ -10,6 +10,7 @@ import (
 )
 
 // Inquiry asks the gateway with id To for its Condition or, with Collect, for its Findings on the first page of Range.
+// A host answers for a leaf.
 type Inquiry struct {
 	To      skipplus.ID
 	Nonce   uint32
@@ -43,6 +44,10 @@ type Condition struct {
 	Heritage Heritage
 	// Retirements is those on its disk, of the range that an Inquiry with Store has named.
 	Retirements Copy
+	// LeafBoot, unless zero, says that a host gives this for a leaf, and names that one's run.
+	LeafBoot uint64
+	// KeptOut are some of the gateways that call a host as members, and cannot join.
+	KeptOut []Pointer
 	// Boot is its sender's, which travels in the header.
 	Boot uint64
 }
@@ -94,6 +99,8 @@ func (m *Condition) fields(c *codec) {
 	c.words(&m.Heritage.Tags)
 	c.flags(&m.Heritage.Unsure)
 	c.copy(&m.Retirements)
+	c.varying(&m.LeafBoot)
+	c.pointers(&m.KeptOut)
 }
 
 func (c *codec) copy(of *Copy) {
@@ -122,6 +129,8 @@ type Findings struct {
 	Listed, More bool
 	// Partitioned says that the collector was cut off, so the page is only that of its side.
 	Partitioned bool
+	// HostsUnsure says that the mark is rather that of a leaf's denial, which any other collector would get too.
+	HostsUnsure bool
 	Next        skipplus.ID
 	Successor   Pointer
 	// Splits are gateways further on in the range, in id order. One that is not running has no address.
@@ -140,7 +149,7 @@ type Group struct {
 }
 
 func (c *codec) findings(m *Findings) {
-	c.flags(&m.Listed, &m.More, &m.Partitioned)
+	c.flags(&m.Listed, &m.More, &m.Partitioned, &m.HostsUnsure)
 	c.id(&m.Next)
 	c.pointer(&m.Successor)
 	for i := range count(c, &m.Splits) {

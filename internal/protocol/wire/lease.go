@@ -32,6 +32,8 @@ type Hold struct {
 	Profile   []byte
 	// Located, if the leaf has a certificate, may be its signature for the address of its terms.
 	Located []byte
+	// Traits are packed. They are empty if they are as before.
+	Traits []byte
 }
 
 // Terms are what a host must know of a leaf's run.
@@ -56,6 +58,7 @@ func (m *Hold) fields(c *codec) {
 	c.profile(&m.Profile)
 	integer(c, &m.Terms.CallEveryMs, 4)
 	c.blob(&m.Located, maxSignatureBytes)
+	c.blob(&m.Traits, MaxTraitsBytes)
 }
 
 // Held answers a Hold.

@@ -5,7 +5,7 @@ import "fernmoor.example/fernmoor/internal/protocol/skipplus"
 func leafSamples() []Message {
 	return []Message{
 		&Hold{Turn: 1},
-		&Hold{Turn: 1, Slow: true, Power: true, Terms: Terms{25, 2, six.Address, true, 3}, Described: true, Profile: []byte("name")},
+		&Hold{Turn: 1, Slow: true, Power: true, Terms: Terms{25, 2, six.Address, true, 3}, Described: true, Profile: []byte("name"), Traits: Traits{Version: "1"}.Pack()},
 		&Held{Turn: 1, Moved: true, Stamp: 2, Hosts: []Pointer{four, six}},
 		&Errand{Number: 1, IsRange: true, Range: skipplus.WholeLine, Limit: 2, LeftMs: 3, MaxAgeMs: 4},
 		&Outcome{Number: 1, Definite: true, More: true, Next: 2, Reason: []byte("why"), Gateways: []Gateway{

@@ -27,21 +27,21 @@ type collection struct {
 	page    search.Answer
 	entries []entry
 	// asked counts the entries that have been passed, and open the inquiries under way.
-	asked, open, window int
-	refused             bool
+	asked, open, window  int
+	refused, hostsUnsure bool
 }
 
-// entry is a gateway of the page. Traits stays nil unless it answers.
+// entry is a gateway of the page. Traits stays nil unless it answers. Only one that could collect has an address.
 type entry struct {
 	wire.Pointer
-	silent, stable bool
-	traits         *wire.Traits
+	silent, leaf, stable bool
+	traits               *wire.Traits
 }
 
 // Collect lists the first page of a range, asks each member how it is doing, and calls done with what fits one datagram.
 func Collect(core Core, ids skipplus.Range, done func(wire.Findings)) {
 	c := &collection{core: core, ids: ids, done: done, window: min(maxInquiries, affordable(core.Status(), conditionBytes))}
-	core.Range(search.RangeRequest{Range: ids, Limit: pageSize, Timeout: listTimeout}, c.listed)
+	core.Range(search.RangeRequest{Range: ids, Limit: pageSize, Timeout: listTimeout, MaxAge: anyLease}, c.listed)
 }
 
 func (c *collection) listed(page search.Answer) {
@@ -49,8 +49,16 @@ func (c *collection) listed(page search.Answer) {
 		c.fail()
 		return
 	}
+	if page.Partitioned {
+		status := c.core.Status()
+		c.hostsUnsure = status.Hosting.Hosts > 0 && !status.Reach.Partitioned()
+	}
 	for _, member := range page.Members {
-		c.entries = append(c.entries, entry{Pointer: member})
+		e := entry{Pointer: member}
+		if slices.ContainsFunc(page.Leaves, func(leaf search.Leaf) bool { return leaf.ID == member.ID }) {
+			e = entry{Pointer: wire.Pointer{ID: member.ID}, leaf: true}
+		}
+		c.entries = append(c.entries, e)
 	}
 	for _, silent := range page.Silent {
 		if c.ids.Contains(silent.ID) && (!page.More || silent.ID < page.Next) {
@@ -69,7 +77,7 @@ func (c *collection) inquire() {
 	for ; c.asked < min(len(c.entries), pageSize) && c.open < c.window && !c.refused; c.asked++ {
 		if e := &c.entries[c.asked]; !e.silent {
 			c.open++
-			c.core.Inquire(gateway.InquiryRequest{Gateway: e.Pointer, Timeout: inquiryTimeout}, func(answer search.Answer) { c.answered(e, answer) })
+			c.core.Inquire(gateway.InquiryRequest{Gateway: e.Pointer, Leaf: e.leaf, Timeout: inquiryTimeout}, func(answer search.Answer) { c.answered(e, answer) })
 		}
 	}
 	switch {
@@ -103,6 +111,7 @@ func (c *collection) findings() wire.Findings {
 
 func (c *collection) findingsOf(told, left []entry) wire.Findings {
 	f := wire.Findings{Listed: true, More: c.page.More, Partitioned: c.page.Partitioned, Next: c.page.Next}
+	f.HostsUnsure = c.hostsUnsure
 	if len(left) > 0 {
 		f.More, f.Next = true, left[0].ID
 	}
@@ -113,7 +122,10 @@ func (c *collection) findingsOf(told, left []entry) wire.Findings {
 		case e.traits == nil:
 			f.Unanswered = append(f.Unanswered, e.ID)
 		default:
-			if f.Successor = e.Pointer; !e.stable {
+			if !e.leaf {
+				f.Successor = e.Pointer
+			}
+			if !e.stable {
 				f.Unstable = append(f.Unstable, e.ID)
 			}
 			i := slices.IndexFunc(f.Groups, func(g wire.Group) bool { return alike(&g.Traits, e.traits) })

@@ -26,7 +26,7 @@ var (
 type core struct{ *sim.Node }
 
 func (c core) Range(r search.RangeRequest, done func(search.Answer)) {
-	c.ask(&sim.Call{IsRange: true, Range: r.Range, Limit: r.Limit, Timeout: r.Timeout}, done)
+	c.ask(&sim.Call{IsRange: true, Range: r.Range, Limit: r.Limit, Timeout: r.Timeout, MaxAge: r.MaxAge}, done)
 }
 
 func (c core) Inquire(r gateway.InquiryRequest, done func(search.Answer)) {
@@ -65,11 +65,7 @@ func newFleet(t *testing.T) *fleet {
 		if n.Config.Version = "0.3.1+20270105.100823.gabc1234"; f.random.IntN(50) == 0 {
 			n.Config.Version, f.stragglers = "0.3.0+20270101.100823.g1234abc", append(f.stragglers, n.ID())
 		}
-		n.Config.Commissioned = func(c gateway.Commission) {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			f.asked = append(f.asked, job{n, c})
-		}
+		f.commission(n)
 	}
 	if err := f.Converge(f.Nodes()); err != nil {
 		t.Fatal(err)

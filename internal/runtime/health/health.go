@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/leaf"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
@@ -26,6 +27,8 @@ const (
 	pageSize = 40
 	// inquiryTimeout outlasts the longest round trip that is supported.
 	listTimeout, inquiryTimeout = 8 * time.Second, 4 * time.Second
+	// anyLease has a leaf listed without a call, since surveys would use up its plan. Its hosts answer for it.
+	anyLease = 2 * leaf.MaxKeepalive
 	// quickTimeout allows for one gateway that does not answer. It is how long a dead collector holds a piece up.
 	quickTimeout = inquiryTimeout + 3*time.Second
 	// pieceTimeout, for the last tries, allows for a listing, and for three waves of inquiries that all go unanswered.

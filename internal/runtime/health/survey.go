@@ -79,6 +79,7 @@ func (s *Survey) answered(p piece, answer search.Answer) {
 	if answer.Outcome == search.Found {
 		found = answer.Condition.Findings
 	}
+	s.Partitioned = s.Partitioned || found.HostsUnsure
 	// A collector that is cut off may miss what this gateway reaches, so another is asked.
 	if found.Partitioned && !s.Partitioned {
 		found.Listed = false

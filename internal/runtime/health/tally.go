@@ -25,7 +25,7 @@ type Tally struct {
 	Unstable []skipplus.ID
 	// Unlisted are the stretches whose gateways are not known.
 	Unlisted []skipplus.Range
-	// Partitioned says that the asker was cut off meanwhile.
+	// Partitioned says that the asker was cut off meanwhile, or that the hosts were unsure of a leaf.
 	Partitioned bool
 	// certified are the groups that have named the authorities they trust.
 	certified []wire.Group
@@ -62,7 +62,9 @@ func (t *Tally) add(found *wire.Findings) {
 		for i, key := range group.Keys {
 			fingerprints[i] = wire.FormatFingerprint(key)
 		}
-		t.Keys.add(strings.Join(fingerprints, ","), group.IDs)
+		if len(fingerprints) > 0 { // A leaf with a certificate has none.
+			t.Keys.add(strings.Join(fingerprints, ","), group.IDs)
+		}
 		for _, trouble := range group.Troubles {
 			set := t.Warnings.add(trouble.Code, group.IDs)
 			if trouble.Peer.IsValid() && len(set.Peers) < MaxPeers && !slices.Contains(set.Peers, trouble.Peer) {

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
+	"fernmoor.example/fernmoor/internal/runtime/outlet"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
@@ -20,23 +21,41 @@ type Faults struct {
 	// Link applies both to what the node sends and to what it receives.
 	Link   link.Profile
 	Blocks transport.Blocks
+	NAT    transport.NAT
 }
 
 func (f Faults) none() bool {
-	return f.Link == link.Profile{} && f.Blocks.To == nil && f.Blocks.From == nil
+	return f.Link == link.Profile{} && f.Blocks.To == nil && f.Blocks.From == nil && f.NAT == transport.NAT{}
 }
 
 func newShaper(f Faults) *transport.Shaper {
-	return transport.NewShaper(f.Link, f.Blocks, rand.Uint64())
+	shaper := transport.NewShaper(f.Link, f.Blocks, rand.Uint64())
+	shaper.SetNAT(f.NAT)
+	return shaper
 }
 
-// SetFaults replaces the link and the blocks. Datagrams under way keep their times.
+// machine is the outlet, but for the address that a modeled NAT gives it.
+type machine struct {
+	*outlet.Outlet
+	node *Node
+}
+
+func (m machine) SourceFor(peer netip.AddrPort) netip.AddrPort {
+	source := m.Outlet.SourceFor(peer)
+	if m.node.shaper.Translates() {
+		return netip.AddrPortFrom(transport.PrivateAddress, source.Port())
+	}
+	return source
+}
+
+// SetFaults replaces the link, the blocks and the NAT. Datagrams under way keep their times.
 func (n *Node) SetFaults(f Faults) {
 	n.call(func() {
 		if n.shaper == nil {
 			n.shaper = newShaper(f)
 		}
 		n.shaper.Link.Profile, n.shaper.Blocks = f.Link, f.Blocks
+		n.shaper.SetNAT(f.NAT)
 	})
 }
 

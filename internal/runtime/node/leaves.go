@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaf"
+	"fernmoor.example/fernmoor/internal/runtime/resolve"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
@@ -29,6 +30,8 @@ type Leaves struct {
 	Keepalive time.Duration
 	// MonthlyMB, unless zero, is a leaf's data plan.
 	MonthlyMB float64
+	// HostAddress, as HOST:PORT, is where leaves reach a host, if that is not where members do.
+	HostAddress string
 }
 
 // DefaultBudget returns that of a gateway with these settings.
@@ -51,6 +54,8 @@ func (c Config) applyLeaves(core *gateway.Config) error {
 		return invalid.Errorf("a gateway cannot be both a leaf and a host")
 	case l.MonthlyMB != 0 && !l.Leaf:
 		return invalid.Errorf("only a leaf has a monthly plan")
+	case l.HostAddress != "" && !l.Host:
+		return invalid.Errorf("only a host has an address for leaves")
 	case !l.Leaf && !l.Host:
 		return invalid.Errorf("only a leaf or a host has a keep-alive")
 	case keepalive < leaf.MinKeepalive || keepalive > leaf.MaxKeepalive:
@@ -63,7 +68,11 @@ func (c Config) applyLeaves(core *gateway.Config) error {
 			first+1)
 	}
 	core.Host = &gateway.HostConfig{}
-	return nil
+	var err error
+	if l.HostAddress != "" {
+		core.Host.Address, err = resolve.AdvertisedAddress(l.HostAddress, core.Address)
+	}
+	return err
 }
 
 func (c Config) applyLeaf(core *gateway.Config, keepalive time.Duration) error {

@@ -103,6 +103,8 @@ func TestBadSettingsOfLeavesAndHostsAreRefused(t *testing.T) {
 		"is not a host's id":     {ID: 1, Leaves: node.Leaves{Host: true}},
 		"among the ids of hosts": {ID: host, Seeds: seeds, Leaves: leaf},
 		"needs seeds":            {ID: 1, Leaves: leaf},
+		"only a host has":        {ID: 1, Seeds: seeds, Leaves: node.Leaves{Leaf: true, HostAddress: seeds[0]}},
+		"advertised address":     {ID: host, Leaves: node.Leaves{Host: true, HostAddress: "nowhere"}},
 		"cannot watch":           {ID: 1, Seeds: seeds, Leaves: leaf, Picture: []skipplus.Range{skipplus.WholeLine}},
 		"need 18.3 MB":           {ID: 1, Seeds: seeds, Leaves: node.Leaves{Leaf: true, MonthlyMB: 18}},
 	} {

@@ -65,11 +65,12 @@ func (h *handler) tracerFor(r *http.Request) func(context.Context, fernmoor.ID) 
 }
 
 func (h *handler) statusOf(w http.ResponseWriter, r *http.Request) {
-	q, queryErr := parseQuery(r, "timeout")
+	q, queryErr := parseQuery(r, "timeout", "max_age")
 	id, idErr := fernmoor.ParseID(r.PathValue("id"))
 	timeout, timeoutErr := q.timeout()
+	r, ageErr := q.withMaxAge(r)
 	var condition fernmoor.Condition
-	err := cmp.Or(idErr, queryErr, timeoutErr)
+	err := cmp.Or(idErr, queryErr, timeoutErr, ageErr)
 	if err == nil {
 		err = h.ask(r.Context(), timeout, h.metrics.lookups, func(ctx context.Context) (err error) {
 			condition, err = h.Directory.StatusOf(ctx, id)

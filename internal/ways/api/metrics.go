@@ -33,6 +33,7 @@ var (
 		base.WarnUnreachableAddress, base.WarnOverBudget, base.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnBadFile, node.WarnAddressGone,
 		base.WarnRelayed, base.WarnRepliesOnly, base.WarnLinkOutage, base.WarnSlowLink, base.WarnLossyLink, base.WarnShortOfCPU, node.WarnCrashLoop,
 		node.WarnTLSExpiry,
+		base.WarnNoHost, base.WarnHostsOnly, base.WarnKeptOut,
 		base.WarnHostMissing, base.WarnHostDeaf, base.WarnOneSite, base.WarnOlderMembers, base.WarnShortBinding,
 	}
 )
@@ -88,6 +89,7 @@ func (h *handler) printMetrics(w io.Writer, districtBits int) {
 	if h.Node != nil {
 		status := h.Node.Status()
 		page.health(status)
+		page.leaves(status)
 		page.traffic(status.Counters)
 		page.runtime(h.Node.Counters())
 		page.keys(h.Node.KeyFingerprints())

@@ -34,6 +34,13 @@ func addressText(address netip.AddrPort) string {
 	return address.String()
 }
 
+// printRole takes the caveats of an answer about one gateway.
+func printRole(table io.Writer, about fernmoor.Caveats) {
+	if len(about.Leaves) > 0 {
+		fmt.Fprintln(table, "role\tleaf")
+	}
+}
+
 func printLeaf(table io.Writer, leaf *fernmoor.LeafStatus) {
 	const megabyte = 1e6
 	fmt.Fprintf(table, "leaf\ta keep-alive every %s; %.2f MB used in this run\n", durationOf(leaf.KeepaliveMs),
@@ -54,6 +61,13 @@ func printHost(table io.Writer, host *fernmoor.HostStatus) {
 		state = "listening"
 	}
 	fmt.Fprintf(table, "host\t%d leases; %s\n", host.Leases, state)
+	printKeptOut(table, host.KeptOut)
+}
+
+func printKeptOut(table io.Writer, gateways []fernmoor.Peer) {
+	for _, gateway := range gateways {
+		fmt.Fprintf(table, "kept out\t%s, which calls from %s\n", gateway.ID, gateway.Address)
+	}
 }
 
 func durationOf(milliseconds float64) time.Duration {

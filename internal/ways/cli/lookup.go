@@ -70,6 +70,7 @@ func printProgress(w io.Writer, path []fernmoor.ID) {
 func printFound(w io.Writer, found fernmoor.Found, trace bool) error {
 	table := newTable(w)
 	fmt.Fprintf(table, "id\t%s\naddress\t%s\n", found.Gateway.ID, addressText(found.Gateway.Address))
+	printRole(table, found.Caveats)
 	printProfile(table, found.Gateway.Profile)
 	fmt.Fprintf(table, "hops\t%d\n", found.Hops)
 	if trace && found.Hops == 0 {

@@ -41,7 +41,8 @@ func printProfile(table io.Writer, profile fernmoor.Profile) {
 	}
 }
 
-const cutOffText = "The agent's gateway is cut off from most of the fleet, so this holds only for its own side. See 'fernmoor status'."
+const cutOffText = "The agent's gateway is cut off from most of the fleet, so this holds only for its own side. " +
+	"Or no site of hosts can be sure which leaves are off. See 'fernmoor status'."
 
 var waitTexts = map[fernmoor.Wait]string{
 	fernmoor.WaitAnswer:   "has not answered yet",
@@ -77,7 +78,12 @@ func remarks(caveats fernmoor.Caveats, advice answer.Advice) string {
 		fmt.Fprintf(&lines, "%s is relayed: some gateways cannot reach it directly, so its address may not work from here.\n", id)
 	}
 	for _, id := range caveats.Translated {
-		fmt.Fprintf(&lines, "%s is translated: it is behind a router, where its other ports may be closed.\n", id)
+		if !slices.Contains(caveats.Leaves, id) {
+			fmt.Fprintf(&lines, "%s is translated: it is behind a router, where its other ports may be closed.\n", id)
+		}
+	}
+	if len(caveats.Leaves) > 0 && len(caveats.Translated) > 0 {
+		fmt.Fprintln(&lines, "A leaf behind NAT has no address.")
 	}
 	if advice.Hint != "" {
 		fmt.Fprintln(&lines, advice.Hint)

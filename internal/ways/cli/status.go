@@ -42,6 +42,7 @@ func newStatusCommand() *cobra.Command {
 		return printStatus(cmd.OutOrStdout(), status, f.neighbors)
 	})
 	command.Flags().BoolVar(&f.neighbors, "neighbors", false, "list the neighbors")
+	takeMaxAge(command)
 	return command
 }
 
@@ -65,13 +66,17 @@ func (f *statusFlags) showFar(cmd *cobra.Command, agent *client.Client, typed st
 	fmt.Fprint(cmd.ErrOrStderr(), remarks(far.Caveats, answer.Advice{}))
 	table := newTable(cmd.OutOrStdout())
 	printCondition(table, far)
-	fmt.Fprintf(table, "neighbors\t%d stable\n", far.Neighbors)
+	if len(far.Leaves) == 0 {
+		fmt.Fprintf(table, "neighbors\t%d stable\n", far.Neighbors)
+	}
+	printKeptOut(table, far.KeptOut)
 	printWarnings(table, far.Warnings)
 	return cmp.Or(table.Flush(), err)
 }
 
 func printCondition(table io.Writer, c fernmoor.Condition) {
-	fmt.Fprintf(table, "id\t%s\naddress\t%s\n", c.Gateway.ID, c.Gateway.Address)
+	fmt.Fprintf(table, "id\t%s\naddress\t%s\n", c.Gateway.ID, addressText(c.Gateway.Address))
+	printRole(table, c.Caveats)
 	printProfile(table, c.Gateway.Profile)
 	fmt.Fprintf(table, "version\t%s\nstate\t%s\n", printable(c.Version), describeState(c))
 	if c.Reach.Now > 0 {

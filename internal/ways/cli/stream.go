@@ -64,7 +64,9 @@ func (f *rangeFlags) printLine(cmd *cobra.Command, line fernmoor.Line) error {
 	if len(line.Relayed) > 0 {
 		text += "  (relayed)"
 	}
-	if len(line.Translated) > 0 {
+	if len(line.Leaves) > 0 {
+		text += "  (leaf)"
+	} else if len(line.Translated) > 0 {
 		text += "  (translated)"
 	}
 	_, err := fmt.Fprintln(cmd.OutOrStdout(), text)

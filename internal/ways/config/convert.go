@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/base/textfile"
 	"fernmoor.example/fernmoor/internal/runtime/node"
@@ -96,7 +97,11 @@ func (s *Settings) faults() (node.Faults, error) {
 
 // DNSServer returns the DNS server's settings. Its Address is empty if there is to be none.
 func (s *Settings) DNSServer() (dns.Config, error) {
-	config := dns.Config{Address: s.DNS, Zone: s.DNSZone}
+	age, err := directory.ParseMaxAge(s.DNSMaxAge)
+	config := dns.Config{Address: s.DNS, Zone: s.DNSZone, MaxAge: age}
+	if err != nil {
+		return config, invalid.Errorf("dns-max-age: %w", err)
+	}
 	for _, text := range s.DNSAllow {
 		prefix, err := netip.ParsePrefix(text)
 		if err != nil {

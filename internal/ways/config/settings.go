@@ -49,6 +49,7 @@ type Settings struct {
 	TLSCert, TLSKey string
 	DNS, DNSZone    string
 	DNSAllow        []string
+	DNSMaxAge       string
 
 	LogLevel, LogFormat string
 
@@ -90,6 +91,7 @@ func Declare(flags *pflag.FlagSet) *Settings {
 
 	flags.BoolVar(&s.Leaves.Leaf, "leaf", false, "only call out, to the hosts that --seed names: for NAT, a private APN or a small data plan")
 	flags.BoolVar(&s.Leaves.Host, "host", false, "serve leaves; the id must be a host's, such as fffffffe00000000")
+	flags.StringVar(&s.Leaves.HostAddress, "host-address", "", "`HOST:PORT` at which leaves reach this host (default: the one that members use)")
 	flags.DurationVar(&s.Leaves.Keepalive, "keepalive", 0, "`TIME` between a leaf's keep-alives (default 25s)")
 	flags.Float64Var(&s.Leaves.MonthlyMB, "monthly-mb", 0, "`MB` of a leaf's data plan, which caps the calls to it (default: no cap)")
 
@@ -104,6 +106,7 @@ func Declare(flags *pflag.FlagSet) *Settings {
 	path(&s.TLSKey, "tls-key", "", "PEM `FILE` with that certificate's key")
 	flags.StringVar(&s.DNS, "dns", "", "answer DNS queries at `HOST:PORT`")
 	flags.StringVar(&s.DNSZone, "dns-zone", dns.DefaultZone, "`ZONE` of the DNS names")
+	flags.StringVar(&s.DNSMaxAge, "dns-max-age", "0s", "answer DNS without calling a leaf, if it has run within this `TIME`")
 	flags.StringSliceVar(&s.DNSAllow, "dns-allow", nil, "`CIDR` of DNS clients besides loopback (repeatable)")
 
 	flags.StringVar(&s.LogLevel, "log-level", "info", "`LEVEL`: debug, info, warn or error")

@@ -46,8 +46,6 @@ func ofType(asked uint16, all ...dns.RR) []dns.RR {
 // peerRecords answers for a name that stands for these peers. With labels below
 // it, the name is either a bare protocol, which has no records, or a service.
 func (r resolver) peerRecords(question dns.Question, below []string, peers ...fernmoor.Peer) (found records) {
-	// A leaf behind NAT has no address.
-	peers = slices.DeleteFunc(slices.Clone(peers), func(p fernmoor.Peer) bool { return !p.Address.IsValid() })
 	switch {
 	case len(below) == 1:
 	case question.Qtype == dns.TypeSRV:
@@ -55,13 +53,15 @@ func (r resolver) peerRecords(question dns.Question, below []string, peers ...fe
 			target := peer.ID.String() + "." + r.zone
 			found.answers = append(found.answers,
 				&dns.SRV{Hdr: header(question.Name, dns.TypeSRV), Port: peer.Address.Port(), Target: target})
-			found.additional = append(found.additional, addressRecord(target, peer.Address.Addr()))
+			if hasAddress(peer) {
+				found.additional = append(found.additional, addressRecord(target, peer.Address.Addr()))
+			}
 		}
 	case len(below) == 0:
 		seen := map[netip.Addr]bool{} // gateways may share a host, and a record set has no duplicates
 		for _, peer := range peers {
 			address := peer.Address.Addr()
-			if !seen[address] {
+			if !seen[address] && hasAddress(peer) {
 				found.answers = append(found.answers, ofType(question.Qtype, addressRecord(question.Name, address))...)
 			}
 			seen[address] = true
@@ -69,6 +69,9 @@ func (r resolver) peerRecords(question dns.Question, below []string, peers ...fe
 	}
 	return found
 }
+
+// hasAddress is false for a leaf behind NAT.
+func hasAddress(peer fernmoor.Peer) bool { return peer.Address.IsValid() }
 
 func addressRecord(name string, address netip.Addr) dns.RR {
 	if address = address.Unmap(); address.Is4() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/miekg/dns"
@@ -24,7 +25,10 @@ const (
 const directoryService = "fernmoor"
 
 // errCutOff stands for a marked not-found or list, since DNS cannot carry the mark.
-var errCutOff = errors.New("this gateway is cut off from most of the fleet: ask another")
+var errCutOff = errors.New("this gateway is cut off from most of the fleet, or the hosts are unsure of a leaf: ask another")
+
+// errNoAddress keeps a list of addresses from passing for the whole feeder.
+var errNoAddress = refusal{dns.ExtendedErrorCodeOther, "the feeder has leaves behind NAT, which have no address: ask for SRV"}
 
 var zonePattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)+$`)
 
@@ -132,6 +136,10 @@ func (r resolver) resolveFeeder(ctx context.Context, question dns.Question, labe
 	members, err := r.members(ctx, prefix)
 	if err != nil {
 		return records{}, err
+	}
+	wantsAddresses := len(below) == 0 && slices.Contains([]uint16{dns.TypeA, dns.TypeAAAA, dns.TypeANY}, question.Qtype)
+	if wantsAddresses && slices.ContainsFunc(members, func(p fernmoor.Peer) bool { return !hasAddress(p) }) {
+		return records{}, errNoAddress
 	}
 	return r.peerRecords(question, below, members...), nil
 }

@@ -65,7 +65,9 @@ type Config struct {
 	Zone string
 	// Allow lists the client networks besides loopback. DNS has no token, so an
 	// Address that is not loopback needs this.
-	Allow     []netip.Prefix
+	Allow []netip.Prefix
+	// MaxAge is that of every query, as in [fernmoor.WithMaxAge].
+	MaxAge    time.Duration
 	Directory Directory
 	// Gateway, if set, is given its turn ahead of queries.
 	Gateway door.Gateway
@@ -115,7 +117,7 @@ func Listen(config Config) (*Server, error) {
 		return nil, fmt.Errorf("DNS: %w", err)
 	}
 
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(fernmoor.WithMaxAge(context.Background(), config.MaxAge))
 	s := &Server{
 		address: stream.Addr().(*net.TCPAddr).AddrPort(), log: log, packets: packets, cancel: cancel,
 		handler: &handler{

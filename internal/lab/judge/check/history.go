@@ -149,6 +149,9 @@ func (c *checker) findObservers() error {
 			continue
 		}
 		for _, id := range watched {
+			if _, judged := c.places[id]; !judged && c.ignores != nil && c.ignores(record.Table{Gateway: id}) {
+				continue // It is a leaf, and this is the members' checker.
+			}
 			l := &c.lives[reader.place(id)]
 			if l.watched.add(watchOf(part)); part.Finished {
 				l.watchedOutFrom = min(l.watchedOutFrom, watchOf(part).from)

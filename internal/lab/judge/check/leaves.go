@@ -98,6 +98,8 @@ func ofLeaves(s *scenario.Scenario) func(record.Event) bool {
 			return leaves[e.Gateway]
 		case record.Watched:
 			return leaves[e.Peer.ID] && e.News != record.Begun && e.News != record.Synced && e.News != record.Stale
+		case record.Table:
+			return leaves[e.Gateway]
 		case record.TableSize:
 			return leaves[e.Gateway]
 		case record.Traffic:

@@ -24,11 +24,16 @@ import (
 
 // Run plays a storm and a planting of garbage on agent processes, tells the
 // screen, which must bear writers side by side, what happens, and checks the run like any other.
-func Run(ctx context.Context, gateways int, seed uint64, out string, screen io.Writer) (verdict.Result, error) {
+func Run(ctx context.Context, gateways, leaves int, seed uint64, out string, screen io.Writer) (verdict.Result, error) {
 	s, err := newScenario(gateways, seed)
 	if err != nil {
 		return verdict.Result{}, invalid.Mark(err)
 	}
+	roles := castOf(s)
+	if roles.leaves, err = addLeaves(s, roles.victim, leaves); err != nil {
+		return verdict.Result{}, err
+	}
+	strikeLeaves(s, roles.leaves)
 	settings := fleet.Settings{Certificates: true}
 	if settings.Agent, err = instance.FindAgent(); err != nil {
 		return verdict.Result{}, err
@@ -40,7 +45,7 @@ func Run(ctx context.Context, gateways int, seed uint64, out string, screen io.W
 	if err != nil {
 		return verdict.Result{}, err
 	}
-	n := &narrator{scenario: s, machine: machine, agent: settings.Agent, cast: castOf(s), screen: screen}
+	n := &narrator{scenario: s, machine: machine, agent: settings.Agent, cast: roles, screen: screen}
 	if err := errors.Join(n.perform(ctx), machine.Close()); err != nil {
 		return verdict.Result{}, err
 	}
@@ -60,6 +65,9 @@ type narrator struct {
 
 func (n *narrator) perform(ctx context.Context) (err error) {
 	n.heading("Starting %d gateways, one process each, on links with 40 ms of delay and 1%% loss", len(n.scenario.Fleet))
+	if len(n.leaves) > 0 {
+		fmt.Fprintf(n.screen, "(%d are leaves, whose hosts need over four minutes to be sure of them)\n", len(n.leaves))
+	}
 	if n.start, err = n.machine.WarmUp(ctx); err != nil {
 		return err
 	}
@@ -73,6 +81,12 @@ func (n *narrator) narrate(ctx context.Context) error {
 	n.heading("Finding a gateway, and the gateways of its feeder")
 	n.ask(ctx, "lookup", n.victim.ID.String())
 	n.ask(ctx, "range", feederOf(n.survivor))
+
+	if len(n.leaves) > 0 {
+		n.heading("Finding a leaf behind NAT, and asking how it is doing")
+		n.ask(ctx, "lookup", n.leaves[0].ID.String())
+		n.ask(ctx, "status", n.leaves[0].ID.String())
+	}
 
 	n.heading("Watching a feeder of district %s", n.victim.District)
 	watcher, err := child.Start(n.command(ctx, "watch", feederOf(n.victim)))

@@ -55,6 +55,8 @@ func newScenario(gateways int, seed uint64) (*scenario.Scenario, error) {
 // cast is the gateways that the demo asks from, and about.
 type cast struct {
 	asker, survivor, victim scenario.Gateway
+	// leaves are in the victim's feeder.
+	leaves []scenario.Gateway
 }
 
 // castOf leaves out the gateways that the rollout restarts.

@@ -19,7 +19,7 @@ import (
 )
 
 // Up runs a fleet of agent processes, with no load and no faults, until the context ends.
-func Up(ctx context.Context, gateways int, seed uint64, screen io.Writer) error {
+func Up(ctx context.Context, gateways, leaves int, seed uint64, screen io.Writer) error {
 	// A fleet too small to have districts is the beginning of a larger one.
 	s, err := generate.New("idle", max(gateways, generate.MinGateways), seed)
 	if err != nil {
@@ -28,17 +28,25 @@ func Up(ctx context.Context, gateways int, seed uint64, screen io.Writer) error 
 	if gateways < 2 {
 		return invalid.Errorf("a fleet needs at least 2 gateways, not %d", gateways)
 	}
-	s.Fleet, s.Links = s.Fleet[:gateways], nil
+	s.Fleet = s.Fleet[:gateways]
+	shown := s.Fleet[gateways-1]
+	added, err := addLeaves(s, shown, leaves)
+	if err != nil {
+		return err
+	} else if len(added) > 0 {
+		shown = added[0]
+	}
+	s.Links = nil
 	dir, err := os.MkdirTemp("", "fernlab-")
 	if err != nil {
 		return err
 	}
-	machine, err := fleet.NewMachine(s, fleet.Settings{RecordDir: dir, DataDir: dir, Certificates: true}, screen)
+	machine, err := fleet.NewMachine(s, fleet.Settings{RecordDir: dir, DataDir: dir, Certificates: true, Hasty: true}, screen)
 	if err != nil {
 		return err
 	}
 	if _, err = machine.WarmUp(ctx); err == nil {
-		err = describe(s, machine, filepath.Join(dir, "gateways.txt"), screen)
+		err = describe(s, shown, machine, filepath.Join(dir, "gateways.txt"), screen)
 	}
 	if err == nil {
 		<-ctx.Done()
@@ -49,7 +57,7 @@ func Up(ctx context.Context, gateways int, seed uint64, screen io.Writer) error 
 	return errors.Join(err, machine.Close())
 }
 
-func describe(s *scenario.Scenario, machine *fleet.Machine, listPath string, screen io.Writer) error {
+func describe(s *scenario.Scenario, shown scenario.Gateway, machine *fleet.Machine, listPath string, screen io.Writer) error {
 	// Its whole path, since a fresh checkout has not put it on PATH.
 	program, err := instance.FindAgent()
 	if err != nil {
@@ -60,11 +68,14 @@ func describe(s *scenario.Scenario, machine *fleet.Machine, listPath string, scr
 		return err
 	}
 	table := tabwriter.NewWriter(list, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "id\tfeeder\taddress\tapi")
+	fmt.Fprintln(table, "id\tfeeder\taddress\tapi\tleaf")
 	for _, g := range s.Fleet {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", g.ID, feederOf(g), machine.Layout.Endpoint(g.Slot), machine.Layout.API(g.ID))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", g.ID, feederOf(g), machine.Layout.Endpoint(g.Slot), machine.Layout.API(g.ID), g.Role)
 	}
-	first, last := s.Fleet[0], s.Fleet[len(s.Fleet)-1]
+	first := s.Fleet[0]
+	if s.HasLeaves() {
+		fmt.Fprintln(screen, "\nFor about four minutes, the hosts mark the denial of a leaf as partitioned.")
+	}
 	fmt.Fprintf(screen, `
 %[1]d gateways are up, and listed in %[2]s. Try:
 
@@ -75,7 +86,7 @@ func describe(s *scenario.Scenario, machine *fleet.Machine, listPath string, scr
 
 To add an agent of your own, enroll it with --authority %[6]s and give it --seed %[7]s
 Press Ctrl-C to stop.
-`, len(s.Fleet), listPath, last.ID, machine.Layout.API(first.ID), feederOf(last),
+`, len(s.Fleet), listPath, shown.ID, machine.Layout.API(first.ID), feederOf(shown),
 		shellWord(machine.Authority()), machine.Layout.Endpoint(first.Slot), shellWord(program))
 	return errors.Join(table.Flush(), list.Close())
 }

@@ -73,7 +73,7 @@ func (m *Machine) WarmUp(ctx context.Context) (start time.Time, err error) {
 }
 
 func (m *Machine) converge(ctx context.Context) error {
-	agreed, deadline := !m.settings.Start.IsZero(), time.Now().Add(settleLimit)
+	agreed, deadline := !m.settings.Start.IsZero(), time.Now().Add(settleLimit+leafWarmUp(m.scenario))
 	if agreed {
 		deadline = m.settings.Start.Add(-diskLead)
 		if err := Sleep(ctx, time.Until(m.settings.Start)-m.settings.WarmUp); err != nil {

@@ -88,7 +88,10 @@ func (c *client) attempt() {
 	}
 	ask := c.call.Begin(c.recorder.now())
 	if l := c.origin.life.Load(); l != nil {
-		l.Ask(instance.Attempt{Ask: ask, IsRange: c.call.Request.IsRange, Due: time.Now().Add(ask.Timeout), Heard: c.heard, Done: c.answered})
+		l.Ask(instance.Attempt{
+			Ask: ask, IsRange: c.call.Request.IsRange, MaxAge: c.scenario.Leaves.MaxAge,
+			Due: time.Now().Add(ask.Timeout), Heard: c.heard, Done: c.answered,
+		})
 	} else {
 		c.answered(search.Answer{}, errDown)
 	}

@@ -39,6 +39,8 @@ type Settings struct {
 	Key wire.Key
 	// Certificates gives each gateway one in place of that. It is for one machine.
 	Certificates bool
+	// Hasty ends the warm-up before the hosts are sure of their leaves, which takes four minutes. No checker allows for that.
+	Hasty bool
 	// RealLinks says that the network has the scenario's links already, so the gateways imitate only what its faults add.
 	RealLinks bool
 

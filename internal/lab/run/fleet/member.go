@@ -21,6 +21,8 @@ type member struct {
 	// life is nil while the gateway is down.
 	life   atomic.Pointer[life]
 	wanted atomic.Pointer[instance.Conditions]
+	// used adds up the samples of a leaf's lives.
+	used atomic.Uint64
 }
 
 // life lasts from a start of a gateway to its next stop.

@@ -30,12 +30,13 @@ import (
 
 // Player plays one share of a scenario.
 type Player struct {
-	name     string
-	settings Settings
-	scenario *scenario.Scenario
-	layout   *layout.Layout
-	launcher instance.Launcher
-	members  map[skipplus.ID]*member
+	name      string
+	settings  Settings
+	scenario  *scenario.Scenario
+	layout    *layout.Layout
+	launcher  instance.Launcher
+	leafSeeds []scenario.Slot
+	members   map[skipplus.ID]*member
 	// trace has at least the requests of the members.
 	trace iter.Seq2[scenario.Request, error]
 
@@ -56,7 +57,7 @@ func newPlayer(name string, s *scenario.Scenario, l *layout.Layout, share layout
 	settings Settings, launcher instance.Launcher,
 ) *Player {
 	p := &Player{
-		name: name, settings: settings, scenario: s, layout: l, launcher: launcher,
+		name: name, settings: settings, scenario: s, layout: l, launcher: launcher, leafSeeds: seedsOfLeaves(s),
 		members: map[skipplus.ID]*member{}, world: newWorld(s, l, settings.RealLinks),
 	}
 	p.trace = s.Requests()
@@ -138,11 +139,12 @@ func (p *Player) Play(ctx context.Context, start time.Time) error {
 // gateways that crashed, none of which stops a run.
 func (p *Player) Finish(ctx context.Context) error {
 	p.recorder.stopRoutines()
-	err := p.eachRunning(ctx, func(ctx context.Context, _ *member, l *life) error {
-		p.sample(ctx, l)
+	err := p.eachRunning(ctx, func(ctx context.Context, m *member, l *life) error {
+		p.sample(ctx, m, l)
 		l.watch.end()
 		return nil
 	})
+	p.recordUsage()
 	notes := p.notes()
 	return errors.Join(err, p.recorder.Close(p.recorder.catchUp()), notes.save(p.settings.RecordDir), p.trouble.err())
 }
@@ -167,7 +169,10 @@ func (p *Player) start(ctx context.Context, m *member, slot scenario.Slot, seeds
 	l := &life{watch: newWatch(m.ID, budget.Round, p.layout, p.recorder), conditions: m.wantedConditions()}
 	spec := instance.Spec{
 		ID: m.ID, Address: p.layout.Endpoint(slot), API: p.layout.API(m.ID), DataDir: string(m.disk),
-		Budget: budget, Conditions: l.conditions, Observe: l.watch.observe,
+		Budget: budget, Leaves: p.roleOf(m.Gateway), Conditions: l.conditions, Observe: l.watch.observe,
+	}
+	if m.Role.IsLeaf() {
+		seeds = p.leafSeeds
 	}
 	for _, seed := range seeds {
 		spec.Seeds = append(spec.Seeds, p.layout.Endpoint(seed))

@@ -137,7 +137,7 @@ func (p *Player) sampleRegularly(ctx context.Context) {
 				return
 			}
 			if l := m.life.Load(); l != nil {
-				p.sample(ctx, l)
+				p.sample(ctx, m, l)
 			}
 		}
 	}
@@ -145,7 +145,7 @@ func (p *Player) sampleRegularly(ctx context.Context) {
 
 // sample records a gateway's traffic since the last sample. A stop loses that
 // count, but not the peaks, which are observed as they happen.
-func (p *Player) sample(ctx context.Context, l *life) {
+func (p *Player) sample(ctx context.Context, m *member, l *life) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.paused {
@@ -166,6 +166,7 @@ func (p *Player) sample(ctx context.Context, l *life) {
 	}
 	if l.sampled = next; last.taken {
 		l.watch.traffic(last.at, next.at, int(sent.Datagrams-last.sent.Datagrams), int(sent.Bytes-last.sent.Bytes))
+		m.used.Add(sent.Used - last.sent.Used)
 		p.costs.addAgent(next.cost.CPU - last.cost.CPU)
 	}
 }

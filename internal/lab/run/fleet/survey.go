@@ -19,6 +19,8 @@ type Survey struct {
 	Running, Joined int
 	// Exact counts the gateways that hold their SKIP+ neighbors and nothing else.
 	Exact int
+	// Unsure counts the hosts that do not listen yet.
+	Unsure int
 
 	// The rest is known only of gateways that share a process, where asking costs little.
 
@@ -29,13 +31,16 @@ type Survey struct {
 	WorstLag  time.Duration
 }
 
-// Settled reports whether all running gateways are joined and exact, and none is known to lack its roster.
+// Settled reports whether all running gateways are joined and exact, all hosts listen, and none is known to lack its roster.
 func (s Survey) Settled() bool {
-	return s.Joined == s.Running && s.Exact == s.Running && s.Untrusted == 0
+	return s.Joined == s.Running && s.Exact == s.Running && s.Unsure == 0 && s.Untrusted == 0
 }
 
 func (s Survey) String() string {
 	text := fmt.Sprintf("%d running, %d joined, %d exact", s.Running, s.Joined, s.Exact)
+	if s.Unsure > 0 {
+		text += fmt.Sprintf(", %d hosts that are not sure of their leaves yet", s.Unsure)
+	}
 	if s.Datagrams > 0 {
 		text += fmt.Sprintf(", %d rosters, %d datagrams each, lag %.1f s", s.Running-s.Untrusted, s.Datagrams/uint64(s.Running), s.WorstLag.Seconds())
 	}
@@ -46,6 +51,7 @@ func (s *Survey) add(other Survey) {
 	s.Running += other.Running
 	s.Joined += other.Joined
 	s.Exact += other.Exact
+	s.Unsure += other.Unsure
 	s.Untrusted += other.Untrusted
 	s.Datagrams += other.Datagrams
 	s.WorstLag = max(s.WorstLag, other.WorstLag)
@@ -59,10 +65,11 @@ func (s *Survey) addVitals(v gateway.Vitals) {
 }
 
 // Survey looks at this player's gateways.
-func (p *Player) Survey(context.Context) (survey Survey, _ error) {
+func (p *Player) Survey(ctx context.Context) (survey Survey, _ error) {
 	for id, neighbors := range p.expectation() {
 		survey.Running++
-		l := p.members[id].life.Load()
+		m := p.members[id]
+		l := m.life.Load()
 		if l == nil {
 			continue
 		}
@@ -73,14 +80,17 @@ func (p *Player) Survey(context.Context) (survey Survey, _ error) {
 		if exact {
 			survey.Exact++
 		}
-		if embedded, ok := l.Instance.(interface{ Vitals() gateway.Vitals }); ok {
+		if !p.settings.Hasty && unsure(ctx, m, l) {
+			survey.Unsure++
+		}
+		if embedded, ok := l.Instance.(interface{ Vitals() gateway.Vitals }); ok && !m.Role.IsLeaf() {
 			survey.addVitals(embedded.Vitals())
 		}
 	}
 	return survey, nil
 }
 
-// expectation has the SKIP+ neighbors of each of a player's gateways that should be running.
+// expectation has the SKIP+ neighbors of each of a player's gateways that should be running. A leaf has none.
 type expectation map[skipplus.ID][]scenario.Pointer
 
 func (p *Player) expectation() expectation {
@@ -90,7 +100,16 @@ func (p *Player) expectation() expectation {
 		return p.expected
 	}
 	p.expected = expectation{}
-	ids := slices.Sorted(maps.Keys(p.world.slots))
+	running := maps.Clone(p.world.slots)
+	for _, g := range p.scenario.Fleet {
+		if _, up := running[g.ID]; up && g.Role.IsLeaf() {
+			delete(running, g.ID)
+			if p.members[g.ID] != nil {
+				p.expected[g.ID] = nil
+			}
+		}
+	}
+	ids := slices.Sorted(maps.Keys(running))
 	for i, places := range oracle.Fleet(skipplus.DefaultNetwork, ids) {
 		if p.members[ids[i]] == nil {
 			continue

@@ -28,6 +28,8 @@ type world struct {
 
 	cuts     []cut
 	degrades []scenario.Fault
+	// forgotten has a group for each time that its NATs have lost their mappings.
+	forgotten []string
 	// blocks caches what the cuts mean for gateways that lie alike towards them.
 	blocks map[string]*instance.Blocks
 }
@@ -71,6 +73,8 @@ func (w *world) apply(fault scenario.Fault) bool {
 		w.degrades = append(w.degrades, fault)
 	case scenario.OpUndegrade:
 		w.degrades = slices.DeleteFunc(w.degrades, func(f scenario.Fault) bool { return f.Group == fault.Group })
+	case scenario.OpForget:
+		w.forgotten = append(w.forgotten, fault.Group)
 	default:
 	}
 	if fault.Op.OnGroup() {
@@ -123,6 +127,7 @@ func (w *world) drops(from, to skipplus.ID) bool {
 // conditions has both ends enforce each cut. It then holds even against a
 // process that was stopped when it began, and has yet to be told.
 func (w *world) conditions(gateway scenario.Gateway) (c instance.Conditions, err error) {
+	c.NAT = w.natOf(gateway)
 	if !w.realLinks {
 		c.Link = w.scenario.Links[gateway.Link].Profile()
 	}

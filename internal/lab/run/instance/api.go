@@ -31,10 +31,19 @@ func newAPI(address netip.AddrPort) *api {
 
 func (a *api) Sent(ctx context.Context) (Sent, error) {
 	var status struct {
-		Sent fernmoor.Traffic `json:"sent"`
+		Sent fernmoor.Traffic    `json:"sent"`
+		Leaf fernmoor.LeafStatus `json:"leaf"`
 	}
 	_, err := a.call(ctx, http.MethodGet, "/v1/status", nil, &status)
-	return Sent(status.Sent), err
+	return Sent{status.Sent.Datagrams, status.Sent.Bytes, status.Leaf.UsedBytes}, err
+}
+
+func (a *api) Listening(ctx context.Context) (bool, error) {
+	var status struct {
+		Host fernmoor.HostStatus `json:"host"`
+	}
+	_, err := a.call(ctx, http.MethodGet, "/v1/status", nil, &status)
+	return status.Host.Listening, err
 }
 
 func (a *api) Save(ctx context.Context) error {

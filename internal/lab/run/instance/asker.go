@@ -145,6 +145,9 @@ func (l *line) write(host netip.AddrPort, batch []Attempt) error {
 		if attempt.Streamed {
 			text = append(text, "stream=true&"...)
 		}
+		if attempt.MaxAge > 0 {
+			text = fmt.Appendf(text, "max_age=%dms&", attempt.MaxAge.Milliseconds())
+		}
 		// The time that it has waited here is not the agent's to spend.
 		text = append(fmt.Appendf(text, "timeout=%dms", max(attempt.Due.Sub(now).Milliseconds(), 1)), tail...)
 	}

@@ -33,7 +33,7 @@ type Embedder struct {
 func (e Embedder) Launch(_ context.Context, spec Spec) (Instance, error) {
 	config := node.Config{
 		ID: spec.ID, Keys: []wire.Key{e.Key}, Listen: spec.Address.String(),
-		Round: spec.Budget.Round, Budget: spec.Budget.Datagrams,
+		Round: spec.Budget.Round, Budget: spec.Budget.Datagrams, Leaves: spec.Leaves,
 		DataDir: spec.DataDir, SkipLock: true, TakeSeat: loops.TakeSeat, Faults: spec.Conditions.faults(), Observer: spec.Observe,
 	}
 	if e.Credentials != "" {
@@ -50,11 +50,12 @@ func (e Embedder) Launch(_ context.Context, spec Spec) (Instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &embedded{node: started}, nil
+	return &embedded{node: started, isLeaf: spec.Leaves.Leaf}, nil
 }
 
 type embedded struct {
-	node *node.Node
+	node   *node.Node
+	isLeaf bool
 	// thawed is set during a pause, and closed at its end.
 	thawed atomic.Pointer[chan struct{}]
 	killed atomic.Bool
@@ -82,9 +83,9 @@ func (e *embedded) await(ctx context.Context, ask Attempt) (search.Answer, error
 	// As over HTTP, the time that the request took to leave the client is gone.
 	inbox, timeout := node.NewInbox(), max(time.Until(ask.Due), time.Millisecond)
 	if ask.IsRange {
-		e.node.Range(search.RangeRequest{Range: ask.Range, Limit: record.PageLimit, Timeout: timeout, Streamed: ask.Streamed}, inbox.Put)
+		e.node.Range(search.RangeRequest{Range: ask.Range, Limit: record.PageLimit, Timeout: timeout, Streamed: ask.Streamed, MaxAge: ask.MaxAge}, inbox.Put)
 	} else {
-		e.node.Lookup(search.LookupRequest{ID: ask.Range.From, Timeout: timeout}, inbox.Put)
+		e.node.Lookup(search.LookupRequest{ID: ask.Range.From, Timeout: timeout, MaxAge: ask.MaxAge}, inbox.Put)
 	}
 	for ctx.Err() == nil {
 		for _, answer := range inbox.Take(ctx.Done()) {
@@ -104,8 +105,17 @@ func (e *embedded) await(ctx context.Context, ask Attempt) (search.Answer, error
 func (e *embedded) Vitals() gateway.Vitals { return e.node.Vitals() }
 
 func (e *embedded) Sent(context.Context) (Sent, error) {
+	if e.isLeaf {
+		status := e.node.Status()
+		return Sent{status.Counters.SentDatagrams, status.Counters.SentBytes, status.Leaf.UsedBytes}, nil
+	}
 	counters := e.node.Vitals()
 	return Sent{Datagrams: counters.SentDatagrams, Bytes: counters.SentBytes}, nil
+}
+
+func (e *embedded) Listening(context.Context) (bool, error) {
+	host := e.node.Status().Host
+	return host != nil && host.Listening, nil
 }
 
 func (e *embedded) Save(context.Context) error { return e.node.Save() }

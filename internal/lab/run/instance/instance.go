@@ -27,6 +27,8 @@ type Instance interface {
 	Watch(ctx context.Context, ranges []fernmoor.Range, told func(fernmoor.Event))
 	// Sent returns what the gateway has sent since it started.
 	Sent(ctx context.Context) (Sent, error)
+	// Listening reports whether the gateway is a host that is sure of its leaves.
+	Listening(ctx context.Context) (bool, error)
 	// Save writes the gateway's peers to its disk.
 	Save(ctx context.Context) error
 
@@ -55,6 +57,7 @@ type Attempt struct {
 	record.Ask
 
 	IsRange bool
+	MaxAge  time.Duration
 	// Due is when its timeout ends.
 	Due time.Time
 	// Heard is given each partial answer of a stream, before Done.
@@ -78,6 +81,7 @@ type Spec struct {
 	Seeds        []netip.AddrPort
 	DataDir      string
 	Budget       scenario.Budget
+	Leaves       node.Leaves
 	// DNS is where a process answers DNS, if it is set.
 	DNS netip.AddrPort
 	// Conditions hold from the first datagram.
@@ -87,11 +91,16 @@ type Spec struct {
 }
 
 // Sent counts datagrams. Bytes leaves out IP and UDP headers.
-type Sent struct{ Datagrams, Bytes uint64 }
+type Sent struct {
+	Datagrams, Bytes uint64
+	// Used is what a leaf's plan counts: both ways, with those headers.
+	Used uint64
+}
 
 // Conditions are the state of a gateway's network. They can be compared.
 type Conditions struct {
 	Link link.Profile
+	NAT  transport.NAT
 	// Blocks is nil if there are none.
 	Blocks *Blocks
 }
@@ -114,13 +123,13 @@ func (c Conditions) spec() (spec node.FaultSpec) {
 	if c.Blocks != nil {
 		spec = c.Blocks.spec
 	}
-	spec.Link = c.Link
+	spec.Link, spec.NAT = c.Link, c.NAT
 	return spec
 }
 
 func (c Conditions) faults() node.Faults {
 	if c.Blocks == nil {
-		return node.Faults{Link: c.Link}
+		return node.Faults{Link: c.Link, NAT: c.NAT}
 	}
-	return node.Faults{Link: c.Link, Blocks: c.Blocks.parsed}
+	return node.Faults{Link: c.Link, NAT: c.NAT, Blocks: c.Blocks.parsed}
 }

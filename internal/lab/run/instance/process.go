@@ -85,6 +85,12 @@ func (s Spawner) Launch(ctx context.Context, spec Spec) (Instance, error) {
 	for _, seed := range spec.Seeds {
 		command.Args = append(command.Args, "--seed", seed.String())
 	}
+	if role := spec.Leaves; role.Leaf {
+		command.Args = append(command.Args, "--leaf", "--keepalive", role.Keepalive.String(),
+			"--monthly-mb", fmt.Sprint(role.MonthlyMB))
+	} else if role.Host {
+		command.Args = append(command.Args, "--host")
+	}
 	if spec.DNS.IsValid() {
 		command.Args = append(command.Args, "--dns", spec.DNS.String())
 	}

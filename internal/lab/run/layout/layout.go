@@ -56,9 +56,6 @@ func New(s *scenario.Scenario, site Site) (*Layout, error) {
 			return nil, fmt.Errorf("link %q is shared, and real gateways each shape their own link: run this scenario with --sim", g.Link)
 		}
 	}
-	if s.HasLeaves() {
-		return nil, errors.New("the fleet has leaves, which real agents cannot be yet: run this scenario with --sim")
-	}
 	if s.Machines.Gateways > 0 {
 		return nil, errors.New(`the manifest has "machines", and real gateways run on the cores that there are: run this scenario with --sim`)
 	}

@@ -107,6 +107,7 @@ var spared = map[string]string{
 	"leafsearch.Searches.requests": clients,
 	"host.Host.config":             setting,
 	"host.Host.calls":              "it is what origins have asked for, and ends within a few seconds",
+	"host.Host.joiners":            reported,
 	"host.Host.errands":            clients,
 	"host.Host.members":            "each ends within seconds",
 	"host.Host.helds":              "it is sent within a few rounds",

@@ -2,7 +2,7 @@
 
 import { apart, apartInText, byId, count, idLink, redrawIfChanged, showTitle, table, terms } from "./dom.js";
 import { drawLevels } from "./levels.js";
-import { conditionTerms, profileTerms, stateOf, warningNotice } from "./views.js";
+import { conditionTerms, profileTerms, roleTerms, stateOf, warningNotice } from "./views.js";
 
 let previous;
 
@@ -22,9 +22,9 @@ export function showStatus(status) {
   showBudget(status);
 }
 
-function showFacts({ network, name, ports, tags, version, reach, keys, temporary, lost }) {
-  redrawIfChanged(byId("about"), { network, name, ports, tags, version, reach, keys, temporary, lost }, (facts) => terms([
-    ["Network", network], ...profileTerms(facts), ...conditionTerms(facts),
+function showFacts({ network, name, ports, tags, version, reach, keys, temporary, lost, leaf, host }) {
+  redrawIfChanged(byId("about"), { network, name, ports, tags, version, reach, keys, temporary, lost, leaf, host }, (facts) => terms([
+    ["Network", network], ...profileTerms(facts), ...conditionTerms(facts), ...roleTerms(facts),
     ["In repair", count(temporary, "temporary pointer")],
     ["Lost", count(lost, "silent neighbor")],
   ]));

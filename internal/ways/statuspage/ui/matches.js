@@ -9,7 +9,7 @@ function rowOf(gateway) {
   return [
     html("span", {}, idLink(id), html("div", { class: "name" }, apart(name)),
       ...tags.length ? [detail(...tags.flatMap((tag) => [", ", apart(tag)]).slice(1))] : [],
-      ...state === "up" ? [] : [detail(`Last at ${address}`)]),
+      ...state === "up" || !address ? [] : [detail(`Last at ${address}`)]),
     html("span", { class: state === "up" ? "" : "words some" }, stateWords(gateway)),
   ];
 }

@@ -6,11 +6,15 @@ import { clock, dateOf } from "./dates.js";
 import { apart, count, html, idLink, notice, queryLink, table, terms } from "./dom.js";
 import { inOrder } from "./follow.js";
 
-const cutOff = "The gateway that serves this page is cut off from most of the fleet, so this holds only for its own side.";
+const cutOff = "The gateway that serves this page is cut off from most of the fleet, so this holds only for its own side. "
+  + "Or no site of hosts can be sure which leaves are off.";
 
 export const cutOffNotice = () => notice("bad", "Cut off", cutOff);
 
 const gatewayTable = (gateways) => table(["Id", "Address"], gateways.map(({ id, address }) => [idLink(id), address || "not known"]));
+
+// Of the gateways that run, only such a leaf has no address.
+const addressWords = (address) => address || "None: a leaf behind NAT";
 
 const twinWords = "Two gateways use this id";
 
@@ -30,7 +34,7 @@ const unorderedWords = "It was retired, but no clock shows that this came last. 
 const retiredWords = ({ retired_at: at }) => (at ? `Retired at ${clock(at)}` : "Retired");
 
 export function stateWords(gateway) {
-  if (gateway.state === "up") return gateway.twin ? twinWords : gateway.address;
+  if (gateway.state === "up") return gateway.twin ? twinWords : addressWords(gateway.address);
   if (gateway.state === "suspect") return `Stopped answering ${dateOf(gateway)}`;
   if (gateway.order_unknown) return `${darkWords(gateway).replace(/\.$/, "")}. ${unorderedWords}`;
   return gateway.state === "retired" ? `${retiredWords(gateway)}. ${darkWords(gateway)}` : darkWords(gateway);
@@ -87,8 +91,24 @@ export const profileTerms = ({ name, ports = {}, tags = [] }) => [
 
 export const conditionTerms = ({ version, reach, keys }) => [
   ["Version", version],
-  ["Reaches", `about ${count(reach.now, "gateway")}, of the ${reach.before.toLocaleString("en")} that it expects`],
+  ["Reaches", reach.now ? `about ${count(reach.now, "gateway")}, of the ${reach.before.toLocaleString("en")} that it expects` : ""],
   ["Keys", html("span", { class: "mono" }, keys.join(", "))],
+];
+
+const idLinks = (gateways = []) => (gateways.length ? html("span", {}, ...gateways.map(({ id }) => html("div", {}, idLink(id)))) : "");
+
+const megabytes = (bytes) => `${Number((bytes / 1e6).toFixed(2))} MB`;
+
+// roleTerms are what only the status of a leaf or of a host has.
+export const roleTerms = ({ leaf, host }) => [
+  ...leaf ? [
+    ["Leaf", `A keep-alive every ${leaf.keepalive_ms / 1000} s`], ["Hosts", idLinks(leaf.hosts) || "None answers"],
+    ["Data", `${megabytes(leaf.used_bytes)} in this run`], ["Plan", leaf.monthly_bytes ? `${megabytes(leaf.monthly_bytes)} a month` : ""],
+  ] : [],
+  ...host ? [
+    ["Host", `${count(host.leases, "lease")}; ${host.listening ? "listening" : "not yet sure which leaves are off"}`],
+    ["Kept out", idLinks(host.kept_out)],
+  ] : [],
 ];
 
 export const warningNotice = ({ code, explanation, next_step: nextStep }) =>
@@ -104,7 +124,7 @@ export function stateOf({ joined, stable, warnings }) {
 
 const gatewayTerms = (gateway) => [
   ["Id", html("span", { class: "mono" }, gateway.id)],
-  ["Address", html("span", { class: "mono" }, gateway.address)],
+  ["Address", html("span", { class: gateway.address ? "mono" : "" }, addressWords(gateway.address))],
   ...profileTerms(gateway),
 ];
 
@@ -120,6 +140,7 @@ export function lookupView(answer, dark, verb) {
   const { gateway, hops, path = [] } = answer;
   return [notice("good", "Found"), ...remarks(answer), html("dl", {}, ...terms([
     ...gatewayTerms(gateway),
+    ["Role", answer.leaves ? "Leaf" : ""],
     ["Hops", `${hops}`],
     ["Path", path.length ? html("ol", {}, ...path.map((id) => html("li", {}, idLink(id)))) : ""],
   ])), html("p", { class: "suggestion" }, queryLink(`status ${gateway.id}`, {}, "Show its status"))];
@@ -128,7 +149,8 @@ export function lookupView(answer, dark, verb) {
 export function conditionView(answer) {
   if (answer.status !== "found") return lookupView(answer);
   return [notice(...stateOf(answer)), ...answer.warnings.map(warningNotice), html("dl", {}, ...terms([
-    ...gatewayTerms(answer.gateway), ...conditionTerms(answer), ["Neighbors", `${answer.neighbors}`],
+    ...gatewayTerms(answer.gateway), ...conditionTerms(answer), ["Kept out", idLinks(answer.kept_out)],
+    answer.leaves ? ["Role", "Leaf. Its hosts gave this, as of its last keep-alive."] : ["Neighbors", `${answer.neighbors}`],
   ]))];
 }
 
@@ -137,7 +159,7 @@ export function rangeView(answer, vanished, known = new Map()) {
   const { status, gateways = [], waiting = [], next, partitioned } = answer;
   const total = count(gateways.length, "gateway");
   const twinned = new Set(answer.conflict?.map(({ id }) => id));
-  const list = gateways.length ? [gatewayTable(gateways.map(({ id, address }) => ({ id, address: twinned.has(id) ? twinWords : address })))] : [];
+  const list = gateways.length ? [gatewayTable(gateways.map(({ id, address }) => ({ id, address: twinned.has(id) ? twinWords : addressWords(address) })))] : [];
   if (status !== "complete") {
     return [refusal(answer), ...remarks(answer),
       ...waiting.length ? [notice("warn", `No answer yet from ${count(waiting.length, "gateway")}`, "That may be only a delay."), gatewayTable(waiting)] : [],
