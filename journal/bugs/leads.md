@@ -77,3 +77,5 @@ These are leads only:
 - Of 6,249 fresh searches on a1ac54e8, 7 denied. Their seeds are 774100 followed by 05023, 43058, 54048, 38025, 48001, 49063 and 38045.
 - `audit` took a comment below a CSV header for a bad row, once.
 - One saved case of [a stale watch](r068-watch-stays-stale.md) fails 31 of 40 replays.
+
+The search with slow disks lists a retired gateway as dark in 7 of 2,000 runs, twice with no reason given. [The recorder's page](../recorder.md#the-searches-of-the-keeper) has the seeds.
