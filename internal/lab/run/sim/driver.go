@@ -72,7 +72,9 @@ func (d driver) Answer(answer search.Answer) {
 }
 
 func (d driver) Notice(event base.Event) {
-	d.disk.saves.NoteChange(d.now, d.random)
+	if event.Kind != base.EventManySuspects { // As in the agent, that saves no peers.
+		d.disk.saves.NoteChange(d.now, d.random)
+	}
 	d.disk.keyringDue = d.disk.keyringDue || event.Kind == base.EventRegisterChanged
 	if d.world.OnEvent != nil {
 		d.observe(observation{event: event})
