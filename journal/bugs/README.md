@@ -497,7 +497,7 @@ Some came from the fixes above, and were in no release.
 | [A watch with `down_after` panicked in a storm](n-held-down-panics-beside-a-suspect.md) | fixed |
 | [`outage --history` never crossed a link that keeps breaking](n-history-command-does-not-resume.md) | fixed |
 | [A merged outage list omitted a gateway that was unretired beyond a cut](n-merged-list-omits-the-unretired.md) | fixed |
-| [On poor links, a cut of 9 s was in no event and no gap](n-long-suspicion-leaves-no-gap.md) | fixed |
+| [On poor links, a cut of 9 s was in no event and no gap](n-long-suspicion-leaves-no-gap.md) | open |
 | [The page undid retirements that it had not named](n-page-undoes-the-unnamed.md) | fixed |
 | [The page denied names that its agent knew, or was about to](n-page-denies-a-known-name.md) | fixed |
 | [The forwarder stayed with a webhook's old address](n-webhook-stays-at-its-old-address.md) | fixed |

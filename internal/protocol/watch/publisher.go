@@ -24,7 +24,7 @@ const (
 	// Up to fewSubscribers need not spread their questions. More ask at answersPerDatagram times the rate of datagrams.
 	fewSubscribers, answersPerDatagram = 64, 2
 	// The first goodbyes name each subscriber farewellCopies times, in up to farewellBytes each.
-	farewellCopies, farewellBytes = 4, 160
+	farewellCopies, farewellBytes = 6, 200
 )
 
 // repeatGaps follow each round of the same news. No subscriber acknowledges it, as thousands could not.

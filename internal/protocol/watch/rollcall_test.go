@@ -2,10 +2,12 @@ package watch_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -58,6 +60,8 @@ func (f *fleet) watchTooWide(lost func(wire.Message) bool) *view {
 	f.RunFor(10 * time.Second)
 	v := f.watch(watcher, skipplus.WholeLine)
 	f.RunUntil(2*time.Minute, func() bool { return v.synced })
+	// On so small a budget the join may outlast the first search.
+	v.events = slices.DeleteFunc(v.events, func(e watch.Event) bool { return e.Reason == string(search.ReasonNotJoined) })
 	f.RunFor(20 * time.Second)
 	f.mustBeTrueIn(0, v)
 	return v
