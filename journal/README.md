@@ -30,7 +30,10 @@ The rest of this page lists every decision by its subject.
 | Page | Decision | Status |
 |---|---|---|
 | [tenure](tenure.md) | One rule for not-found, and joins | Stands |
-| [leaves](leaves.md) | Gateways behind NAT or on small plans keep leases at hosts | Stands, with a fleet key only |
+| [leaves](leaves.md) | Gateways behind NAT or on small plans keep leases at hosts | Stands |
+| [leaves-certificates](leaves-certificates.md) | A leaf has a key of its own with each host, and never the group key | Stands |
+| [leaves-ticks](leaves-ticks.md) | Keep-alives of 13 bytes, with one answer for both sites; no quicker verdict on a private APN | Stands |
+| [leaves-wrong-answers](leaves-wrong-answers.md) | Hosts go by each leaf's keep-alive, members save new leaves at once, and replays count for nothing | Stands |
 | [leaves-first-trial](leaves-first-trial.md) | An independent trial of leaves behind real NAT | It found two wrong answers |
 | [old-releases](old-releases.md) | Only 0.6.1 runs beside this release | Stands |
 | [scoreboard-0.7](scoreboard-0.7.md) | The storms and searches beside 0.6.1, after the holds and the ferry were rebuilt | Some rows are worse |

@@ -69,20 +69,20 @@ func (g *Gateway) takeUnopened(source netip.AddrPort, datagram []byte) bool {
 
 func (l *leaves) takeTick(source netip.AddrPort, mark wire.RunMark, datagram []byte) {
 	last, known := l.host.Ticker(source, mark)
-	var header wire.Header
+	var tick wire.Tick
 	var sealer *wire.Sealer
 	if known && l.keys != nil {
-		header, sealer = l.keys.OpenTick(source, datagram, last)
+		tick, sealer = l.keys.OpenTick(source, datagram, last)
 	}
 	if known && sealer == nil && l.g.admitsKeyFile() {
-		if header, known = l.g.port.Sealer().OpenTick(datagram, last); known {
+		if tick, known = l.g.port.Sealer().OpenTick(datagram, last); known {
 			sealer = l.g.port.Sealer()
 		}
 	}
 	if sealer == nil {
 		l.g.self.Counters.Stale++
 	} else if !l.g.farewell.begun {
-		l.host.OnTick(new(senderOf(header, source)), sealer)
+		l.host.OnTick(new(senderOf(tick.Header, source)), tick, sealer)
 	}
 }
 

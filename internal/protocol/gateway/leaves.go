@@ -271,6 +271,10 @@ func (l *leaves) hearMember(from wire.Pointer, message wire.Message) bool {
 		if l.host != nil {
 			l.host.OnAsk(from, m)
 		}
+	case *wire.Renewed:
+		if l.host != nil {
+			l.host.OnRenewed(from.ID, m)
+		}
 	case *wire.Browse:
 		if l.host != nil {
 			l.host.OnBrowse(from, m)

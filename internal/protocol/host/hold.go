@@ -36,24 +36,7 @@ func (h *Host) LastHeader(source netip.AddrPort) (wire.Header, bool) {
 	return h.leases.lastHeader(source)
 }
 
-// Ticker returns the last header of the run that a tick from an address may be of.
-func (h *Host) Ticker(source netip.AddrPort, mark wire.RunMark) (wire.Header, bool) {
-	return h.leases.ticker(source, mark)
-}
-
-// OnTick takes in a keep-alive that says nothing new. Its answer is sealed as it was.
-func (h *Host) OnTick(from *session.Sender, sealer *wire.Sealer) {
-	held := h.hold(from, &wire.Hold{})
-	if held == nil {
-		return
-	}
-	// If there is more to say, the leaf's next try asks for it.
-	if tock, enough := sealer.Tock(wire.Header{Sender: from.ID, Boot: from.Boot, Counter: from.Counter}, held); enough {
-		h.owe(&h.helds, owed{to: from.Source, tock: tock})
-	}
-}
-
-// OnHold takes in any other keep-alive, or a goodbye.
+// OnHold takes in a keep-alive that is no tick, or a goodbye.
 func (h *Host) OnHold(from *session.Sender, m *wire.Hold) {
 	if held := h.hold(from, m); held != nil {
 		h.owe(&h.helds, owed{to: from.Source, message: held})
@@ -110,14 +93,14 @@ func (h *Host) Leased(leaf skipplus.ID) bool {
 	return e != nil && h.Self.Now < e.until
 }
 
-// Expel ends the lease of a run that has been revoked, as its goodbye would.
+// Expel ends the lease of a run that has been revoked. It is not expected back.
 func (h *Host) Expel(leaf skipplus.ID, boot uint64) {
 	e := h.leases.find(leaf)
 	switch {
 	case e == nil:
 		return
 	case e.boot == boot:
-		e.left, e.until = true, min(e.until, h.Self.Now)
+		e.left, e.expelled, e.until = true, true, min(e.until, h.Self.Now)
 	case e.former.boot == boot && !e.former.several:
 		e.former.until = base.LongAgo
 	}

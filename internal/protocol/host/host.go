@@ -74,6 +74,7 @@ type Host struct {
 	errands   errands
 	members   memberLookups
 	joiners   joiners
+	pairs     pairs
 	// The answers to leaves wait here for the budget. Those to Holds go first, and errands cannot crowd them out.
 	helds, outcomes []owed
 	// leavesFirst takes turns, so that neither leaves nor origins can shut the others out.
@@ -92,6 +93,7 @@ func New(parts Parts, config Config) *Host {
 	h.errands = errands{byTag: map[uint64]*errand{}, byName: map[errandName]*errand{}, refusedAt: base.LongAgo}
 	h.Recall(config.Saved)
 	h.members.open = map[uint64]skipplus.ID{}
+	h.pairs.halves = map[skipplus.ID]*half{}
 	return h
 }
 
@@ -103,6 +105,7 @@ func (h *Host) Advance() {
 		h.sweep()
 	}
 	h.reportErrands()
+	h.advancePairs()
 	h.leavesFirst = !h.leavesFirst
 	if h.leavesFirst {
 		h.sendOwed()
@@ -143,7 +146,7 @@ func (h *Host) DueAt() base.Time {
 		next = h.Self.Now
 	}
 	next = max(next, h.Pacer.OpensAt(pacer.Lookups))
-	return min(next, h.calls.tells.Earliest(), h.errands.reports.Earliest(), h.sweepAt, h.news.dueAt)
+	return min(next, h.calls.tells.Earliest(), h.errands.reports.Earliest(), h.sweepAt, h.news.dueAt, h.pairs.dueAt())
 }
 
 func (h *Host) sweep() {

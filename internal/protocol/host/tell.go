@@ -29,7 +29,7 @@ func (h *Host) stateOf(e *entry, a *asker) wire.LeaseState {
 		return e.leasedState(now, a)
 	case now < e.former.until:
 		return wire.Calling
-	case e.left:
+	case e.left && !e.expelled:
 		return wire.GaveUp
 	}
 	return wire.NoLease

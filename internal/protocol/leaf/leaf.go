@@ -91,6 +91,7 @@ type memory struct {
 	// The seeds are next tried at seedAt, and have been so many times since a host was held.
 	seedAt    base.Time
 	seedTries uint8
+	pairing   pairing
 	// revoked: a host has shown that its certificate is. It then sends nothing more.
 	revoked bool
 	// located is its signature for an address.
@@ -116,6 +117,7 @@ func (l *Leaf) forget() {
 	l.memory = memory{
 		phase: now + base.Time(random.Int64N(int64(l.config.Keepalive))), turn: uint8(random.Uint32()), seedAt: now,
 	}
+	l.pairing.servedAt = base.LongAgo
 	for i := range l.sites {
 		l.sites[i].number = i
 	}
@@ -195,13 +197,6 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	}
 }
 
-func (l *Leaf) onTock(source netip.AddrPort, datagram []byte) {
-	if from, held := l.port.openTock(source, datagram); held != nil && !l.leaving {
-		l.config.Machine.Reached(source)
-		l.onHeld(from, held)
-	}
-}
-
 // Advance does the work that is due, sends what the budget allows, and returns when to call it next.
 func (l *Leaf) Advance(now base.Time) base.Time {
 	l.enter(now)
@@ -213,6 +208,7 @@ func (l *Leaf) Advance(now base.Time) base.Time {
 		for i := range l.sites {
 			l.review(&l.sites[i])
 		}
+		l.tryPaired()
 		for i := range l.sites {
 			next = min(next, l.tend(&l.sites[i]))
 		}

@@ -34,31 +34,33 @@ type Plan struct {
 	Bytes, Reserved int64
 	// CallEvery is the mean time between calls that the rest pays for, from each site.
 	CallEvery time.Duration
-	ipv6      bool
+	// pairedCallEvery is the same while one site answers the keep-alives for both.
+	pairedCallEvery time.Duration
 }
 
 // NewPlan returns an error if the keep-alives do not fit.
 func NewPlan(monthlyMB float64, keepalive time.Duration, ipv6 bool) (Plan, error) {
 	whole := monthlyMB * megabyte
-	plan := Plan{Bytes: int64(min(whole, math.MaxInt64/2)), ipv6: ipv6}.at(keepalive)
+	headers := float64(ipv4Bytes)
+	if ipv6 {
+		headers = ipv6Bytes
+	}
+	// reserve is for keep-alives that each get so many answers.
+	reserve := func(tocks float64) float64 {
+		each := hostid.Sites*(wire.TickBytes+headers) + tocks*(wire.TockBytes+headers)
+		return each*float64(month/keepalive)*(1+retryShare) + spareBytes
+	}
+	callEvery := func(reserved float64) time.Duration {
+		callBytes := 2*(ringBytes+headers) + fullHeaderBytes
+		calls := max((whole-reserved)/callBytes/hostid.Sites, 1)
+		return max(time.Duration(float64(month)/calls), time.Millisecond)
+	}
+	plan := Plan{Bytes: int64(min(whole, math.MaxInt64/2)), Reserved: int64(reserve(hostid.Sites))}
+	plan.CallEvery, plan.pairedCallEvery = callEvery(reserve(hostid.Sites)), callEvery(reserve(1))
 	if !(whole >= float64(plan.Reserved)) {
 		least := math.Ceil(10*float64(plan.Reserved)/megabyte) / 10
 		return Plan{}, fmt.Errorf("keep-alives every %v need %.1f MB a month, which is over %v: "+
 			"allow more, or send them less often", keepalive, least, monthlyMB)
 	}
 	return plan, nil
-}
-
-// at divides the same bytes for a time between keep-alives. If those do not fit, Reserved is more than the whole.
-func (p Plan) at(keepalive time.Duration) Plan {
-	headers := float64(ipv4Bytes)
-	if p.ipv6 {
-		headers = ipv6Bytes
-	}
-	exchange := wire.TickBytes + wire.TockBytes + 2*headers
-	reserved := hostid.Sites*exchange*float64(month/keepalive)*(1+retryShare) + spareBytes
-	callBytes := 2*(ringBytes+headers) + fullHeaderBytes
-	calls := max((float64(p.Bytes)-reserved)/callBytes/hostid.Sites, 1)
-	p.Reserved, p.CallEvery = int64(reserved), max(time.Duration(float64(month)/calls), time.Millisecond)
-	return p
 }

@@ -43,11 +43,11 @@ type letter struct {
 	tick tick
 }
 
-// tick is the first try of a renewal that has nothing new to say.
+// tick is a try of a renewal that has nothing new to say. Its header is filled in as it leaves.
 type tick struct {
-	host   skipplus.ID
-	turn   uint8
-	header wire.Header
+	wire.Tick
+	host skipplus.ID
+	turn uint8
 }
 
 type sending struct {
@@ -157,27 +157,26 @@ func (p *port) post(to wire.Pointer, message wire.Message, brief bool) {
 	}
 }
 
-func (p *port) postTick(to wire.Pointer, turn uint8) {
+func (p *port) postTick(to wire.Pointer, turn uint8, paired bool) {
 	if sealer := p.sealerFor(to); sealer != nil {
-		p.enqueue(letter{to: to.Address, sealer: sealer, tick: tick{host: to.ID, turn: turn}})
+		p.enqueue(letter{to: to.Address, sealer: sealer, tick: tick{wire.Tick{Paired: paired}, to.ID, turn}})
 	}
 }
 
-// openTock returns the host that has answered a tick, or no Held.
-func (p *port) openTock(source netip.AddrPort, datagram []byte) (skipplus.ID, *wire.Held) {
+// openTock returns the tick that a datagram answers, which has no host if there is none.
+func (p *port) openTock(source netip.AddrPort, datagram []byte) (tick, wire.Tock) {
 	p.countReceived(source, datagram)
 	for _, sent := range p.ticks {
 		sealer := p.sealerFor(wire.Pointer{ID: sent.host})
 		if sealer == nil {
 			continue
 		}
-		if held := sealer.OpenTock(datagram, sent.header); held != nil {
-			held.Turn = sent.turn
-			return sent.host, held
+		if tock, ok := sealer.OpenTock(datagram, sent.Header); ok {
+			return sent, tock
 		}
 	}
 	p.self.Counters.Stale++
-	return 0, nil
+	return tick{}, wire.Tock{}
 }
 
 func (p *port) countReceived(source netip.AddrPort, datagram []byte) {
@@ -223,9 +222,9 @@ func (p *port) seal(l letter) []byte {
 	buffer := make([]byte, 0, len(l.payload)+wire.SealBytes)
 	switch {
 	case l.tick.host != 0:
-		l.tick.header = p.header
+		l.tick.Header = p.header
 		p.ticks[hostid.Site(l.tick.host)] = l.tick
-		return l.sealer.Tick(p.header)
+		return l.sealer.SealTick(l.tick.Tick)
 	case l.brief:
 		return l.sealer.SealBrief(buffer, p.header, l.payload)
 	}

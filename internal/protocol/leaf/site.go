@@ -89,7 +89,7 @@ func (l *Leaf) terms(to netip.AddrPort) wire.Terms {
 	terms := wire.Terms{
 		Seconds: uint16((l.config.Keepalive + time.Second - 1) / time.Second), Hosts: wire.DigestOfHosts(l.Hosts()),
 		Address: l.config.Advertise, Advertised: l.config.Advertise.IsValid(),
-		CallEveryMs: uint32(min(l.config.Plan.CallEvery/time.Millisecond, math.MaxUint32)),
+		CallEveryMs: uint32(min(l.callEvery()/time.Millisecond, math.MaxUint32)),
 	}
 	if !terms.Advertised {
 		terms.Address = l.config.Machine.SourceFor(to)
@@ -150,11 +150,20 @@ func (l *Leaf) tend(s *site) base.Time {
 	case now < s.dueAt:
 	case s.state == trying:
 		l.try(s)
-		s.tries, s.dueAt = s.tries+1, now+s.gapAfter(now)
+		gap := s.gapAfter(now)
+		if s.tries == wideTry { // Leaves that have started together would otherwise overrun a host with each try.
+			gap = l.scatter(gap)
+		}
+		s.tries, s.dueAt = s.tries+1, now+gap
 	case s.state == lost:
 		l.trySlowly(s)
 	}
 	return s.dueAt
+}
+
+// scatter returns any time up to a gap.
+func (l *Leaf) scatter(gap base.Time) base.Time {
+	return base.Time(l.self.Random.Int64N(int64(gap))) + 1
 }
 
 func (s *site) gapAfter(now base.Time) base.Time {
@@ -167,6 +176,13 @@ func (s *site) gapAfter(now base.Time) base.Time {
 	return tryGap / 2
 }
 
+// mayTick takes the terms for a try, and reports whether that has nothing new to say.
+func (l *Leaf) mayTick(s *site) bool {
+	s.telling, s.tellingTraits = l.terms(l.hosts.find(s.holder).address()), l.traitsSum()
+	asBefore := s.telling == s.told && s.tellingTraits == s.toldTraits
+	return asBefore && l.self.Joined && !l.other(s).failing
+}
+
 // try sends the least that is likely to do: at first a tick, unless there is something new to say.
 func (l *Leaf) try(s *site) {
 	holder, ranked := l.hosts.find(s.holder), l.ranked(s)
@@ -174,13 +190,13 @@ func (l *Leaf) try(s *site) {
 	if s.tries == wideTry {
 		eagerness = leafkey.Always
 	}
-	s.telling, s.tellingTraits = l.terms(holder.address()), l.traitsSum()
+	ticks := l.mayTick(s)
 	asBefore := s.tries == 0 && s.telling == s.told
 	switch {
+	case asBefore && ticks:
+		l.port.postTick(holder.reach(), s.turn, false)
 	case asBefore && s.tellingTraits != s.toldTraits:
 		l.port.post(holder.reach(), &wire.Hold{Turn: full.Turn, Alone: full.Alone, Traits: l.traits()}, false)
-	case asBefore && l.self.Joined && !full.Alone:
-		l.port.postTick(holder.reach(), s.turn)
 	case asBefore:
 		l.port.post(holder.reach(), &wire.Hold{Turn: full.Turn, Alone: full.Alone}, false)
 	case s.tries < wideTry:
@@ -217,6 +233,9 @@ func (l *Leaf) trySlowly(s *site) {
 		gap = min(max((l.self.Now-s.since)/strandedSlowing, strandedGap), gap)
 	default:
 		hosts = hosts[s.tries%len(hosts):][:1]
+	}
+	if s.tries == quickSlowTries {
+		gap = l.scatter(gap)
 	}
 	eagerness := leafkey.Always
 	if s.tries%describeEvery != 0 {

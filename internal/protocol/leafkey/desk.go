@@ -14,6 +14,8 @@ const (
 	greetingShare = 4
 	// checkCosts so many datagrams. With a host's default budget, checks then take at most half a core.
 	checkCosts = 4
+	// A share may be spent burstRounds ahead, since leaves that get their power back together call together.
+	burstRounds = 5
 )
 
 // desk answers the leaves that a host has no key with.
@@ -32,10 +34,10 @@ type reply struct {
 // share is a part of the budget. It is spent until a time.
 type share struct{ spentUntil base.Time }
 
-// open reports whether less than a round has been spent ahead.
+// open reports whether it allows more now.
 func (s *share) open(self *base.Self) bool {
-	s.spentUntil = min(max(s.spentUntil, self.Now), self.Now+base.Soon)
-	return s.spentUntil-self.Now < self.Round
+	s.spentUntil = min(max(s.spentUntil, self.Now), self.Now+base.Soon+burstRounds*self.Round)
+	return s.spentUntil-self.Now < burstRounds*self.Round
 }
 
 func (s *share) spend(self *base.Self, datagrams int) {
@@ -87,7 +89,7 @@ func (l *Leaves) onBadge(from wire.Pointer, m *wire.Badge) {
 }
 
 func (l *Leaves) reply(from *share, to netip.AddrPort, payloads [][]byte) {
-	if len(l.desk.waiting) >= l.Self.Budget {
+	if len(l.desk.waiting) >= burstRounds*l.Self.Budget {
 		return
 	}
 	from.spend(l.Self, len(payloads))

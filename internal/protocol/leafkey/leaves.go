@@ -139,19 +139,19 @@ func (l *Leaves) Open(source netip.AddrPort, datagram []byte) (header wire.Heade
 	return header, nil, true
 }
 
-// OpenTick returns the header of a tick that is later than a run's last datagram, and that run's sealer, or nil.
-func (l *Leaves) OpenTick(source netip.AddrPort, datagram []byte, last wire.Header) (wire.Header, *wire.Sealer) {
+// OpenTick returns a tick that is later than a run's last datagram, and that run's sealer, or nil.
+func (l *Leaves) OpenTick(source netip.AddrPort, datagram []byte, last wire.Header) (wire.Tick, *wire.Sealer) {
 	r := l.find(last.Sender, last.Boot)
 	if r == nil {
-		return last, nil
+		return wire.Tick{}, nil
 	}
 	sealer := l.sealerOf(r)
-	header, ok := sealer.OpenTick(datagram, last)
+	tick, ok := sealer.OpenTick(datagram, last)
 	if !ok {
-		return last, nil
+		return wire.Tick{}, nil
 	}
-	l.hear(r, source, header)
-	return header, sealer
+	l.hear(r, source, tick.Header)
+	return tick, sealer
 }
 
 func (l *Leaves) sealerOf(r *run) *wire.Sealer { return l.sealers.of(l.own.network, r.key) }

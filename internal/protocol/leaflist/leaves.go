@@ -51,6 +51,14 @@ func (s Saved) Keepalive(id skipplus.ID) time.Duration {
 	return 0
 }
 
+// LongestLease returns a leaf's, or zero for any other id.
+func (s Saved) LongestLease(id skipplus.ID) time.Duration {
+	if keepalive := s.Keepalive(id); keepalive > 0 {
+		return keepalive + safety.SlowGrace
+	}
+	return 0
+}
+
 // Withdrawn reports whether an id was a leaf's, and is no more.
 func (s Saved) Withdrawn(id skipplus.ID) bool {
 	e := s.Leaves.Get(id)

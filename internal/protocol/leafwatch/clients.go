@@ -67,6 +67,9 @@ func (cs *Clients) fromMembers(c *client, event watch.Event) {
 
 // review tells a client if it has become synced or stale, or if its mark has changed.
 func (c *client) review(f *Follower) {
+	if f != nil && c.members.Kind == watch.Synced {
+		c.members.Leases = new(f.leaves.listed)
+	}
 	switch {
 	case c.members.Kind == watch.Stale:
 		c.tellState(c.members, 0)

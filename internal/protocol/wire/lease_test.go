@@ -15,6 +15,7 @@ func leafSamples() []Message {
 		&Follow{Range: skipplus.WholeLine, Feed: 1, Number: 2, Asks: true},
 		&News{Feed: 1, Number: 2, List: 3, Listening: true, Range: skipplus.WholeLine, IDs: []skipplus.ID{4, 5}},
 		&Badge{Boot: 1, Has: 2, Public: []byte{3}, Signature: []byte{4}, Ending: []Entry{{Key: 5, Version: 6, Note: "7"}}},
+		&Renewed{Leaves: []skipplus.ID{1, 2}, Counters: []uint16{3, 4}},
 		&Ring{Stamp: 1},
 		&Rung{Stamp: 1},
 		&Listing{Sum: 1, Current: true},

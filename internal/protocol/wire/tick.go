@@ -3,11 +3,13 @@ package wire
 import (
 	"crypto/subtle"
 	"encoding/binary"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // Nearly all of an idle leaf's data is keep-alives that say nothing new, and their answers. Those two have no messages:
 //
-//	tick: the end of the leaf's boot(3) the end of its counter(2) tag(8)
+//	tick: the end of the leaf's boot(3) whether it is paired, and the end of its counter(2) tag(8)
 //	tock: flags(1) tag(8)
 //
 // Their lengths tell them from any other datagram. Both tags cover the tick's whole header, which the host has from
@@ -33,45 +35,84 @@ func TickMark(datagram []byte) (RunMark, bool) {
 	return RunMark(binary.BigEndian.Uint32(datagram) >> 8), true
 }
 
-// Tick returns one with a header.
-func (s *Sealer) Tick(header Header) []byte {
-	start := binary.BigEndian.AppendUint32(make([]byte, 0, TickBytes), uint32(MarkOf(header.Boot))<<8)[:tickRunBytes]
-	start = binary.BigEndian.AppendUint16(start, uint16(header.Counter))
-	return append(start, s.tickTag(s.held[0], header, "tick")...)
+// tickPaired is the top bit of the two bytes that have the end of the counter.
+const tickPaired = 1 << (8*tickCounterBytes - 1)
+
+// Tick is a keep-alive that says nothing new.
+type Tick struct {
+	Header
+	// Paired: the leaf has sent one to each site, with counters in a row, and only its first site answers.
+	Paired bool
 }
 
-// OpenTick returns the header of a tick that is of the same run as another datagram, and later.
-func (s *Sealer) OpenTick(datagram []byte, last Header) (Header, bool) {
-	ahead := binary.BigEndian.Uint16(datagram[tickRunBytes:]) - uint16(last.Counter)
-	last.Counter += uint32(ahead)
-	return last, ahead > 0 && s.fitsTag(datagram[TickBytes-tickTagBytes:], last, "tick")
+func (t Tick) purpose() string {
+	if t.Paired {
+		return "pair"
+	}
+	return "tick"
 }
 
-// The flags of a tock are two of a Held's.
-const (
-	tockMoved = 1 << iota
-	tockBetter
-)
-
-// Tock returns the answer to a tick. It reports false for a Held that says more than one can.
-func (s *Sealer) Tock(tick Header, m *Held) ([]byte, bool) {
-	var flags byte
-	if m.Moved {
-		flags |= tockMoved
+// SealTick returns its datagram.
+func (s *Sealer) SealTick(t Tick) []byte {
+	end := uint16(t.Counter) &^ tickPaired
+	if t.Paired {
+		end |= tickPaired
 	}
-	if m.Better {
-		flags |= tockBetter
-	}
-	tock := append([]byte{flags}, s.tickTag(s.held[0], tick, "tock"+string(rune(flags)))...)
-	return tock, m.Stamp == 0 && len(m.Hosts) == 0 && !m.Member.IsValid()
+	start := binary.BigEndian.AppendUint32(make([]byte, 0, TickBytes), uint32(MarkOf(t.Boot))<<8)[:tickRunBytes]
+	return append(binary.BigEndian.AppendUint16(start, end), s.tickTag(s.held[0], t.Header, t.purpose())...)
 }
 
-// OpenTock returns nil unless a datagram answers a tick. The Held has no turn.
-func (s *Sealer) OpenTock(datagram []byte, tick Header) *Held {
-	if len(datagram) != TockBytes || !s.fitsTag(datagram[1:], tick, "tock"+string(rune(datagram[0]))) {
-		return nil
+// OpenTick opens one that is of the same run as another datagram, and later.
+func (s *Sealer) OpenTick(datagram []byte, last Header) (Tick, bool) {
+	end := binary.BigEndian.Uint16(datagram[tickRunBytes:])
+	ahead := (end - uint16(last.Counter)) &^ tickPaired
+	t := Tick{Header: last, Paired: end&tickPaired != 0}
+	t.Counter += uint32(ahead)
+	return t, ahead > 0 && s.fitsTag(datagram[TickBytes-tickTagBytes:], t.Header, t.purpose())
+}
+
+// Tock answers a tick.
+type Tock struct {
+	// Moved and Better are as in a Held. Both: the other site has renewed its lease too.
+	Moved, Better, Both bool
+}
+
+func (t *Tock) fields(c *codec) { c.flags(&t.Moved, &t.Better, &t.Both) }
+
+// TockFor reports false for a Held that says more than a tock can.
+func TockFor(m *Held) (Tock, bool) {
+	return Tock{Moved: m.Moved, Better: m.Better}, m.Stamp == 0 && len(m.Hosts) == 0 && !m.Member.IsValid()
+}
+
+// SealTock returns its datagram.
+func (s *Sealer) SealTock(t Tock, tick Header) []byte {
+	var c codec
+	t.fields(&c)
+	return append(c.bytes, s.tickTag(s.held[0], tick, "tock"+string(c.bytes))...)
+}
+
+// OpenTock opens the answer to a tick.
+func (s *Sealer) OpenTock(datagram []byte, tick Header) (t Tock, ok bool) {
+	if len(datagram) != TockBytes {
+		return t, false
 	}
-	return &Held{Moved: datagram[0]&tockMoved != 0, Better: datagram[0]&tockBetter != 0}
+	t.fields(&codec{bytes: datagram[:1], reading: true})
+	return t, s.fitsTag(datagram[1:], tick, "tock"+string(datagram[:1]))
+}
+
+// Renewed tells a leaf's first site that the other has had its paired tick.
+type Renewed struct {
+	Leaves []skipplus.ID
+	// Counters has the end of each tick's, in two bytes.
+	Counters []uint16
+}
+
+func (m *Renewed) fields(c *codec) {
+	c.ascending(&m.Leaves, 0)
+	for i := range count(c, &m.Counters) {
+		integer(c, &m.Counters[i], 2)
+	}
+	c.failed = c.failed || len(m.Counters) != len(m.Leaves)
 }
 
 // tickTag's purpose is longer than the associated data of any other datagram.

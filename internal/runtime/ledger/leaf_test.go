@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,5 +43,22 @@ func TestAMarkForLeavesSparesTheRangesThatHaveNone(t *testing.T) {
 	}
 	if b.watch.Note(watch.Event{Kind: watch.Synced}, b.now); marked(leaf) {
 		t.Error("the mark has outlasted its watch's")
+	}
+}
+
+type hourlyLeaves struct{}
+
+func (hourlyLeaves) LongestLease(skipplus.ID) time.Duration { return time.Hour }
+
+func TestALeafThatANewWatchLacksMayHaveGoneAWholeLeaseBeforeTheLastOneEnded(t *testing.T) {
+	b := newBench(t, 1)
+	b.run(2 * 3600)
+	b.watch.Close(b.now)
+	mayHaveDiedAt := b.now.Add(-time.Hour)
+	b.run(60)
+	b.Open([]skipplus.Range{all}).Note(watch.Event{Kind: watch.Synced, Leases: hourlyLeaves{}}, b.now)
+	deaths := slices.Collect(b.Deaths(Dark, 0, nil))
+	if len(deaths) != 1 || deaths[0].After.After(mayHaveDiedAt) || deaths[0].After.Before(mayHaveDiedAt.Add(-time.Minute)) {
+		t.Errorf("it may have died at %v, and is dated %+v", mayHaveDiedAt, deaths)
 	}
 }

@@ -82,7 +82,7 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 			w.setSynced(false, now)
 			w.apart, w.leaves = event.Apart, event.Leaves
 		}
-		w.catchUp(now)
+		w.catchUp(event.Leases, now)
 		w.setSynced(true, now)
 		l.widenAcrossHeals(now)
 	}
@@ -95,19 +95,27 @@ func (w *Watch) brieflyAlarmed(now instant) bool {
 
 // catchUp takes in a complete list. Those that it lacks went while nobody watched,
 // and those that were dark before may have come and gone again, unless another watch has vouched for them.
-func (w *Watch) catchUp(now instant) {
+func (w *Watch) catchUp(leases watch.Leases, now instant) {
 	l := w.ledger
 	vouched, listened := l.vouched(), w.brieflyAlarmed(now)
 	for _, r := range w.ids {
 		for _, m := range l.within(r) {
 			switch {
 			case m.living() && m.listed < w.opened:
-				l.darken(m, silent, false, 0, now)
+				l.darken(m, silent, false, l.mayBeSilentFor(m, leases, now), now)
 			case !m.living() && !vouched.has(m.ID) && !listened:
 				l.recheck(m, now)
 			}
 		}
 	}
+}
+
+// mayBeSilentFor is zero but for a leaf. That may have been dark for a whole lease when it was last watched.
+func (l *Ledger) mayBeSilentFor(m *member, leases watch.Leases, now instant) time.Duration {
+	if leases == nil || leases.LongestLease(m.ID) == 0 {
+		return 0
+	}
+	return now.since(max(l.watchedUntil(m.ID), m.aliveAt)) + leases.LongestLease(m.ID) + NoticeWithin
 }
 
 func (w *Watch) setSynced(synced bool, now instant) {

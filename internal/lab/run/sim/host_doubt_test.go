@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -256,4 +257,22 @@ func TestAGoodbyeIsNotMarkedForTheLeasesThatItCancels(t *testing.T) {
 	n.LastGasp()
 	f.RunFor(time.Second)
 	f.mustDeny(n, false)
+}
+
+func TestNoSiteAnswersForALeaseThatTheOtherHasNotRenewed(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	cut := f.leaves[:8]
+	f.Block(cut, f.site(1))
+	f.RunFor(leaseLasts)
+	for _, n := range cut {
+		f.mustWarn(n, base.WarnHostMissing)
+	}
+}
+
+func TestLeavesOfSitesThatAreCutApartPayNoMoreThanForTwoAnswers(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	f.sever(f.site(0), slices.Concat(f.site(1), f.members))
+	if used := f.monthlyMB(f.leaves, 20*time.Minute); used > 16.8 {
+		t.Errorf("a leaf used %.1f MB a month", used)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -98,8 +99,10 @@ func TestARevokedLeafIsShutOutAndTheOthersPayNothingForTheNewKey(t *testing.T) {
 func TestARevokedLeafIsDeniedWithinSecondsAndItsSpareFound(t *testing.T) {
 	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 20)
 	n := f.leaves[0]
+	log := f.watchAt(f.members[0], skipplus.Only(n.ID()))
+	log.expect(5*time.Second, "up 0", "synced")
 	f.revoke(n)
-	f.RunFor(3 * time.Second)
+	log.expect(3*time.Second, "down 0 silent")
 	f.mustDeny(n, false)
 	n.PowerCut()
 	n.Config.Credentials = f.Authority.Enroll(n.ID())
@@ -258,7 +261,8 @@ func TestANATThatForgetsCostsACertifiedLeafNothing(t *testing.T) {
 	}
 	f := unstartedLeafFleetUnder(t, issuer.New("fleet"), leafShape{hostsPerSite: 1, leaves: 100, equip: equip})
 	f.must(f.warmUpAll(slices.Concat(f.members, f.hosts), f.leaves))
-	if used := f.monthlyMB(f.leaves, time.Hour); used > 1.6 {
+	f.RunFor(15 * time.Minute) // in which each tells its hosts of its warning, once
+	if used := f.monthlyMB(f.leaves, time.Hour); used > 1.2 {
 		t.Errorf("a leaf used %.2f MB a month", used)
 	}
 	f.mustWarn(f.leaves[0], base.WarnShortBinding)
@@ -295,4 +299,24 @@ func TestLeavesOutlastTheReplacementOfTheAuthority(t *testing.T) {
 	f.mustList(allLeaves, false, f.leaves)
 	roll(all[1:], next.Trust(), false)
 	f.mustList(allLeaves, false, except(f.leaves, forgotten))
+}
+
+func TestCertifiedLeavesThatStartAtOneInstantAllJoin(t *testing.T) {
+	f := unstartedLeafFleetUnder(t, issuer.New("fleet"), leafShape{hostsPerSite: 1, leaves: 600})
+	for _, n := range f.hosts {
+		n.Config.Budget = 128 // for 64 badges a second
+	}
+	members := slices.Concat(f.members, f.hosts)
+	GiveLeafLists(members, f.leaves)
+	f.must(f.warmUp(members))
+	f.RunFor(20 * time.Second)
+	for range 2 { // the second time with their hosts on their disks
+		f.start(f.leaves...)
+		f.RunFor(30 * time.Second)
+	}
+	for _, n := range f.leaves {
+		if status := n.LeafStatus(); len(status.Holders) != hostid.Sites {
+			t.Fatalf("%v is held by %v", n.ID(), status.Holders)
+		}
+	}
 }

@@ -68,7 +68,7 @@ func TestPagesOfMembersAndLeavesTogetherMissNobody(t *testing.T) {
 
 func TestIdleLeavesKeepToTheirData(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 2, leaves: 40, equip: func(n *Node) { n.link.Profile.Loss = 0.01 }})
-	if used := f.monthlyMB(f.leaves, 20*time.Minute); used > 17.5 || used < 16 {
+	if used := f.monthlyMB(f.leaves, 20*time.Minute); used > 13.5 || used < 12 {
 		t.Errorf("a leaf used %.1f MB a month", used)
 	}
 }

@@ -110,6 +110,7 @@ var spared = map[string]string{
 	"host.Host.joiners":            reported,
 	"host.Host.errands":            clients,
 	"host.Host.members":            "each ends within seconds",
+	"host.Host.pairs":              "each ends within half a second",
 	"host.Host.helds":              "it is sent within a few rounds",
 	"host.Host.outcomes":           clients,
 
