@@ -33,4 +33,4 @@ No storm has a false denial, and no search denies in more runs than before.
 - `cuts` and `partition` have a few more excused denials.
 - The saved case `bridge-with-a-small-budget` now has a refusal in 3 of 4 replays.
 
-None of these is traced.
+[The marks and some give-ups](late-verdicts.md) have since been traced.
