@@ -14,8 +14,8 @@ import (
 
 const (
 	maxErrands = 32
-	// An errand is repeated after errandGap and a round trip.
-	// Once a host has answered, or quickTries have failed, that is longestErrandGap.
+	// An errand is repeated after errandGap and a round trip, and twice as late once quickTries have failed.
+	// While a host is at work on it, that is after longestErrandGap.
 	errandGap, longestErrandGap = wire.PartialWithin + 100*time.Millisecond, 2 * time.Second
 	quickTries                  = 4
 )
@@ -118,11 +118,19 @@ func (l *Leaf) send(e *errand) {
 	left := e.deadline - now
 	e.message.LeftMs = uint16(max(left-s.roundTrip*5/4, left/2) / time.Millisecond)
 	l.port.post(holder.reach(), &e.message, false)
-	e.dueAt = now + s.roundTrip + errandGap
-	if e.underWay && e.tries > 1 || e.tries >= quickTries-1 {
-		e.dueAt = now + s.roundTrip + longestErrandGap
-	}
+	e.dueAt = now + s.roundTrip + e.gap()
 	e.tries, e.site, e.underWay = e.tries+1, s.number, false
+}
+
+// gap is how long the try that is being sent is given. Half of those that go unanswered may be to a site that is off.
+func (e *errand) gap() base.Time {
+	switch {
+	case e.underWay && e.tries > 1:
+		return longestErrandGap
+	case e.tries >= quickTries:
+		return 2 * errandGap
+	}
+	return errandGap
 }
 
 // noteUnderWay puts the first repeat off. That is still soon, since a Partial may have been lost.

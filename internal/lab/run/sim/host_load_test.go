@@ -136,6 +136,23 @@ func TestALeafHasItsDenialWithinThreeSecondsThoughThreeTriesAreLost(t *testing.T
 	}
 }
 
+// With three tries at the site that runs, one request of 2.3 million was lost.
+func TestALeafThatHasYetToMissASiteTriesTheOtherFiveTimes(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	n := f.leaves[0]
+	renewals := countSentTo(n, f.hosts)
+	f.RunUntil(keepalive, func() bool { return *renewals > 0 })
+	f.RunFor(time.Second)
+	f.Block(f.leaves[:1], f.hosts)
+	for _, host := range f.hosts {
+		call, tries := LookupCall(f.leaves[1].ID()), countSentTo(n, []*Node{host})
+		call.Timeout = 10 * time.Second
+		if n.await(call); *tries < 5 {
+			t.Errorf("it tried %v %d times", host.ID(), *tries)
+		}
+	}
+}
+
 func TestASlowAnswerToALeafOutlastsOneLoss(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
 	dead, origin := f.members[5], f.leaves[0]
