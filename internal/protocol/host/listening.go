@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
@@ -28,7 +29,8 @@ const (
 type listening struct {
 	// from is when that wait began. Junk begins it again.
 	from base.Checked[base.Time]
-	// site is the digest of the site's hosts since then. The leaves of one that has gone may have yet to move.
+	// site is the digest of the site's hosts since then, and of this one's address.
+	// The leaves of one that has gone or moved may have yet to follow.
 	site uint32
 	// began is when this run did, or its last stall ended.
 	began base.Time
@@ -102,7 +104,9 @@ func (h *Host) undisturbed() bool {
 	return h.listening.from.Held() && h.leases.intact() && h.listening.site == h.siteDigest()
 }
 
-func (h *Host) siteDigest() uint32 { return h.List.Hosts().SiteDigest(hostid.Site(h.Self.ID)) }
+func (h *Host) siteDigest() uint32 {
+	return h.List.Hosts().SiteDigest(hostid.Site(h.Self.ID)) + base.Fingerprint(wire.Pointer{Address: h.entry().ForLeaves})
+}
 
 func (h *Host) reviewListening(seen *survey) {
 	l, now := &h.listening, h.Self.Now

@@ -134,6 +134,17 @@ func TestASiteThatRestartsStillKnowsWhichLeavesHadLostIt(t *testing.T) {
 	f.mustDeny(f.leaves[0], true)
 }
 
+func TestAHostThatMovesWaitsForItsLeavesAgain(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 20})
+	f.hosts[0].Readdress(f.Address(100))
+	if f.RunFor(5 * time.Second); f.hosts[0].HostStatus().Listening {
+		t.Error("it listens, though no leaf knows its address")
+	}
+	if f.RunFor(listensAfter + leaseLasts); !f.hosts[0].HostStatus().Listening {
+		t.Error("it never listens again")
+	}
+}
+
 func TestSitesThatAreCutApartEachFindAndDenyEveryLeaf(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
 	half := len(f.members) / 2
