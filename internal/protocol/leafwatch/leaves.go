@@ -176,6 +176,9 @@ func (f *Follower) take(found leafsearch.Finding, began base.Time) {
 		f.tellSuspect(l)
 		l.checkAt, l.doubtedAt = min(l.checkAt, now+recheckAfter), base.Never
 		return
+	case found.Held && l.marked: // Clients know that it may run.
+		l.checkAt, l.doubtedAt = min(l.checkAt, now+recheckAfter), base.Never
+		return
 	default:
 		l.checkAt = min(l.checkAt, now+recheckAfter)
 		return

@@ -121,6 +121,19 @@ func TestTheMarkOfAWatchHoldsOnlyForItsLeavesWhileEveryHostIsOff(t *testing.T) {
 	}
 }
 
+func TestALeafThatIsDownWithTheMarkAndDiesAsItReturnsKeepsNoWatchStale(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 1})
+	n, log := f.leaves[0], f.watchAt(f.members[0], firstThreeLeaves)
+	log.expect(5*time.Second, "up 0", "synced")
+	n.PowerCut()
+	log.expect(time.Minute, "stale", "synced marked", "down 0 silent marked")
+	f.Block(f.hosts, f.leaves)
+	f.start(n)
+	f.RunFor(time.Second / 2)
+	n.PowerCut()
+	log.expect(leaseLasts)
+}
+
 func TestAWatcherThatIsCutOffTellsNoLeafDown(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
 	log := f.watchAt(f.members[0], firstThreeLeaves)
