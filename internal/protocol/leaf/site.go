@@ -25,7 +25,7 @@ const (
 	// Slow tries may go on for days, so only one in describeEvery has the profile.
 	// It is prime, so each host has its turn.
 	describeEvery = 7
-	// A leaf that no site holds tries every strandedGap, which is three times before L4 wants it back.
+	// A leaf tries a lost site every strandedGap, which is three times before L4 wants it back.
 	// After a long time it slows down.
 	strandedGap, strandedSlowing = 9 * time.Second, 100
 	// unlistedGap is the time between renewals while the members are being told of this leaf.
@@ -224,14 +224,12 @@ func (l *Leaf) fullHold(s *site) wire.Hold {
 
 // trySlowly tries each host in turn, or all at once if the leaf has no other site.
 func (l *Leaf) trySlowly(s *site) {
-	hosts, gap := l.ranked(s), safety.SlowTryEvery
+	hosts, gap := l.ranked(s), min(max((l.self.Now-s.since)/strandedSlowing, strandedGap), safety.SlowTryEvery)
 	hold := l.fullHold(s)
 	switch {
 	case s.tries < quickSlowTries:
 		hosts, gap = []skipplus.ID{s.holder}, tryGap
-	case hold.Alone:
-		gap = min(max((l.self.Now-s.since)/strandedSlowing, strandedGap), gap)
-	default:
+	case !hold.Alone:
 		hosts = hosts[s.tries%len(hosts):][:1]
 	}
 	if s.tries == quickSlowTries {

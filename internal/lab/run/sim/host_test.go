@@ -145,6 +145,20 @@ func TestAHostThatMovesWaitsForItsLeavesAgain(t *testing.T) {
 	}
 }
 
+func TestLeavesAreBackAtASiteWithinThirtySecondsThoughTheirFirstTriesAreLost(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 20})
+	cutPower(f.site(0))
+	f.RunFor(2 * leaseLasts)
+	f.start(f.site(0)...)
+	mend := f.Block(f.leaves, f.site(0))
+	f.RunFor(18 * time.Second)
+	mend()
+	f.RunFor(12 * time.Second)
+	if status := f.hosts[0].HostStatus(); status.Leases < len(f.leaves) {
+		t.Errorf("the host has %+v", status)
+	}
+}
+
 func TestSitesThatAreCutApartEachFindAndDenyEveryLeaf(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
 	half := len(f.members) / 2
