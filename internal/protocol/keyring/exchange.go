@@ -282,15 +282,17 @@ func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 	if r := &k.ring; r.current.Rank == lone && m.Key.Rank == lone && m.Key.ID != r.current.ID {
 		r.current.Rank = shared // or a seed would take the key of every second caller
 	}
-	if m.Key.ID == k.ring.next.ID && m.Key.Rank >= established || k.loan.sealerOf(m.Key.ID) != nil {
-		k.exchange.ahead.Put(from, m.Key.ID, maxStrangers) // It seals with that already.
+	// One that has the next key and still greets must lack the one that seals here.
+	hasNext := k.ring.next.ID != 0 && m.Key.ID == k.ring.next.ID
+	if hasNext || k.loan.sealerOf(m.Key.ID) != nil {
+		k.exchange.ahead.Put(from, m.Key.ID, maxStrangers)
 	}
 	own, same := k.ring.best().KeyName, m.Set == k.set.digest
 	switch k.takeOn(from, m); {
 	case (!same || !k.fits(own)) && k.isSpreading(m):
 		k.handOut(from, m, true)
-	case same && m.Step == wire.Hello && k.ring.next.ID != 0 && m.Key.ID == k.ring.next.ID:
-		k.handOut(from, m, true) // It has the next key, so it must lack the one that seals here.
+	case same && hasNext && m.Step == wire.Hello:
+		k.handOut(from, m, true)
 	case !same && m.Weight > k.summary.Weight: // It has nothing to fetch from here yet.
 	case !same, k.Lenient() && m.Lenient && m.Key.ID == own.ID:
 		k.handOut(from, m, k.lendsTo(m))

@@ -43,6 +43,9 @@ func (k Key) digest() uint64 {
 // sound tells a key from none, and from junk.
 func (k Key) sound() bool { return k.ID != 0 && k.ID == k.digest() }
 
+// noOlderThan reports whether a key was made after the same revocations as another, or after more.
+func (k Key) noOlderThan(other Key) bool { return k.Set == other.Set || k.Count > other.Count }
+
 // better orders two keys that were made after the same revocations, alike on every gateway.
 func better(a, b wire.KeyName) bool {
 	return a.ID != b.ID && cmp.Or(cmp.Compare(a.Rank, b.Rank), cmp.Compare(b.ID, a.ID)) > 0

@@ -165,7 +165,7 @@ func (k *Keyring) takeRing(given ring) {
 	// A newcomer's key may be the only one that fits. A joiner that took it for its ring would lose the fleet's.
 	unproved := given.next.ID == 0 && given.current.Rank < established && own.Rank >= established
 	if k.inFleet() || unproved && len(k.Overlay.Neighbors) > 0 {
-		if given.next.ID != 0 && given.current.Count >= own.Count {
+		if given.next.ID != 0 && given.current.noOlderThan(own) {
 			k.ring.keep(timed{given.current, now + lingerFor}) // It has missed the one that seals meanwhile.
 		}
 		k.adopt(given.best())
@@ -179,22 +179,15 @@ func (k *Keyring) takeRing(given ring) {
 	k.Rekeyed()
 }
 
-// takeSealing takes in the key with which another seals until their common best does.
-// One that has ended a change of key takes no older one back. A newcomer has not, if the fleet has taken its key for the next.
+// takeSealing accepts the key with which another seals until their common best does, unless that is older than this gateway's.
+// A newcomer whose key the fleet has taken for its next has shut nobody out yet.
 func (k *Keyring) takeSealing(key Key) {
-	r, own := &k.ring, k.ring.current
-	switch {
-	case !key.sound() || key.Rank == filed || key.ID == r.best().ID || key.Count > k.set.count:
-		return
-	case key.Count < own.Count && own.Rank >= established && r.next.ID == 0:
-		return
-	case key.Count > own.Count:
-		r.seal(k.Self.Now, key)
-		k.changed()
-	default:
-		r.keep(timed{key, k.Self.Now + lingerFor})
+	own := k.ring.current
+	newcomer := !k.Self.Joined && own.Rank < established && k.ring.next.ID == 0
+	if key.sound() && key.Rank != filed && key.Count <= k.set.count && (newcomer || key.noOlderThan(own)) {
+		k.ring.keep(timed{key, k.Self.Now + lingerFor})
+		k.tellPort()
 	}
-	k.tellPort()
 }
 
 // Opened takes in the sender of a datagram that a group key has opened.

@@ -60,3 +60,25 @@ func TestGatewaysThatAgreeOnTheNextKeyReadEachOther(t *testing.T) {
 		f.mustFind(nodes[20], n)
 	}
 }
+
+// It seals with the thief's key until the next one's time, and hands that out with its keys.
+func TestOneThatReturnsBringsNoOldKeyBack(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 24)
+	away, members, stolen := nodes[:3], nodes[3:22], nodes[22:]
+	old := keysOf(stolen[0])[0]
+	for _, n := range stolen {
+		n.PowerCut()
+	}
+	heal := f.Partition(away)
+	f.revoke(members[0], stolen[0])
+	f.RunFor(time.Minute)
+	f.revoke(members[0], stolen[1])
+	f.RunFor(3 * time.Second)
+	heal()
+	away[0].Introduce(members[0].Pointer())
+	acceptsOld := func(n *Node) bool { return slices.Contains(keysOf(n), old) }
+	if f.RunUntil(6*time.Second, func() bool { return slices.ContainsFunc(members, acceptsOld) }) {
+		t.Error("a member accepts the thief's key again")
+	}
+	f.mustFind(members[10], away[0])
+}
