@@ -16,12 +16,12 @@ const longOutage = 5 * time.Minute
 // leafActs follow the cold start of a run that has leaves. Each needs only the first.
 var leafActs = []act{
 	{phase: phase{Name: "leaves"}, deal: (*schedule).addHostsAndLeaves, stream: 30, always: true},
+	{phase: phase{Name: "leaf theft"}, deal: (*schedule).stealLeaf, stream: 36, needsCertificates: true},
 	{phase: phase{Name: "leaf storm"}, deal: (*schedule).leafStorm, stream: 31},
 	{phase: phase{Name: "nat"}, deal: (*schedule).troubleNAT, stream: 32},
 	{phase: phase{Name: "crowd"}, deal: (*schedule).crowdLeaf, afterRepair: (*schedule).rest, stream: 33},
 	{phase: phase{Name: "sites apart", Merges: true}, deal: (*schedule).partSites, afterRepair: (*schedule).rest, stream: 34},
 	{phase: phase{Name: "site off"}, deal: (*schedule).loseSite, afterRepair: (*schedule).rest, stream: 35},
-	{phase: phase{Name: "leaf theft"}, deal: (*schedule).stealLeaf, stream: 36, needsCertificates: true},
 	{phase: phase{Name: "hosts off"}, deal: (*schedule).killHosts, afterRepair: (*schedule).rest, stream: 37},
 	{phase: phase{Name: "hosts frozen"}, deal: (*schedule).freezeHosts, afterRepair: (*schedule).rest, stream: 38},
 	{phase: phase{Name: "carrier"}, deal: (*schedule).loseCarrier, afterRepair: (*schedule).rest, stream: 39},
