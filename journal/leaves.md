@@ -164,12 +164,12 @@ In the order of what a utility would miss:
 
 1. **Certificates.** A leaf has no neighbor to get the group key or revocations from, so its holder must give it a key. The agent and the simulator refuse that pairing.
 2. **Load.** Run 100,000 gateways. Trace the hosts' false marks. Let requests at one origin share their questions, and let an overloaded host refuse new errands.
-3. **A phase of `make verify`, and the lab's real runner,** which refuses leaves. So do `fernlab up` and the demo. Nothing has been measured beside MQTT.
+3. **Checks on real agents.** [That page](leaves-on-real-agents.md#what-is-left) has what is left of them.
 4. **Retiring leaves.** An entry can be withdrawn, but that could race with a returning leaf's acknowledgement, so only hosts' are. Retired leaves still count as expected at a host.
-5. **The status of leaves** in `status ID` and the health survey, metrics of hosts and plans, a field that says `leaf`, and a default `max_age` for DNS.
+5. **A leaf's own agent** cannot watch, or ask for another gateway's status.
 6. **Dates and the disk.** A silent leaf's outage is dated from its denial and called exact, though its host knows when it was last heard. A member saves the list with its peers, which may be an hour later; only hosts save at once. So after a blackout of the whole fleet, with every host still off, a new leaf may be denied unmarked. The whole file is written each time.
    `host.Saved` is not stored, which only costs marks. A folder in doubt drops its list.
-7. **Settings.** A host's own address for leaves is in the core and has no flag. A new member with a host's id is not refused, nor a leaf with a running member's id. Hosts do not report members that should be leaves.
+7. **Settings.** A new member with a host's id is not refused, nor a leaf with a running member's id.
 8. **Quicker verdicts on a private APN,** and C1's aim.
 
 Leads, none seen in a run:

@@ -63,6 +63,7 @@ func (h *Host) hold(from *session.Sender, m *wire.Hold) (held *wire.Held) {
 		return nil
 	}
 	moved := e.source.IsValid() && e.source != from.Source
+	e.countMove(moved)
 	if m.Goodbye {
 		e.left, e.power, e.until = true, m.Power, h.Self.Now
 		h.calls.noteGoodbye(h.Self.Now, e.id)

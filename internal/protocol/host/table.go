@@ -91,6 +91,8 @@ type entry struct {
 	// It was last rung at rungAt. So many rings have gone unanswered, and the last answer took roundTrip.
 	rungAt, roundTrip base.Time
 	rings             uint8
+	// moves counts the keep-alives in a row that came from a new address.
+	moves uint8
 }
 
 // seal must follow each change of the lease.

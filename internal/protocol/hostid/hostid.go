@@ -42,6 +42,9 @@ func Serves(host, leaf skipplus.ID) bool {
 // SameRegion reports whether two hosts serve the same ids.
 func SameRegion(a, b skipplus.ID) bool { return a>>8 == b>>8 }
 
+// ShortBinding keep-alives in a row that come from a new address show a NAT that forgets too soon.
+const ShortBinding = 3
+
 // Site returns 0 or 1.
 func Site(host skipplus.ID) int { return int(host % Sites) }
 

@@ -32,8 +32,6 @@ const (
 	unlistedGap = 4 * time.Second
 	// longestBetterGap is what the time between tries of a better host grows to.
 	longestBetterGap = 15 * time.Minute
-	// shortBinding keep-alives in a row that came from a new address show a NAT that forgets too soon.
-	shortBinding = 3
 )
 
 type state uint8
@@ -301,7 +299,7 @@ func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
 		s.dueAt = min(s.dueAt, now+unlistedGap)
 	}
 	if m.Moved {
-		s.moves = min(s.moves+1, shortBinding)
+		s.moves = min(s.moves+1, hostid.ShortBinding)
 	} else {
 		s.moves = 0
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -42,7 +43,7 @@ func (l *Leaf) Status(now base.Time) Status {
 		case s.state == lost:
 			status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnHostMissing, Peer: holder.Address})
 		case s.tested:
-			status.Holders, moving = append(status.Holders, holder.Pointer), moving || s.moves == shortBinding
+			status.Holders, moving = append(status.Holders, holder.Pointer), moving || s.moves == hostid.ShortBinding
 		}
 	}
 	if member := cmp.Or(l.sites[0].member, l.sites[1].member); member.IsValid() {

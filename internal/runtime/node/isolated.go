@@ -18,7 +18,8 @@ func (n *Node) noticeAddress() {
 
 // findAlone returns the answer to a lookup of this gateway, if no neighbor answers and it still has its last address.
 func (n *Node) findAlone(id skipplus.ID) (answer search.Answer, found bool) {
-	if id != n.id || !n.seen.joined || !n.role.Isolated() || n.rejoin != nil || n.closing {
+	// Only its hosts know whether a leaf's address is behind NAT.
+	if id != n.id || n.isLeaf() || !n.seen.joined || !n.role.Isolated() || n.rejoin != nil || n.closing {
 		return answer, false
 	}
 	own := wire.Pointer{ID: id, Address: n.seen.address}

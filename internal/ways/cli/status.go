@@ -82,7 +82,9 @@ func printCondition(table io.Writer, c fernmoor.Condition) {
 	if c.Reach.Now > 0 {
 		fmt.Fprintf(table, "reaches\tabout %d gateways, of the %d that it expects\n", c.Reach.Now, c.Reach.Before)
 	}
-	fmt.Fprintf(table, "keys\t%s\n", strings.Join(c.Keys, ", "))
+	if len(c.Keys) > 0 { // A leaf with a certificate has none.
+		fmt.Fprintf(table, "keys\t%s\n", strings.Join(c.Keys, ", "))
+	}
 }
 
 func printStatus(w io.Writer, status fernmoor.Status, listNeighbors bool) error {
