@@ -19,7 +19,7 @@ Any gateway that was off meanwhile brings that undoing back, with no age, and on
 
 The bits are a Bloom filter of a decision's ancestors. A retirement that lacks one has surely crossed that undoing, so no ordinary case is ever doubted. 0.6.1 keeps them by adding one.
 The filter errs the other way: [a crossing can pass for a succession](bugs/n-marks-agree-by-chance.md), and then the dates decide, as in 0.6.1. At first an undoing drew among all fifteen bits. By arithmetic that erred in 3% of cases after one earlier undoing, and 10% after two. Drawing among those still free gives 0.5% and 1.3%, and uses them up after five.
-So entries now also name their last two undoings, in a field that 0.6.1 drops, and the bits matter only beside that release.
+So entries now also name their last undoings, in a field that 0.6.1 drops, and the bits matter only beside that release.
 Returns set no bits, since all their witnesses must write one version.
 
 Whoever does know the order writes it down, by giving the later decision the other's bits. It steps two further than one who doubts, so knowledge wins.

@@ -31,17 +31,18 @@ A version has only 15 idle bits, and 0.6.1 admits no longer note.
 
 ## Fix
 
-Each entry names the last two undoings that came before it, by 32 bits of their dates. A retirement that does not name an undoing has crossed it.
+Each entry names the last 16 undoings that came before it, by 32 bits of their dates. A retirement that does not name an undoing has crossed it.
 The names travel after the entries of a message, and lie in a line of their own in the file, with the version 0. Release 0.6.1 passes over both, and no digest covers them, so a mixed fleet still agrees. An entry that has lost them goes by its marks.
 
 In 80,000 crossings after up to seven earlier undoings, the retirement never stood.
 
 ## Cost
 
-8 bytes an entry in memory. A disk that was off through three undoings of one id, and through a blackout, has that gateway listed again with `order_unknown`. That is the safe way to err.
+16 bytes an entry in memory, and 4 for each name. A disk that was off through 17 undoings of one id, and through a blackout, has that gateway listed again with `order_unknown`. That is the safe way to err.
 
 ## Tried in vain
 
+Two names were too few: in 1 of 2,000 runs of the recorder's search, a full disk brought back the third-last undoing, and a good retirement was undone.
 On paper: a doubt wherever the marks are used up would undo a retirement for any disk that missed it. A longer note cannot wait for the end of an upgrade, since a rollback reads the same file. A second register of superseded undoings can arrive after the retirement, and so needs a wait.
 
 ## Test

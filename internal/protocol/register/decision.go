@@ -54,7 +54,7 @@ type Decision struct {
 	// Run is only for an imported retirement, which came after it. That did not spread, so a return may have failed to undo it.
 	Run uint32
 	// Follows is the entry's: see marks.go.
-	Follows [2]uint32
+	Follows wire.Note
 }
 
 // A note begins with a date. Its length says what follows: a moment, one zero, two zeros or a run.

@@ -1,16 +1,19 @@
 package register
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math/bits"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // A retirement that follows an undoing must stand, however old the disk that brings that undoing back. One that has only crossed it must not,
 // unless a clock shows it to be the later. Their counts do not tell the two apart, and a note has no room left.
 //
-// So each entry names the last two undoings that came before it, beside its note. A retirement that does not name an undoing may have crossed it.
+// So each entry names the last undoings that came before it, beside its note. A retirement that does not name an undoing may have crossed it.
 //
 // Release 0.6.1 drops those names. For entries that it has handled, each undoing by an operator also sets a few bits of its version, its marks,
 // and every later version keeps them. A retirement that lacks any has surely crossed that undoing, but one may have them all by chance.
@@ -42,32 +45,38 @@ func withMarks(version, other uint64) uint64 {
 
 func lacksMarks(version, other uint64) bool { return withMarks(version, other) != version }
 
-// nameOf returns that of an operator's undoing, which is the end of its date. It is zero for any other entry.
-func nameOf(e Entry) uint32 {
+// An entry has up to mostNames. A disk that has missed more undoings of one id, and a blackout, has that gateway listed.
+const nameBytes, mostNames = 4, 16
+
+// nameOf returns that of an operator's undoing, which is the end of its date. Any other entry has none.
+func nameOf(e Entry) []byte {
 	d := Read(e)
 	if d.Kind != Unretired || d.Date == 0 || d.Form == Imported {
-		return 0
+		return nil
 	}
-	return max(uint32(d.Date), 1)
+	return binary.BigEndian.AppendUint32(nil, uint32(d.Date))
+}
+
+func hasName(names, name []byte) bool {
+	return slices.ContainsFunc(slices.Collect(slices.Chunk(names, nameBytes)), func(other []byte) bool { return bytes.Equal(other, name) })
 }
 
 // after returns an entry that also names another, and what that names as far as there is room.
 func after(earlier, e Entry) Entry {
-	var names []uint32
-	for _, name := range slices.Concat([]uint32{nameOf(earlier)}, e.Follows[:], earlier.Follows[:]) {
-		if name != 0 && !slices.Contains(names, name) {
-			names = append(names, name)
+	var names []byte
+	for name := range slices.Chunk(slices.Concat(nameOf(earlier), []byte(e.Follows), []byte(earlier.Follows)), nameBytes) {
+		if len(names) < mostNames*nameBytes && !hasName(names, name) {
+			names = append(names, name...)
 		}
 	}
-	e.Follows = [2]uint32{}
-	copy(e.Follows[:], names)
+	e.Follows = wire.Note(names)
 	return e
 }
 
 // hasCrossed reports whether the higher of two entries may have been made with no knowledge of the lower.
 func hasCrossed(lower, higher Entry) bool {
-	name, namesAny := nameOf(lower), higher.Follows != [2]uint32{}
-	unnamed := IsRetired(higher.Version) && namesAny && name != 0 && !slices.Contains(higher.Follows[:], name)
+	name := nameOf(lower)
+	unnamed := IsRetired(higher.Version) && higher.Follows != "" && name != nil && !hasName([]byte(higher.Follows), name)
 	return unnamed || lacksMarks(higher.Version, lower.Version)
 }
 

@@ -160,7 +160,7 @@ func TestNoOldDiskUndoesARetirementThatCameOfItsUndoing(t *testing.T) {
 	eachFleet(t, func(f fleet) {
 		f.addCenter()
 		var disks []register.Table
-		for i := range int64(5) {
+		for i := range int64(9) {
 			f.decide(f.Nodes()[0], 1, func() int64 { return date - i }) // The clock runs backwards.
 			if held := f.Nodes()[0].Retirements(); len(disks) > 0 {
 				f.Nodes()[0].WriteRetirements(register.Following(disks[i-1].Get(firstAbsent), held.Get(firstAbsent)))

@@ -73,6 +73,9 @@ func (r *Register) Write(entries ...Entry) { r.spread(r.merge(r.ageless(entries)
 func (r *Register) hear(entries []wire.AgedEntry) []Entry {
 	return r.merge(func(yield func(Entry, tick) bool) {
 		for _, e := range entries {
+			if r.config.Topic != retirementTopic {
+				e.Follows = "" // No signature covers it.
+			}
 			if outranks(e.Entry, r.table.Get(e.Key)) && r.config.Admits(e.Entry) && !yield(e.Entry, r.madeBy(e.Age)) {
 				return
 			}

@@ -78,7 +78,7 @@ func (s sighting) hash() uint16 {
 // NewRetirements is [New] for that register. It admits no version above the ceiling. A center is a gateway at which the first retirement may be made.
 func NewRetirements(parts Parts, saved Table, earlier Witnessed, center bool, ceiling func() uint64) Retirements {
 	admits := func(e Entry) bool {
-		return len(e.Note) <= placedNote && e.Version <= ceiling()
+		return len(e.Note) <= placedNote && len(e.Follows) <= mostNames*nameBytes && e.Version <= ceiling()
 	}
 	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), center: center, timeline: timeline{toldAt: base.LongAgo}}
 	r.unseen, r.beside = newUnseen(parts), newBeside(parts)

@@ -51,7 +51,12 @@ func newItem(e Entry, madeBy tick) item { return item{e, madeBy, hashOf(e) + sum
 func (i item) hash() uint32 { return i.check - sumOfRest(i.Entry, i.madeBy) }
 
 // sumOfRest covers that in which equal copies may differ.
-func sumOfRest(e Entry, madeBy tick) uint32 { return uint32(madeBy) + e.Follows[0] + e.Follows[1] }
+func sumOfRest(e Entry, madeBy tick) uint32 {
+	if e.Follows == "" {
+		return uint32(madeBy)
+	}
+	return uint32(madeBy) + hashOf(Entry{Note: e.Follows})
+}
 
 func hashOf(e Entry) uint32 {
 	const golden = 0x9e3779b97f4a7c15
@@ -77,7 +82,7 @@ func (s *Summary) remove(i item) {
 // outranks is the one rule of merging.
 func outranks(a, b Entry) bool {
 	// A longer note says more, as of a retirement that the outage record has too.
-	return cmp.Or(cmp.Compare(a.Version, b.Version), len(a.Note)-len(b.Note), cmp.Compare(b.Note, a.Note), slices.Compare(a.Follows[:], b.Follows[:])) > 0
+	return cmp.Or(cmp.Compare(a.Version, b.Version), len(a.Note)-len(b.Note), cmp.Compare(b.Note, a.Note), len(a.Follows)-len(b.Follows)) > 0
 }
 
 // Summary takes no time.

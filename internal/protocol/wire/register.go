@@ -24,8 +24,8 @@ type Entry struct {
 	// Version is never zero.
 	Version uint64
 	Note    Note
-	// Follows is only for retirements, and names the last two undoings that came before this entry. No digest covers it, and release 0.6.1 drops it.
-	Follows [2]uint32
+	// Follows is only for retirements, and names the last undoings that came before this entry. No digest covers it, and release 0.6.1 drops it.
+	Follows Note
 }
 
 // AgedEntry is an entry as it is sent.
@@ -146,14 +146,14 @@ func (c *codec) entries(entries *[]AgedEntry, from skipplus.ID) {
 	c.follows(*entries)
 }
 
-// follows moves that field of each entry, as its difference from the one before. Mostly all are zero, and so take no room.
+// follows moves that field of each entry that differs in it from the one before. Mostly none does, and that takes no room.
 func (c *codec) follows(entries []AgedEntry) {
-	var last [2]uint32
+	var last Note
 	for i := range entries {
-		for j := range last {
-			difference := uint64(entries[i].Follows[j] ^ last[j])
-			c.varying(&difference)
-			last[j] ^= uint32(difference)
+		differs := !c.reading && entries[i].Follows != last
+		if c.flags(&differs); differs {
+			c.note(&entries[i].Follows)
+			last = entries[i].Follows
 		}
 		entries[i].Follows = last
 	}
@@ -178,8 +178,8 @@ func FittingEntries(entries iter.Seq[AgedEntry], within skipplus.Range, room int
 	last := AgedEntry{Entry: Entry{Key: within.From}}
 	unsent := 0 // zeros that count only if something follows them
 	for e := range entries {
-		if unsent += len(e.Follows); e.Follows != last.Follows {
-			room, unsent = room-unsent-len(e.Follows)*binary.MaxVarintLen32, 0
+		if unsent++; e.Follows != last.Follows {
+			room, unsent = room-unsent-1-len(e.Follows), 0
 		}
 		if room -= binary.PutVarint(number[:], int64(e.Key-last.Key)) + 1; !e.repeats(last) {
 			room -= binary.PutVarint(number[:], int64(e.Version)) + len(e.Note) + binary.PutVarint(number[:], int64(e.Age))

@@ -3,7 +3,6 @@ package store
 import (
 	"bufio"
 	"crypto/rand"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -121,7 +120,7 @@ func (r *Register) read(path string) (table register.Table, err error) {
 			preface = e
 		case sound:
 			if preface.Key == e.Key {
-				_, _ = binary.Decode([]byte(preface.Note), binary.BigEndian, &e.Follows) // With none, it stays zero.
+				e.Follows = preface.Note
 			}
 			entries = append(entries, e)
 		case l.start == 0 && len(l.fields) == 4 && l.fields[2] == "1":
@@ -186,8 +185,8 @@ func (r *Register) write() error {
 		text := endLine(fmt.Appendf(nil, registerHeader, r.table.Summary().Len))
 		_, _ = out.Write(text) // Flush has the error.
 		for e := range r.table.All() {
-			if e.Follows != [2]uint32{} {
-				text = endLine(fmt.Appendf(text[:0], "%s 0 %08x%08x", e.Key, e.Follows[0], e.Follows[1]))
+			if e.Follows != "" {
+				text = endLine(fmt.Appendf(text[:0], "%s 0 %x", e.Key, e.Follows))
 				_, _ = out.Write(text)
 			}
 			text = endLine(fmt.Appendf(text[:0], "%s %d %x", e.Key, e.Version, e.Note))

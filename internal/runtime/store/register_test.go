@@ -4,11 +4,13 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
@@ -93,7 +95,7 @@ func TestAFullRegisterRefusesNewIDsAndChangesNothing(t *testing.T) {
 
 func TestARegisterKeepsWhichUndoingsAnEntryFollows(t *testing.T) {
 	folder, entries := openFolder(t, t.TempDir()), retirementsOf(0, 2, 3)
-	entries[1].Follows = [2]uint32{1<<32 - 1, 7}
+	entries[1].Follows = wire.Note(strings.Repeat("name", 16))
 	whole, _ := register.Table{}.With(slices.Values(entries))
 	must(t, folder.Register(RetirementsName, "net").Save(whole))
 	r := folder.Register(RetirementsName, "net")

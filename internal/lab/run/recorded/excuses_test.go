@@ -8,7 +8,11 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/run/recorded"
 )
 
-// The search has two excuses. Each goes by what truly happened, and needs every condition of its proof in docs/limits.md and the bug r001.
+// The search excuses a hidden outage only with every condition of its proof in docs/limits.md and the bug r001.
+// It excuses a listing only where docs/record.md says that no clock shows an order. Each excuse goes by what truly happened.
+
+// endSavedWithin of a death, a neighbor has reached its verdict and begun the save that follows.
+const endSavedWithin = 10 * time.Second
 
 // truth is what has happened to the machines.
 type truth struct {
@@ -16,6 +20,17 @@ type truth struct {
 	lostPower, unable map[*recorded.Agent]time.Duration
 	// blackouts are the times in the present cut at which one whole side lost power.
 	blackouts []time.Duration
+	// cutAt is when that cut began, and clockLost has when each center's side has lost its timeline in it.
+	cutAt     time.Duration
+	clockLost map[*recorded.Agent][]time.Duration
+}
+
+// decided is a decision that has changed something.
+type decided struct {
+	by *recorded.Agent
+	at time.Duration
+	// undated: its agent's folder was in doubt, so it is on no timeline.
+	undated bool
 }
 
 // cutHistory is what has happened to a target in the present cut.
@@ -24,10 +39,13 @@ type cutHistory struct {
 	retired, ranAfter bool
 	// unended: a gateway on its side has lost power before it could have saved that this one's run was over.
 	unended bool
+	// undoings are all that were taken, and retirement is the last.
+	undoings   []decided
+	retirement decided
 }
 
 func newTruth() truth {
-	return truth{lostPower: map[*recorded.Agent]time.Duration{}, unable: map[*recorded.Agent]time.Duration{}}
+	return truth{lostPower: map[*recorded.Agent]time.Duration{}, unable: map[*recorded.Agent]time.Duration{}, clockLost: map[*recorded.Agent][]time.Duration{}}
 }
 
 func (p *play) noteDisks() {
@@ -63,7 +81,7 @@ func (p *play) notePowerCut(a *recorded.Agent) {
 		if g.agent.Running() {
 			g.endedAt = p.Now() // at the earliest
 		}
-		unsaved := g.endedAt == p.Now() || p.unable[a] > g.endedAt
+		unsaved := p.Now()-g.endedAt < endSavedWithin || p.unable[a] > g.endedAt
 		if p.heal != nil && g.agent != a && !p.apart(a, g.agent) && unsaved {
 			g.inCut.unended = true
 		}
@@ -71,12 +89,48 @@ func (p *play) notePowerCut(a *recorded.Agent) {
 	if p.heal != nil && p.allBeside(a, func(b *recorded.Agent) bool { return !b.Running() }) {
 		p.blackouts = append(p.blackouts, p.Now())
 	}
+	p.noteClockLost(a)
+}
+
+// noteClockLost is for a gateway that loses its timeline. Its side does if no other runs there.
+func (p *play) noteClockLost(a *recorded.Agent) {
+	for _, center := range p.centers {
+		if p.heal != nil && !p.apart(a, center) && p.allBeside(a, func(b *recorded.Agent) bool { return !b.Running() }) {
+			p.clockLost[center] = append(p.clockLost[center], p.Now())
+		}
+	}
+}
+
+// lostClock reports whether a decision's side has done so in this cut before it, and after it.
+func (p *play) lostClock(d decided) (before, after bool) {
+	times := p.clockLost[d.by]
+	return len(times) > 0 && times[0] < d.at, len(times) > 0 && times[len(times)-1] >= d.at
+}
+
+// excuseListing is for a retirement that was the last decision in a cut.
+func (p *play) excuseListing(g *target, cut cutHistory) {
+	before, after := p.lostClock(cut.retirement)
+	// Its timeline has begun and ended in the cut, so the other side cannot date its own last sighting against it.
+	g.mayBeUnordered = g.mayBeUnordered || before && after && g.endedAt >= p.cutAt
+	for _, undoing := range cut.undoings {
+		if undoing.by == cut.retirement.by {
+			continue
+		}
+		// A loss before either puts them on two timelines, and one after either takes its age.
+		otherBefore, otherAfter := p.lostClock(undoing)
+		crossed := (before || otherBefore) && (after || otherAfter)
+		g.mayBeUnordered = g.mayBeUnordered || crossed
+		g.mayBeDark = g.mayBeDark || undoing.undated || cut.retirement.undated
+	}
 }
 
 // excuse is called at a heal.
 func (p *play) excuse(g *target) {
 	cut := g.inCut
 	g.inCut = cutHistory{}
+	if cut.retirement.by != nil {
+		p.excuseListing(g, cut)
+	}
 	if !cut.retired {
 		return
 	}

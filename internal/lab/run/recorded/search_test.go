@@ -48,6 +48,8 @@ type target struct {
 	inCut   cutHistory
 	// mayBeHidden and mayBeUnordered: a cut since the last judgment has met that excuse.
 	mayBeHidden, mayBeUnordered bool
+	// unconfirmed says which decisions have been taken since the last that was confirmed. A backup may have one that the fleet never had.
+	unconfirmed struct{ retirement, undoing bool }
 }
 
 type play struct {
@@ -185,7 +187,7 @@ func (p *play) comeOrGo(g *target) {
 	}
 	// Either way it has run until now, or from now.
 	g.mayBeRetired, g.mayBeDark, g.endedAt = false, true, p.Now()
-	g.inCut.ranAfter = g.inCut.retired
+	g.inCut.ranAfter, g.unconfirmed.retirement = g.inCut.retired, false
 }
 
 func (p *play) has(center *recorded.Agent, state ledger.State, id skipplus.ID) (death ledger.Death, has bool) {
@@ -219,11 +221,29 @@ func (p *play) decide(center *recorded.Agent, g *target) {
 	default:
 		g.mayBeRetired, g.mayBeDark = g.mayBeRetired || !undo, g.mayBeDark || undo
 	}
+	p.noteDecision(g, center, q, undo)
 	if q.Count > 0 && !undo && p.heal != nil && p.apart(center, g.agent) {
 		g.inCut.retired, g.inCut.ranAfter = true, runs
 	}
 	if confirmed && q.Count > 0 {
 		p.mustBeOnTwoDisks(center, g.id)
+	}
+}
+
+func (p *play) noteDecision(g *target, center *recorded.Agent, q *recorded.Request, undo bool) {
+	if q.Count == 0 {
+		return
+	}
+	taken := !q.Done || q.Err != nil
+	g.unconfirmed.retirement = taken && (g.unconfirmed.retirement || !undo)
+	g.unconfirmed.undoing = taken && (g.unconfirmed.undoing || undo)
+	d := decided{center, p.Now(), strings.Contains(fmt.Sprint(q.Err), "whether its data folder is this fleet's")}
+	switch {
+	case p.heal == nil:
+	case undo:
+		g.inCut.undoings = append(g.inCut.undoings, d)
+	default:
+		g.inCut.retirement = d
 	}
 }
 
@@ -254,7 +274,8 @@ func (p *play) cutOrHeal() {
 
 func (p *play) cutOff(count int) {
 	p.say("the last %d are cut off", count)
-	p.blackouts = nil
+	p.blackouts, p.cutAt = nil, p.Now()
+	clear(p.clockLost)
 	p.far = p.Agents[fleetSize-count:]
 	p.heal = p.Partition(p.Nodes()[fleetSize-count:])
 }
@@ -309,6 +330,10 @@ func (p *play) restore(center *recorded.Agent) {
 		p.lostDisk = true
 		center.PowerCut()
 		center.ReplaceDisk()
+	}
+	p.noteClockLost(center)
+	for _, g := range p.targets {
+		g.mayBeRetired, g.mayBeDark = g.mayBeRetired || g.unconfirmed.retirement, g.mayBeDark || g.unconfirmed.undoing
 	}
 	center.Disk.Restore(p.backups[center][number])
 	p.start(center)
@@ -398,7 +423,7 @@ func (p *play) judgeTarget(g *target) {
 	case !retired && !g.mayBeDark:
 		p.fail("the retirement of %d is lost; unordered: %t", g.id, unordered)
 	}
-	*g = target{id: g.id, agent: g.agent, endedAt: g.endedAt, mayBeRetired: retired, mayBeDark: !retired}
+	*g = target{id: g.id, agent: g.agent, endedAt: g.endedAt, unconfirmed: g.unconfirmed, mayBeRetired: retired, mayBeDark: !retired}
 }
 
 // judgeHistory wants it to add up to the list.
