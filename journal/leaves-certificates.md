@@ -45,6 +45,8 @@ All leaves were found at once after the key's change, and within 25 s of `conntr
 | 6 of the first 100 searched runs gave a leaf on an APN with no address. Slow tries leave the signature out, and I had the host drop an address that lacked one | Such a leaf is not found until it has signed |
 | 2,500 leaves that restarted at one instant kept trying in step, and a host took 26 of each burst. After a minute, half had no lease | Two gaps are drawn at random, and a host takes half a second's badges at once. All had both leases after 12 s |
 | A leaf whose badge is refused answered each prompt, at 600 MB a month | After 12 in vain it shows one each two minutes |
+| On real agents, `revoke --fleet-key` took every leaf for one with no certificate, since it counts a warning that leaves did not raise | A host adds that to what it says of a certified leaf |
+| A revoked leaf was down as `left`, and a revoked member is `silent` | Its lease ends with no goodbye |
 | Junk in a leaf's boot number left its badge for another run | The badge follows the boot number |
 
 A leaf fetches the badges of all its hosts ahead, so that a move needs no round trip first. By arithmetic that matters once in 1,000 moves on the worst links. The test of such moves passes without it.

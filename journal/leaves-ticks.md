@@ -31,8 +31,8 @@ The leaf so knows just what it knew before, and no promise changes. If the answe
 
 ## On real agents
 
-Twelve leaves with certificates behind nftables NAT used 12.8 MB at 25 s, by the kernel's count of IP bytes over 100 s.
-The counters of their Ethernet link showed 16.4, since those include ARP, which a cellular link does not have. Earlier figures of 24.3, and of 3.0 at 5 minutes, were taken from such counters.
+Twelve leaves with certificates behind nftables NAT used 12.8 MB at 25 s and 1.03 at 5 minutes, with no loss. That is the kernel's count of IP bytes, over 100 s and 10 minutes.
+The counters of their Ethernet link showed 16.4 and 1.77, since those include ARP, which a cellular link does not have. That probably explains the earlier figures of 24.3, and of 3.0 at 5 minutes.
 
 ## Quicker verdicts on a private APN
 

@@ -20,6 +20,7 @@ K is the time between keep-alives, 25 s by default.
 | `hostid` | Which leaves a host's id serves, its site, and each leaf's ranking of up to four hosts a site |
 | `leaflist` | Two registers that every member copies: the hosts, and the ids that are leaves |
 | `host` | Leases, calls, whether the host is *listening*, news for watches, and requests made for leaves |
+| `leafkey` | The key that a leaf and a host with certificates have with each other |
 | `leaf` | The whole core of a leaf: renewals, its data plan, its own requests |
 | `leafsearch` | The rule for not-found (`rule.go`), and the merge with the members' answer |
 | `leafwatch` | The leaves in a watch |
@@ -34,7 +35,7 @@ A call that goes unanswered proves nothing, since a NAT may have forgotten a run
 
 1. A leaf renews each K at both sites. A renewal is tried for 15 s, and from the third try on at all hosts of the site. A lease lasts K + 15 s.
 2. A leaf that has lost a site tries it every 25 s, and such a lease lasts K + 215 s. It has told the other site by then, which passes that on.
-3. A host *listens* after K + 215 s in which it was joined, had no stall, lost no lease, was not deaf, and its site had the same hosts.
+3. A host *listens* for a leaf after that leaf's K and 215 s in which it was joined, had no stall, lost no lease, dropped few datagrams, was not deaf, and its site had the same hosts.
 4. It is *deaf* while its site hears no leaf though one is overdue or called, or while most of its own leaves are missing.
 5. The origin denies a leaf once each host that it still waits for has said, within 5 s, that it has no lease, and the members have denied the id too.
 6. The denial is unmarked only if all hosts of one site have said so, all listen, and none knows that the leaf had lost that site.
@@ -92,9 +93,9 @@ The variant with a restart of site 0 is no limit, since a disk would part its ru
 | A site let a lease lapse a second before it heard that the leaf had lost it | The leaf tells the other site after 10 s of failed tries, not 15 |
 | A host with an empty disk vouched for its own watch's empty list | A host gives no news until its list has caught up |
 | A stream that began before its gateway knew of leaves called one down that the rosters expected | Such a stream calls nobody down |
-| By a tester: hosts cut a leaf's keep-alive of 5 minutes to their 25 s, so it passed its plan in silence | It warns `keepalive_cut`, and stops calls. **It still passes the plan**, since keep-alives never stop |
-| By a tester: keep-alives that had lain in a stopped host's socket brought dead leaves up in watches. The checker excuses that | They count from when the stall began. They still make leases, so lookups get `retry` and the watch is stale until those lapse |
-| By a tester: hosts that restarted with a shorter keep-alive were sure before the leaves of the longer were due | A host's entry has its keep-alive, and keeps the longer until it has waited that out. Not covered: a host that is removed, or whose entry is lost |
+| By a tester: hosts cut a leaf's keep-alive of 5 minutes to their 25 s, so it passed its plan in silence | At first a warning. [Now](leaves-wrong-answers.md) hosts cut none |
+| By a tester: keep-alives that had lain in a stopped host's socket brought dead leaves up in watches. The checker excuses that | They count from when the stall began. After a long stall they are now dropped |
+| By a tester: hosts that restarted with a shorter keep-alive were sure before the leaves of the longer were due | At first a host's entry had its keep-alive. Now each leaf's has its own |
 | By review: a host restarted as a plain member with the other site off. The rest of its site was sure at once, and its leaves had yet to move | A change of a site's hosts begins the wait again, and a request forgets older words |
 | By testing: a request that timed out lost the members' reason and their part of the page | Their search ends a millisecond sooner |
 | On real agents: the client refused a stream's line that had no address | It accepts one that is `translated` |
@@ -116,7 +117,7 @@ The checker was wrong twice. It forbade the mark on a page that a host had cut s
 
 ## Measured in the simulator
 
-Field links, 1% loss, bytes both ways with IPv4 and UDP headers.
+Field links, 1% loss, bytes both ways with IPv4 and UDP headers. C1 is from before [ticks](leaves-ticks.md), and is now 12.9 and 1.07.
 
 | Measure | Result | Must; aim |
 |---|---|---|
@@ -162,21 +163,13 @@ The field link's counters showed 24.3 MB a month for each leaf, over 200 s while
 
 In the order of what a utility would miss:
 
-1. **Certificates.** A leaf has no neighbor to get the group key or revocations from, so its holder must give it a key. The agent and the simulator refuse that pairing.
+1. See the ends of the pages on [certificates](leaves-certificates.md#what-is-left), [idle data](leaves-ticks.md#what-is-left) and [the mended wrong answers](leaves-wrong-answers.md#what-is-left).
 2. **Load.** Run 100,000 gateways. Trace the hosts' false marks. Let requests at one origin share their questions, and let an overloaded host refuse new errands.
 3. **Checks on real agents.** [That page](leaves-on-real-agents.md#what-is-left) has what is left of them.
-4. **Retiring leaves.** An entry can be withdrawn, but that could race with a returning leaf's acknowledgement, so only hosts' are. Retired leaves still count as expected at a host.
-5. **A leaf's own agent** cannot watch, or ask for another gateway's status.
-6. **Dates and the disk.** A silent leaf's outage is dated from its denial and called exact, though its host knows when it was last heard. A member saves the list with its peers, which may be an hour later; only hosts save at once. So after a blackout of the whole fleet, with every host still off, a new leaf may be denied unmarked. The whole file is written each time.
-   `host.Saved` is not stored, which only costs marks. A folder in doubt drops its list.
-7. **Settings.** A new member with a host's id is not refused, nor a leaf with a running member's id.
-8. **Quicker verdicts on a private APN,** and C1's aim.
+4. **A leaf's own agent** cannot watch, or ask for another gateway's status.
 
 Leads, none seen in a run:
 
-- A member that is paused through the whole start of the fleet's first host, or that joins among neighbors that have yet to fetch the list, answers before it knows of leaves. A chain of 100 such joins at 15% loss did not show it.
-- A host whose socket overflows loses keep-alives, and goes on listening.
-- A replayed Hold of an earlier run counts as a sign of life for `max_age`, and two of them displace the true lease until its next renewal.
 - While no site is sure and a watched leaf is down, the whole watch is marked, so a center's metric of dark gateways is absent.
 - Each agent counts a leaf's outages by itself, so their ids may differ between agents.
 - The checker takes all hosts for one region. It allows IPv6 two fifths more bytes than L5 does.

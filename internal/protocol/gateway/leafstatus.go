@@ -53,10 +53,17 @@ func (l *leaves) reachesOnlyHosts() bool {
 }
 
 func (h *hooks) DescribeLeaf(id skipplus.ID) (wire.Condition, bool) {
-	if host := h.leaves.hosting(); host != nil {
-		return host.DescribeLeaf(id)
+	host := h.leaves.hosting()
+	if host == nil {
+		return wire.Condition{}, false
 	}
-	return wire.Condition{}, false
+	condition, known := host.DescribeLeaf(id)
+	// A leaf cannot know this, and by it an operator tells who has a certificate yet.
+	certified := len(condition.Signers) > 0
+	if certified && slices.Contains(h.identity.warnings(), base.Warning{Code: base.WarnFleetKey}) {
+		condition.Troubles = append(condition.Troubles, wire.Trouble{Code: string(base.WarnFleetKey)})
+	}
+	return condition, known
 }
 
 func (h *hooks) HostsOf(leaf skipplus.ID) (pointers []wire.Pointer) {

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -228,6 +229,14 @@ func TestLeavesMoveFromAKeyFileToCertificatesAndAreNeverDenied(t *testing.T) {
 		}
 		f.mustNeverDeny(f.leaves, f.scan(listensAfter))
 		f.mustList(allLeaves, false, f.leaves)
+	}
+	// That warning is how an operator tells who has a certificate.
+	for _, n := range f.leaves {
+		answer := f.patiently(&Call{Inquiry: &gateway.InquiryRequest{Gateway: n.Pointer(), Leaf: true, Timeout: time.Second}})
+		warns := answer.Condition != nil && slices.Contains(answer.Condition.Troubles, wire.Trouble{Code: string(base.WarnFleetKey)})
+		if warns != (n != last) {
+			t.Errorf("%v is said to be %+v", n.ID(), answer.Condition)
+		}
 	}
 	f.members[0].Revoke(f.Authority.Revocation(credential.FleetKey))
 	f.mustNeverDeny(except(f.leaves, last), f.scan(2*time.Minute))
