@@ -61,7 +61,7 @@ func (l *Leaf) onGreeting(from wire.Pointer, opened leafkey.Opened) {
 		return
 	case known:
 		l.postInFull(from, l.fullHold(s), leafkey.IfNew)
-	case !l.isHeld():
+	case l.heedsList(from):
 		l.postInFull(from, wire.Hold{Described: true}, leafkey.IfNew)
 	}
 	l.port.keys.Answered(from.ID)

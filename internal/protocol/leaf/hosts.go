@@ -14,7 +14,11 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-const maxHosts = hostid.Sites * hostid.PerSite
+const (
+	maxHosts = hostid.Sites * hostid.PerSite
+	// checkSeedsEvery costs under 0.2 MB a month for each seed.
+	checkSeedsEvery = time.Hour
+)
 
 // hosts are those that serve this leaf, in the order in which a host has listed them.
 type hosts []host
@@ -93,7 +97,7 @@ func (l *Leaf) knock() base.Time {
 	now := l.self.Now
 	if slices.ContainsFunc(l.sites[:], func(s site) bool { return s.state == held || s.state == trying }) {
 		l.seedAt, l.seedTries = min(l.seedAt, now), 0
-		return base.Never
+		return l.checkSeeds()
 	}
 	if now < l.seedAt {
 		return l.seedAt
@@ -115,4 +119,36 @@ func (l *Leaf) knockAt(seed wire.Pointer) {
 		eagerness = leafkey.Never
 	}
 	l.postInFull(seed, wire.Hold{Described: true, Unanswered: l.seedTries > quickSlowTries}, eagerness)
+}
+
+// checkSeeds tries them now and then while a site is missing. A stolen host, which can pass for only one site,
+// may have taken the others off the list. It returns when it is next needed.
+func (l *Leaf) checkSeeds() base.Time {
+	now := l.self.Now
+	if !slices.ContainsFunc(l.sites[:], func(s site) bool { return s.state == empty || s.state == lost }) {
+		return base.Never
+	}
+	if now >= l.checkAt {
+		l.checkAt = now + checkSeedsEvery
+		for _, seed := range l.config.Seeds {
+			if seed.IsValid() && !l.isTried(seed) {
+				l.knockAt(wire.Pointer{Address: seed})
+			}
+		}
+	}
+	return l.checkAt
+}
+
+// isTried reports whether the host at an address gets keep-alives, or slow tries.
+func (l *Leaf) isTried(address netip.AddrPort) bool {
+	return slices.ContainsFunc(l.hosts, func(h host) bool {
+		s := l.siteOf(h.ID)
+		tried := s.holder == h.ID || s.state == lost && slices.Contains(l.ranked(s), h.ID)
+		return tried && h.address() == address
+	})
+}
+
+// heedsList reports whether a host may say who the leaf's hosts are. One that has been taken off the list may not.
+func (l *Leaf) heedsList(from wire.Pointer) bool {
+	return l.hosts.find(from.ID) != nil || slices.Contains(l.config.Seeds, from.Address) || !l.isHeld()
 }

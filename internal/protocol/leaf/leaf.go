@@ -91,7 +91,9 @@ type memory struct {
 	// The seeds are next tried at seedAt, and have been so many times since a host was held.
 	seedAt    base.Time
 	seedTries uint8
-	pairing   pairing
+	// checkAt is when they are next tried though a host holds the leaf.
+	checkAt base.Time
+	pairing pairing
 	// revoked: a host has shown that its certificate is. It then sends nothing more.
 	revoked bool
 	// located is its signature for an address.
@@ -116,6 +118,7 @@ func (l *Leaf) forget() {
 	now, random := l.self.Now, &l.self.Random
 	l.memory = memory{
 		phase: now + base.Time(random.Int64N(int64(l.config.Keepalive))), turn: uint8(random.Uint32()), seedAt: now,
+		checkAt: now,
 	}
 	l.pairing.servedAt = base.LongAgo
 	for i := range l.sites {
@@ -168,11 +171,12 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	if l.leaving || l.revoked || !hostid.Valid(header.Sender) {
 		return
 	}
+	sender := wire.Pointer{ID: header.Sender, Address: source}
 	if message == nil {
-		l.onGreeting(wire.Pointer{ID: header.Sender, Address: source}, opened)
+		l.onGreeting(sender, opened)
 		return
 	}
-	if held, ok := message.(*wire.Held); ok && len(held.Hosts) > 0 {
+	if held, ok := message.(*wire.Held); ok && len(held.Hosts) > 0 && l.heedsList(sender) {
 		l.learnHosts(held.Hosts)
 	}
 	from := l.hosts.find(header.Sender)

@@ -126,6 +126,7 @@ func (l *Leaf) renew(s *site) {
 func (l *Leaf) lose(s *site) {
 	s.state, s.tries, s.dueAt, s.told, s.tested = lost, 0, l.self.Now, wire.Terms{}, true
 	s.enlisting, s.member = false, netip.AddrPort{}
+	l.checkAt = l.self.Now + l.scatter(checkSeedsEvery) // All leaves may have lost it at once.
 	for _, id := range l.ranked(s) {
 		l.hosts.find(id).source = netip.AddrPort{}
 		l.port.allowKeyFile(id)

@@ -329,3 +329,26 @@ func TestCertifiedLeavesThatStartAtOneInstantAllJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestALeafThatAStolenHostHasLedAwayFindsItsWayBack(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 2)
+	n := f.leaves[1]
+	// The thief runs a fleet of its own, with one host.
+	accomplice, stolen := f.Add(1, FieldLink), f.Add(hostid.Reserved.From+hostid.Sites, hostLink)
+	stolen.MakeHost()
+	f.sever([]*Node{accomplice, stolen}, slices.Concat(f.members, f.hosts))
+	accomplice.Start()
+	stolen.Start(accomplice.Address())
+	f.RunFor(time.Minute)
+	n.PowerCut()
+	n.disk.leaves.hosts = []wire.Pointer{stolen.Pointer()}
+	mend := f.sever([]*Node{n}, f.hosts)
+	f.start(n)
+	f.RunFor(time.Minute)
+	if holders := n.LeafStatus().Holders; !slices.Equal(holders, []wire.Pointer{stolen.Pointer()}) {
+		t.Fatalf("it is held by %v", holders)
+	}
+	mend()
+	f.RunFor(time.Hour)
+	f.mustList(allLeaves, false, f.leaves)
+}
