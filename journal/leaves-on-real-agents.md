@@ -47,8 +47,9 @@ So those runs say nothing of L3 and L4. None of them denied a running leaf witho
 | At 5 minutes behind NAT, a leaf used 2.15 MB a month, and later 2.32 | The first was before keep-alives were shortened. The second held the message about a short binding. Not measured again |
 | A last gasp just after a site had died was denied after 5 s, since the origin still waited for that site | Open. L3 says 1 s. The judge allows 10 s for 30 s after a host's fault |
 
-The check was wrong three times. Hosts had the field's 1 Mbit/s, and the one run with that never recovered from its crowd. All leaves had clients, so no NAT ever forgot one.
+The check was wrong four times. Hosts had the field's 1 Mbit/s, and the one run with that never recovered from its crowd. All leaves had clients, so no NAT ever forgot one.
 And the revocation came just after the hosts had restarted, so the leaves' moves counted against it: 24 to 28 MB a month.
+Its clients also asked frozen hosts, and blamed them for the silence. That mend has not been run.
 
 The first run of costs, with the longer keep-alives, gave 21.6 to 21.8 MB at 25 s, level with MQTT's 21.6. Its storms met full cores: survivors took up to 2.6 s, and two last gasps were never sent.
 [The manual](../docs/leaves.md#measured-costs) has the second.
@@ -62,6 +63,7 @@ Behind the kernel's NAT, a member with a key was named as kept out within 90 s, 
 - Measure the costs again, now that one site answers for both.
 - `kept_out` was not tried with certificates, where the caller may have no key that a host reads. Seeds that are no hosts report nobody.
 - A watch's events do not say that a gateway is a leaf, so `fernmoor watch` calls one behind NAT translated.
+- At a leaf's agent, `--trace` words a path of no hops as its own gateway, and `status ID` retries where it should refuse at once. A leaf with no host says of each that the other site remains. `--monthly-mb 0` and `--keepalive 0` pass for the defaults.
 - A member that is not asked about leaves does not warn `no_host`.
 - `verify` does not check a host's budget, a leaf's status, DNS or the forwarder with leaves.
 - The lab has no quick test of a whole scenario with leaves, since its hosts take four minutes to be sure.

@@ -185,8 +185,15 @@ func (s *schedule) killHosts() {
 	s.awaitListening()
 }
 
+// freezeHosts keeps clients from the hosts meanwhile, since none waits that long for an answer.
 func (s *schedule) freezeHosts() {
-	each(s.hosts, func(_ int, i id) { s.hurt(i, paused, longOutage) })
+	each(s.hosts, func(_ int, i id) {
+		a := s.agent(i)
+		s.locked(func() { a.listening = false })
+		time.Sleep(commandTimeout + requestTimeout)
+		s.hurt(i, paused, longOutage)
+		s.locked(func() { a.listening = true })
+	})
 	s.awaitListening()
 }
 

@@ -72,7 +72,7 @@ func TestALeafBehindNATThroughTheWaysIn(t *testing.T) {
 	center.says(t, "status 500", 0, `(?s)role +leaf.*version +0\..*healthy.*keys +\w{8}`)
 	center.says(t, "status 0/0", 0, `(?s)3 +answered\s+0 +did not.*one_site`)
 	inventory := center.write(t, "inventory.csv", "id\n"+leafText+"\n")
-	center.says(t, "audit --csv "+inventory, 0, leafText+`.*found,,"a leaf behind NAT`)
+	center.says(t, "audit --csv "+inventory, 0, leafText+`.*found,,,`)
 	center.await(t, "GET /metrics", "", "fernmoor_hosts 1\n")
 	host.await(t, "GET /metrics", "", "fernmoor_host_leases 1\n")
 	leaf.await(t, "GET /metrics", "", "fernmoor_leaf_plan_bytes 5e+07\n")

@@ -73,7 +73,7 @@ func (f *leafFleet) received() (datagrams uint64) {
 
 func warned(tally health.Tally, code base.WarningCode) []skipplus.ID {
 	if set := tally.Warnings[string(code)]; set != nil {
-		return slices.Compact(slices.Sorted(slices.Values(set.IDs)))
+		return slices.Sorted(slices.Values(set.IDs))
 	}
 	return nil
 }
@@ -113,6 +113,18 @@ func TestHostsThatAreUnsureMarkASurveyAndHideNobody(t *testing.T) {
 	f.RunFor(time.Minute)
 	if tally := f.surveyAll(t, f.members[0]); tally.Answered != len(f.Nodes())-1 || len(tally.Unlisted) > 0 || !tally.Partitioned {
 		t.Errorf("got %+v", tally)
+	}
+}
+
+func TestAGatewayThatMissesTwoHostsIsCountedOnce(t *testing.T) {
+	f := newLeafFleet(t)
+	f.settle(t)
+	f.hosts[0].PowerCut()
+	f.hosts[2].PowerCut()
+	f.RunFor(time.Minute)
+	got := warned(f.surveyAll(t, f.members[0]), base.WarnHostMissing)
+	if !slices.Contains(got, f.hosts[1].ID()) || len(slices.Compact(slices.Clone(got))) < len(got) {
+		t.Errorf("%v miss a host", got)
 	}
 }
 

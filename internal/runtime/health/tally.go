@@ -65,8 +65,12 @@ func (t *Tally) add(found *wire.Findings) {
 		if len(fingerprints) > 0 { // A leaf with a certificate has none.
 			t.Keys.add(strings.Join(fingerprints, ","), group.IDs)
 		}
-		for _, trouble := range group.Troubles {
-			set := t.Warnings.add(trouble.Code, group.IDs)
+		for i, trouble := range group.Troubles {
+			ids := group.IDs
+			if slices.ContainsFunc(group.Troubles[:i], func(earlier wire.Trouble) bool { return earlier.Code == trouble.Code }) {
+				ids = nil // They have it about several peers.
+			}
+			set := t.Warnings.add(trouble.Code, ids)
 			if trouble.Peer.IsValid() && len(set.Peers) < MaxPeers && !slices.Contains(set.Peers, trouble.Peer) {
 				set.Peers = append(set.Peers, trouble.Peer)
 			}

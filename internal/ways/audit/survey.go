@@ -236,8 +236,6 @@ func findingOf(result fernmoor.Result) Finding {
 		finding := Finding{Outcome: Found, Address: result.Gateway.Address, Conflict: about(result.ID, result.Conflict)}
 		if both := finding.Conflict; len(both) > 1 {
 			finding.Note = fmt.Sprintf("conflict: two gateways use this id, at %s and at %s", both[0].Address, both[1].Address)
-		} else if !finding.Address.IsValid() {
-			finding.Note = "a leaf behind NAT, which has no address"
 		}
 		return finding
 	case !errors.Is(result.Err, fernmoor.ErrNotFound):
