@@ -14,6 +14,7 @@ The first three had been only leads. With the mend taken out, the tests show the
 | A host whose socket overflowed went on listening | It reads the kernel's count, and begins its wait again once it has dropped 4 s of the last 15 | Any drop at all would mark four minutes after each burst |
 | A host that woke made leases of keep-alives that had lain in its socket, and so took denials back | It drops those. A running leaf tries again | |
 | A silent leaf's outage was dated at its denial, and called exact | It is dated between its last word and its denial. One that only a later watch finds may have begun a whole lease before the last watch ended | |
+| By a tester: a goodbye soon after a crash waited for the crashed run's lease, and was dated at its lapse | A run that has answered from the same address ends the one before. From another it may be a twin, so the goodbye still waits, but is not called exact | |
 | A goodbye was marked if each site had a second host with that run's lease | A word of a lease also says whether the host is sure | |
 
 ## Retired leaves

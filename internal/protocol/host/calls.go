@@ -186,6 +186,10 @@ func (h *Host) OnRung(from *session.Sender, m *wire.Rung) {
 		return
 	}
 	e.ranAt, e.roundTrip, e.proved = max(e.ranAt, rungAt), now-rungAt, true
+	// No twin speaks from the same address, so the run before has ended.
+	if e.former.source == e.source && !e.former.several {
+		e.former.until = min(e.former.until, now)
+	}
 	e.seal()
 	call := h.calls.byLeaf[from.ID]
 	if call == nil {

@@ -137,7 +137,11 @@ func (h *Hosts) Greet(to wire.Pointer, eagerness Eagerness) {
 	unasked := eagerness == Always || eagerness == IfNew && !known.knows
 	if known.prompts || unasked && !h.long() {
 		h.show(to.Address, known)
-	} else if known.tag == 0 {
+		if !h.long() {
+			return // That asks too.
+		}
+	}
+	if known.tag == 0 {
 		h.ask(to.Address, known, h.gap())
 	}
 }
@@ -231,13 +235,16 @@ func (h *Hosts) Open(source netip.AddrPort, datagram []byte) (Opened, error) {
 
 func (h *Hosts) onBadge(from wire.Pointer, m *wire.Badge, opened *Opened) {
 	if known := h.find(from); len(m.Public) > 0 && (known == nil || known.tag != tagOf(m.Public)) {
-		_, key, ok := h.own.agree(h.self, from, h.chains.Whole(from), m)
-		if !ok {
+		chain := h.chains.Whole(from)
+		_, key, ok := h.own.agree(h.self, from, chain, m)
+		if ok {
+			known = h.enter(from)
+			known.Address, known.tag, known.key = from.Address, tagOf(m.Public), key
+			opened.Again = true
+		} else if chain != nil {
 			return
 		}
-		known = h.enter(from)
-		known.Address, known.tag, known.key = from.Address, tagOf(m.Public), key
-		opened.Again = true
+		// While pieces of the host's chain are lacking, the leaf's own can be on its way.
 	}
 	known := h.find(from)
 	if known == nil {

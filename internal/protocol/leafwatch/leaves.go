@@ -229,7 +229,9 @@ func (f *Follower) tellDown(l *leaf, found leafsearch.Finding) {
 		if found.Lease.Power {
 			down.Reason = watch.ReasonPower
 		}
-	} else {
+	}
+	// A goodbye may have had to wait for the lease of a run before.
+	if found.Lease.State != wire.GaveUp || found.Heard > safety.WordLasts {
 		down.SilentFor = cmp.Or(found.Heard, f.Self.Now-l.heardAt) + safety.WordLasts + safety.LongestRoundTrip
 	}
 	// A leaf that has gone may be back as a member.

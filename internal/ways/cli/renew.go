@@ -17,8 +17,10 @@ import (
 )
 
 var (
-	errReplaced    = invalid.Errorf("nothing is revoked: this authority has been replaced, so use the new one")
-	errAgentCutOff = &fernmoor.RetryError{Reason: "nothing has changed: this agent is cut off from the fleet, so ask another"}
+	errReplaced     = invalid.Errorf("nothing is revoked: this authority has been replaced, so use the new one")
+	errAgentCutOff  = &fernmoor.RetryError{Reason: "nothing has changed: this agent is cut off from the fleet, so ask another"}
+	errLeavesUnsure = &fernmoor.RetryError{Reason: "nothing has changed: the hosts cannot yet tell whether some leaves run. " +
+		"After their start that takes a leaf's keep-alive and four minutes. Try again then, or add --force"}
 )
 
 // inFleet comes before whatever takes an agent's word for the fleet's.

@@ -20,6 +20,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/authority"
 )
@@ -245,23 +246,45 @@ func revokeAs(ctx context.Context, incumbent *authority.Authority, agent *client
 	return signed, agent.Revoke(ctx, revocationsOf(signed)...)
 }
 
+// hostsLearnWithin is how long a revocation takes to reach the hosts of the largest fleet.
+const hostsLearnWithin = safety.ListGossip
+
 // confirmGone catches a wrong serial number, and a certificate that no cutoff has ended.
 func (r *revoking) confirmGone(ctx context.Context, ids []fernmoor.ID) error {
 	revoked, advice := "that serial number is revoked", "Unless that is its spare, check the number"
 	if len(r.serials) == 0 {
 		revoked, advice = "the certificates that this folder lists are revoked", "Use the folder that has issued it, or give --serial"
 	}
+	giveUpAt := time.Now().Add(hostsLearnWithin)
 	for some := range slices.Chunk(ids, fernmoor.MaxBatch) {
-		for result, err := range r.agent.Lookups(ctx, fernmoor.Batch{IDs: some, Timeout: r.timeout}) {
-			if found := result.Err == nil || errors.Is(result.Err, fernmoor.ErrConflict); err == nil && found {
-				return fmt.Errorf("%s, but %v still runs at %v with another certificate. %s", revoked, result.ID, result.Gateway.Address, advice)
-			}
-			if err = cmp.Or(err, result.Err); !errors.Is(err, fernmoor.ErrNotFound) {
-				return unsureError{fmt.Errorf("%s, but the check that the gateways are gone has failed: %w", revoked, err)}
-			}
+		runs, err := r.firstRunning(ctx, some)
+		// A leaf behind NAT shows this agent no certificate, so it is found until its hosts have the revocation.
+		for ; runs != nil && !runs.Address.IsValid() && time.Now().Before(giveUpAt); runs, err = r.firstRunning(ctx, some) {
+			time.Sleep(time.Second)
+		}
+		switch {
+		case err != nil:
+			return unsureError{fmt.Errorf("%s, but the check that the gateways are gone has failed: %w", revoked, err)}
+		case runs != nil && runs.Address.IsValid():
+			return fmt.Errorf("%s, but %v still runs at %v with another certificate. %s", revoked, runs.ID, runs.Address, advice)
+		case runs != nil:
+			return fmt.Errorf("%s, but %v still runs behind NAT with another certificate. %s", revoked, runs.ID, advice)
 		}
 	}
 	return nil
+}
+
+// firstRunning returns nil if none of some gateways is found.
+func (r *revoking) firstRunning(ctx context.Context, ids []fernmoor.ID) (*fernmoor.Peer, error) {
+	for result, err := range r.agent.Lookups(ctx, fernmoor.Batch{IDs: ids, Timeout: r.timeout}) {
+		if found := result.Err == nil || errors.Is(result.Err, fernmoor.ErrConflict); err == nil && found {
+			return &result.Gateway.Peer, nil
+		}
+		if err = cmp.Or(err, result.Err); !errors.Is(err, fernmoor.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return nil, nil
 }
 
 // certificatesOf returns some ids, and the numbers of their certificates.
@@ -326,7 +349,7 @@ func allCertified(ctx context.Context, agent *client.Client) error {
 		return fmt.Errorf("nothing is revoked, since not every gateway could be asked: %w", err)
 	}
 	if health.Partitioned {
-		return errAgentCutOff
+		return cmp.Or(inFleet(ctx, agent), error(errLeavesUnsure))
 	}
 	lacking := health.Answered
 	if i := slices.IndexFunc(health.Warnings, func(g fernmoor.Group) bool { return g.Value == string(base.WarnFleetKey) }); i >= 0 {

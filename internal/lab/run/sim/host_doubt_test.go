@@ -276,3 +276,18 @@ func TestLeavesOfSitesThatAreCutApartPayNoMoreThanForTwoAnswers(t *testing.T) {
 		t.Errorf("a leaf used %.1f MB a month", used)
 	}
 }
+
+func TestAGoodbyeSoonAfterACrashIsEnough(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+	n := f.leaves[0]
+	for range 2 {
+		f.start(n)
+		f.RunFor(time.Second)
+	}
+	n.Stop()
+	call := LookupCall(n.ID())
+	call.Timeout = time.Second
+	if answer := f.members[0].await(call); answer.Outcome != search.NotFound || answer.Partitioned {
+		t.Errorf("within a second: %v (%s)", answer.Outcome, answer.Reason)
+	}
+}
