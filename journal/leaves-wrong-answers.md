@@ -19,7 +19,7 @@ The first three had been only leads. With the mend taken out, the tests show the
 
 ## Retired leaves
 
-A retired leaf is no longer expected, and its first hosts withdraw its entry once they are sure that it is off. Undoing the retirement lists it again.
+A retired leaf is no longer expected, and its first hosts withdraw its entry once they are sure that it is off. Undoing the retirement lists it again. They also withdraw one whose id now runs as a member.
 
 The risk was a return at that moment, acknowledged by a host that has yet to hear of the withdrawal. So a host that knows the entry to be new says so, and the leaf does not join while either site does.
 A leaf that kept running while it was retired is denied for a few seconds after it is next heard, which P4 allows after its own outage.

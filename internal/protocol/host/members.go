@@ -58,6 +58,26 @@ func (h *Host) mayList(e *entry) bool {
 	return false
 }
 
+// isMemberNow reports whether a member has been found with the id of a leaf that has no lease, and goes on looking.
+func (h *Host) isMemberNow(id skipplus.ID) bool {
+	if !h.MayBeMember(id) {
+		return false
+	}
+	e := h.leases.find(id)
+	if e == nil {
+		e = h.add(id)
+	}
+	if e != nil && e.member.address.IsValid() && e.member.foundAt > e.heardAt {
+		return true
+	}
+	if e != nil && e.member.address.IsValid() { // It was found beside the leaf, and may have gone with it.
+		e.member = member{askedAt: base.LongAgo}
+		e.seal()
+	}
+	h.seekMember(id)
+	return false
+}
+
 // seekMember starts a lookup, if one is due and there is room. The answer may come before it returns.
 func (h *Host) seekMember(id skipplus.ID) {
 	all, e, now := &h.members, h.leases.find(id), h.Self.Now

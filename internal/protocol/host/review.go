@@ -65,7 +65,7 @@ func (r *review) standing(leaf leaflist.Leaf, e *entry, own bool) {
 	if l.waitedOut < leaf.Keepalive {
 		r.noteChange(leaf.ID) // Its denial needs the mark no more.
 	}
-	if own && retired {
+	if own && (retired || r.isMemberNow(leaf.ID)) {
 		r.gone = append(r.gone, leaf.ID)
 	}
 }

@@ -104,3 +104,16 @@ func TestALeafThatReturnsAsItsEntryIsWithdrawnJoinsOnlyOnceAllListItAgain(t *tes
 		t.Error("it is still retired")
 	}
 }
+
+func TestALeafThatHasBecomeAMemberNeedsNoHostAnyMore(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+	f.leaves[0].Stop()
+	f.RunFor(time.Second)
+	member := f.Add(f.leaves[0].ID(), FieldLink)
+	f.start(member)
+	f.awaitWithdrawal(member)
+	f.RunFor(15 * time.Second)
+	cutPower(append(f.hosts, member))
+	f.RunFor(time.Minute)
+	f.mustDeny(member, false)
+}
