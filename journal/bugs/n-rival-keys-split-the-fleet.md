@@ -21,7 +21,7 @@ A step of the key exchange names only the sender's best key, which is the next o
 - A gateway that returned took the fleet's key for its next. A further revocation within 3 s made it drop that.
 
 ## Fix
-A greeting that names the next key gets a handout, and its taker accepts the key that seals there. That is never one which more of the revoked hold than its own, once it has ended a change of key.
+Whoever greets with the next key is written to under that key. It also gets a handout, and accepts the key that seals there, unless that is older than its own.
 A joiner with neighbors takes a newcomer's key only as its next. A dropped key stays accepted if a fleet seals with it.
 
 We counted the fleets of 40 in which a gateway could not talk to a third of the others for 2 s. Each had a fault every second for 90 s, a fifth of them revocations.
@@ -35,5 +35,9 @@ We counted the fleets of 40 in which a gateway could not talk to a third of the 
 
 The last row leaves out those that talk under the next key. The one of its three that we read was a group that had just come back from a long cut. Of 100 fresh fleets under the lookups, one had such a gateway, and none denied the living.
 
+**Our mistake.** That first fix let a gateway with a next key accept any older one. So one that returned from a long cut brought a thief's key back for 25 s. We found that by reading, and it was in no release.
+With the fix as it is, no running gateway was given up in 210 fleets. Without any fix, that happened in 2 of 156. The table was not taken again.
+On real agents, the check's trial with two rounds of revocations had no wrong denial in 12,912, with the first fix.
+
 ## Test
-`TestJoinersKeepTheFleetsKeyWhenANewcomersIsTheNext` and `TestGatewaysThatAgreeOnTheNextKeyReadEachOther` in lab/run/sim.
+`TestJoinersKeepTheFleetsKeyWhenANewcomersIsTheNext`, `TestGatewaysThatAgreeOnTheNextKeyReadEachOther` and `TestOneThatReturnsBringsNoOldKeyBack` in lab/run/sim.

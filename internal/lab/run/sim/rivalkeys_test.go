@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -20,7 +21,13 @@ func (f fleet) mustOpenEachOther(nodes []*Node) {
 
 // While an interim key spreads, only the newcomer's own key fits. The joiners took that in place of the fleet's, and formed a fleet apart for 12 s.
 func TestJoinersKeepTheFleetsKeyWhenANewcomersIsTheNext(t *testing.T) {
-	f, nodes := certifiedFleet(t, 1, 24)
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { joinBesideANewcomer(t, seed) })
+	}
+}
+
+func joinBesideANewcomer(t *testing.T, seed uint64) {
+	f, nodes := certifiedFleet(t, seed, 24)
 	stolen, newcomer, joiners := nodes[22:], nodes[21], nodes[4:10]
 	for _, n := range slices.Concat(nodes[21:], joiners) {
 		n.PowerCut()
