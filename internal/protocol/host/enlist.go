@@ -65,7 +65,8 @@ func (h *Host) enlist() {
 	}
 	h.writeWaiting()
 
-	if !h.Spreading() {
+	// A list that has yet to catch up may lack hosts, and leaves would drop those.
+	if !h.Spreading() || !h.List.Whole() {
 		e.stages = nil
 		return
 	}

@@ -143,13 +143,12 @@ func (h *Host) tell(a *asker, words []wire.Lease) {
 	}
 }
 
-// OnBrowse answers a question about the list, once that has caught up.
+// OnBrowse answers a question about the list. Until that has caught up, it gives only the sum.
 func (h *Host) OnBrowse(from wire.Pointer, m *wire.Browse) {
-	if !h.List.Whole() {
-		return
-	}
 	list := h.List.Saved()
-	answer := wire.Listed{Ticket: m.Ticket, List: list.Sum()}
-	answer.IDs, answer.Range = wire.FittingIDs(list.Within(m.Range), m.Range, listedRoom)
+	answer := wire.Listed{Ticket: m.Ticket, List: list.Sum(), Behind: !h.List.Whole()}
+	if !answer.Behind {
+		answer.IDs, answer.Range = wire.FittingIDs(list.Within(m.Range), m.Range, listedRoom)
+	}
 	h.Reply(from, &answer)
 }

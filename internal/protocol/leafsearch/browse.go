@@ -19,6 +19,8 @@ type browsing struct {
 	// A host was last asked at askedAt, and so many have been since the last answer.
 	askedAt base.Time
 	tries   int
+	// behind are the hosts whose lists have yet to catch up, and have nothing that this gateway's lacks.
+	behind []skipplus.ID
 }
 
 // browse asks a host for its list, until the page can be fixed. It returns when it is next needed.
@@ -60,7 +62,7 @@ func (ss *Searches) whomToBrowse(r *request) []leaflist.Host {
 	return hosts
 }
 
-// doesWithoutHosts reports whether all hosts are off or out of reach.
+// doesWithoutHosts reports whether all hosts are off, out of reach or behind.
 // None can then have added to this gateway's part of the network.
 func (ss *Searches) doesWithoutHosts(r *request) bool {
 	now, patience := ss.Self.Now, ss.patience()
@@ -68,7 +70,7 @@ func (ss *Searches) doesWithoutHosts(r *request) bool {
 		return false
 	}
 	return !slices.ContainsFunc(ss.List.Hosts().All(), func(host leaflist.Host) bool {
-		return ss.hosts.givenUpAt(now, host.ID, patience) > now
+		return ss.hosts.givenUpAt(now, host.ID, patience) > now && !slices.Contains(r.browsing.behind, host.ID)
 	})
 }
 
@@ -81,6 +83,14 @@ func (ss *Searches) OnListed(from wire.Pointer, m *wire.Listed) {
 		return
 	}
 	b, wanted := &r.browsing, r.page.From
+	if m.Behind {
+		_, isHost := ss.List.Hosts().Find(from.ID)
+		if isHost && m.List == ss.List.Saved().Sum() && !slices.Contains(b.behind, from.ID) {
+			b.behind = append(b.behind, from.ID)
+			ss.wake(r, ss.Self.Now)
+		}
+		return
+	}
 	if b.answered {
 		wanted = b.covered + 1
 	}

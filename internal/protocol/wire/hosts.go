@@ -63,6 +63,8 @@ type Listed struct {
 	List  uint32
 	Range skipplus.Range
 	IDs   []skipplus.ID
+	// Behind: that list has yet to catch up, so no part is given. Until it has, the host acknowledges no new leaf.
+	Behind bool
 }
 
 func (m *Listed) fields(c *codec) {
@@ -70,6 +72,7 @@ func (m *Listed) fields(c *codec) {
 	integer(c, &m.List, 4)
 	c.rangeNear(&m.Range, 0)
 	c.ascending(&m.IDs, m.Range.From)
+	c.flags(&m.Behind)
 }
 
 // TellWithin is how soon a host answers an Ask.

@@ -159,6 +159,26 @@ func TestLeavesAreBackAtASiteWithinThirtySecondsThoughTheirFirstTriesAreLost(t *
 	}
 }
 
+func TestAHostWithAnEmptyDiskHasNoLeafDropTheOtherHosts(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 60})
+	host := f.hosts[0]
+	cutPower(f.hosts)
+	fewer := func(n *Node) bool { return len(n.core.(leafCore).Hosts()) < len(f.hosts) }
+	// In some starts, a fade comes between its join and its fetch of the list.
+	for fadeAt := time.Duration(0); fadeAt < 800*time.Millisecond; fadeAt += 40 * time.Millisecond {
+		host.PowerCut()
+		host.SetDisk(nil)
+		f.start(host)
+		f.RunFor(fadeAt)
+		mend := f.Block(f.members, f.hosts)
+		f.RunFor(1400 * time.Millisecond)
+		mend()
+		if f.RunUntil(20*time.Second, func() bool { return slices.ContainsFunc(f.leaves, fewer) }) {
+			t.Fatalf("at %v, a leaf knows only one host", f.Now())
+		}
+	}
+}
+
 func TestSitesThatAreCutApartEachFindAndDenyEveryLeaf(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
 	half := len(f.members) / 2
