@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -239,6 +240,7 @@ func (q *question) hear(now base.Time, host skipplus.ID, lease wire.Lease, asked
 	case askedAt >= w.saidAt:
 		w.tries, w.saidAt, w.againAt = 0, askedAt, now+base.Time(lease.AgainMs)*time.Millisecond
 		w.state, w.sure, w.boot = lease.State, lease.Sure, lease.Boot
+		w.justLeft = lease.State == wire.GaveUp && heard < safety.GoodbyeIsNews
 		if lease.State == wire.GaveUp {
 			q.lease = lease
 		}

@@ -40,6 +40,8 @@ type word struct {
 	state           wire.LeaseState
 	sure            bool
 	boot            uint64
+	// justLeft: it had the goodbye so lately that no later run can have joined without this site.
+	justLeft bool
 }
 
 // words are those on one leaf.
@@ -64,29 +66,30 @@ func (all words) leased(w *word) bool {
 // judge is the rule for not-found.
 // A leaf is absent if each of its hosts that is still waited for has lately said that it has no lease.
 // That is only sure if all hosts of one site have said so, and are sure.
+// If that site has just had its goodbye, the other is not waited for.
 func (all words) judge(now base.Time, hosts *hostid.Ranking, waitedFor func(host skipplus.ID) bool) verdict {
-	var calling, refusing, awaited, sure bool
+	var calling, refusing, awaited, sure, left bool
 	for site := range hostid.Sites {
-		whole := len(hosts.In(site)) > 0
+		whole, justLeft := len(hosts.In(site)) > 0, false
 		for _, host := range hosts.In(site) {
 			w := all.of(host)
 			switch {
 			case w == nil || now-w.saidAt >= safety.WordLasts:
 				awaited, whole = awaited || waitedFor(host), false
 			case !all.leased(w):
-				whole = whole && w.sure
+				whole, justLeft = whole && w.sure, justLeft || w.justLeft
 			case w.state == wire.Metered:
 				refusing = true
 			default:
 				calling = true
 			}
 		}
-		sure = sure || whole
+		sure, left = sure || whole, left || whole && justLeft
 	}
 	switch {
 	case calling:
 		return held
-	case awaited:
+	case awaited && !left:
 		return open
 	case refusing:
 		return metered

@@ -20,6 +20,7 @@ func TestTheRuleForNotFound(t *testing.T) {
 		"calls":   {saidAt: now, state: wire.Calling, boot: 1},
 		"calls2":  {saidAt: now, state: wire.Calling, boot: 2},
 		"metered": {saidAt: now, state: wire.Metered, boot: 1},
+		"gasp":    {saidAt: now, state: wire.GaveUp, boot: 1, sure: true, justLeft: true},
 		"goodbye": {saidAt: now, state: wire.GaveUp, boot: 1, sure: true},
 	}
 	// The first two hosts are one site, and the last two the other.
@@ -37,6 +38,10 @@ func TestTheRuleForNotFound(t *testing.T) {
 		"sure sure calls missing":      held,
 		"sure sure metered unsure":     metered,
 		"sure sure metered awaited":    open,
+		"goodbye sure awaited awaited": open,
+		"gasp sure awaited awaited":    absent,
+		"gasp unsure sure awaited":     open,
+		"gasp sure calls2 awaited":     held,
 		"goodbye sure calls missing":   absent,
 		"goodbye sure calls2 missing":  held,
 		"goodbye calls unsure missing": unsure,

@@ -17,6 +17,10 @@ const (
 	// LongestKeepalive is the most that a leaf may have between two.
 	LongestKeepalive = time.Hour
 
+	// GoodbyeIsNews is for how long a site's word of a goodbye is enough. The next run joins only once it has reached
+	// both sites, or has tried for the grace.
+	GoodbyeIsNews = Grace - LongestRoundTrip - WordLasts
+
 	// SlowTryEvery is the time between the tries of a leaf that has lost a site.
 	SlowTryEvery = 25 * time.Second
 	// SlowGrace takes the place of Grace for those. It holds eight of them.

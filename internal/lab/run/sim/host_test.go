@@ -179,6 +179,23 @@ func TestAHostWithAnEmptyDiskHasNoLeafDropTheOtherHosts(t *testing.T) {
 	}
 }
 
+func TestALastGaspJustAfterTheLossOfASiteIsDeniedWithinASecond(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 20})
+	cutPower(f.site(0))
+	var calls []*Call
+	for _, n := range f.leaves[:4] {
+		n.LastGasp()
+		call := LookupCall(n.ID())
+		f.members[0].Ask(f.Now()+100*time.Millisecond, call)
+		calls = append(calls, call)
+	}
+	for _, call := range f.finish(calls) {
+		if call.Answer.Outcome != search.NotFound || call.Ended-call.Began > 900*time.Millisecond {
+			t.Errorf("%v got %v after %v", call.Range.From, call.Answer.Outcome, call.Ended-call.Began)
+		}
+	}
+}
+
 func TestSitesThatAreCutApartEachFindAndDenyEveryLeaf(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
 	half := len(f.members) / 2
