@@ -178,6 +178,7 @@ func TestDocsNameEveryMetricAndFlagAndNoOtherMetric(t *testing.T) {
 	p.await(t, "GET /metrics", "", "fernmoor_fleet_versions")
 	p.awaitDark(t, "0")
 	_, served := send(plainClient, p.request(t, "GET /metrics", ""))
+	served += metricsOfLeaves(t)
 	help, err := program(t, nil, "agent", "--help").Output()
 	must(t, err)
 	for _, c := range []struct{ pattern, in, wantedIn string }{

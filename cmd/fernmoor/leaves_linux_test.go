@@ -46,6 +46,20 @@ func (p *process) says(t *testing.T, args string, wantCode int, pattern string) 
 	}
 }
 
+// metricsOfLeaves returns what a host and a leaf serve.
+func metricsOfLeaves(t *testing.T) (served string) {
+	key := nodetest.Key(t)
+	member := newProcess(t, key).start(t, 1, nil)
+	host := newProcess(t, key).start(t, hostid.Reserved.From, nil, "--host", "--seed", member.Listen)
+	leaf := newProcess(t, key).start(t, 2, nil, "--leaf", "--monthly-mb", "50", "--seed", host.Listen)
+	host.await(t, "GET /metrics", "", "fernmoor_hosts")
+	for _, p := range []*process{host, leaf} {
+		_, page := send(plainClient, p.request(t, "GET /metrics", ""))
+		served += page
+	}
+	return served
+}
+
 // One fleet serves all steps, since its first leaf waits for over half a minute.
 func TestALeafBehindNATThroughTheWaysIn(t *testing.T) {
 	t.Parallel()
