@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -27,7 +28,7 @@ type disk struct {
 
 // Save writes the gateway's peers to disk now. Like the agent, it keeps old peers in place of none.
 func (n *Node) Save() {
-	n.disk.saves.DueAt = never
+	n.disk.saves.DueAt = base.Never
 	if n.core != nil {
 		n.disk.roster, n.disk.rate = n.core.Roster(), n.core.OwnLink().MeasuredRate
 	}

@@ -153,7 +153,7 @@ func (n *Node) lastGasp(onGone func(at time.Duration)) {
 		return
 	}
 	n.onGone, n.world.expected = onGone, nil
-	n.leaving, n.powerFailsAt, n.disk.saves.DueAt = true, n.world.now+scenario.GaspLength, never
+	n.leaving, n.powerFailsAt, n.disk.saves.DueAt = true, n.world.now+scenario.GaspLength, base.Never
 	n.enqueue(n.newEvent(n.powerFailsAt, happening{kind: powerFails}))
 	n.control(func() { n.core.LastGasp(n.clock()) })
 }
