@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 )
 
+func fourth(rec *record, _ *request) {
+	rec.Lives = append(rec.Lives, &life{pointer: at(40), Exists: seconds(0, 200), Serves: seconds(5, 200)})
+}
+
 func TestDoctoredHeals(t *testing.T) {
-	fourth := func(rec *record, _ *request) {
-		rec.Lives = append(rec.Lives, &life{pointer: at(40), Exists: seconds(0, 200), Serves: seconds(5, 200)})
-	}
 	hasMarked := func(who int, second float64) doctor {
 		return func(rec *record, _ *request) {
 			rec.Requests = append(rec.Requests, request{
@@ -47,6 +49,38 @@ func TestDoctoredStarvation(t *testing.T) {
 		{"its feeder, while it still runs", "P9", []doctor{hiccuped, lists(10, 20, 30), insisted(19, 29.1)}},
 		{"another gateway", "P9", []doctor{lived(bystander, 0, 20), suffers(bystander, paused, 17, 18.4), insisted(21, 31.1)}},
 	})
+}
+
+// Gateway 10 asks for the feeder of 20 and 30, which die. In so small a fleet both are neighbors of 40, which is distant.
+func TestDoctoredDeathsInARow(t *testing.T) {
+	feeder := func(_ *record, r *request) { r.From, r.To, r.Limit = 20, 30, 256 }
+	row := func(second float64, more ...doctor) []doctor {
+		return append([]doctor{fourth, distant(40), feeder, refused, lived(target, 0, 20), lived(bystander, 0, second), insisted(21, 31.1)}, more...)
+	}
+	quicker := func(rec *record, _ *request) { rec.Distant[40] = 1500 * time.Millisecond }
+	goodbye := func(rec *record, _ *request) { rec.Lives[bystander].Goodbye = left }
+	returned := func(rec *record, _ *request) {
+		rec.Lives = append(rec.Lives, &life{pointer: at(20), Exists: seconds(27, 200), Serves: seconds(28, 200)})
+	}
+	mustJudge(t, []doctored{
+		{"the second just before the first may be denied", "", row(28.2)},
+		{"the second just after", "P9", row(28.4)},
+		{"both may be denied just before the time is up", "P9", row(22.6)},
+		{"both just after", "", row(22.8)},
+		{"asked just before the first", "P9", row(28.2, insisted(19.9, 30))},
+		{"beside a quicker neighbor", "P9", row(28.2, quicker)},
+		{"when the slow neighbor had died before", "P9", row(28.2, lived(3, 0, 25))},
+		{"with no slow neighbor", "P9", row(28.2, distant(50))},
+		{"the second said goodbye", "P9", row(28.2, goodbye)},
+		{"the first was back before the second", "P9", row(28.2, returned)},
+	})
+	rec := honest()
+	for _, doctor := range row(28.2) {
+		doctor(rec, &rec.Requests[0])
+	}
+	if got := newCourt(rec).countOutranked(); got != 1 {
+		t.Errorf("counted %d excused refusals, want 1", got)
+	}
 }
 
 func TestDoctoredMixedLinks(t *testing.T) {

@@ -67,11 +67,12 @@ func printVigilsAndWatches(w io.Writer, c *court) {
 	var held, watches int
 	var longest time.Duration
 	for i := range c.Vigils {
-		if v := &c.Vigils[i]; c.answerable(&v.request) && (c.quiet(v.During) || c.shielded(v)) {
+		if v := &c.Vigils[i]; c.answerable(&v.request) && (c.quiet(v.During) || c.local(v)) {
 			held, longest = held+1, max(longest, v.During.To-v.During.From)
 		}
 	}
 	fmt.Fprintf(w, "insistent requests: %d of %d had to be answered; the longest took %.1f s\n", held, len(c.Vigils), longest.Seconds())
+	fmt.Fprintf(w, "refusals that were excused by deaths in a row beside slow neighbors: %d\n", c.countOutranked())
 	events := map[string]int{}
 	for _, l := range c.Lives {
 		if l.Watch != nil {

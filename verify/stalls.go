@@ -85,11 +85,5 @@ func (c *court) silencesOf(l *life) (silences []span) {
 	if l.Goodbye != "" {
 		return silences
 	}
-	off := span{l.Serves.To, never}
-	for _, next := range c.lives[l.ID] {
-		if next.Exists.From > l.Exists.From {
-			off.To = min(off.To, next.Exists.From)
-		}
-	}
-	return append(silences, off)
+	return append(silences, c.offAfter(l))
 }
