@@ -92,10 +92,15 @@ func (c *capacity) borneOut(reading float64) bool {
 	return c.train.passed() >= sameShare*min(min(fast, c.rate())*queueDepth.Seconds(), fullTrainBytes)
 }
 
-// doubts reports whether a reading needs a second, since the link has not been slow and more than that is arriving.
+// doubts reports whether a reading needs a second, since the link has not been slow and more than that is arriving,
+// or it is slow and the reading under half of its rate.
 // The last cars may have met full links at their other ends, and a rate that is far too low takes many trains to raise.
 func (c *capacity) doubts(reading, in float64) bool {
-	if c.doubtedOne = !c.doubtedOne && !c.slow() && reading < sameShare*min(in, fastShare*c.most); c.doubtedOne {
+	least := sameShare * min(in, fastShare*c.most)
+	if c.slow() {
+		least = c.rate() / overfill
+	}
+	if c.doubtedOne = !c.doubtedOne && reading < least; c.doubtedOne {
 		c.gap = firstGap
 	}
 	return c.doubtedOne

@@ -10,3 +10,11 @@ func TestAFirstReadingFarBelowWhatArrivesNeedsASecond(t *testing.T) {
 		t.Errorf("it doubts the first: %t, and the second: %t", first, second)
 	}
 }
+
+func TestASlowLinksRateIsNotQuarteredOnOneReading(t *testing.T) {
+	c := capacity{most: 1000 * kbit}
+	c.keep(128 * kbit)
+	if first, second := c.doubts(32*kbit, 0), c.doubts(32*kbit, 0); !first || second || c.doubts(96*kbit, 0) {
+		t.Errorf("it doubts the first reading: %v, and the second: %v", first, second)
+	}
+}
