@@ -50,7 +50,7 @@ The rest of this page lists every decision by its subject.
 | [pledges](pledges.md) | Quicker verdicts beside distant gateways and lasting blocks | Taken out |
 | [slow-machines](slow-machines.md) | Verdicts on machines that lose their processor | Stands, but for one rule |
 | [checks-own-network](checks-own-network.md) | What the outside check's own network did to the agents | Stands, but for one rule |
-| [crowds-in-weather](crowds-in-weather.md) | Why `storm-random` collapses | Not merged |
+| [crowds-in-weather](crowds-in-weather.md) | Why `storm-random` collapses | Partly merged, with [holding-back](holding-back.md) |
 | [finer-rules](finer-rules.md) | Thresholds, special cases and stored formats that the manual leaves out | Stands |
 | [full-size](full-size.md) | 60,000 gateways on 40 machines | Stands |
 | [vetoes](vetoes.md) | A doubt names the gateways that it protects | Its disputes are replaced by [pleas](pleas.md) |
@@ -78,7 +78,8 @@ The rest of this page lists every decision by its subject.
 | [history](history.md) | A history that consumers can resume | Stands |
 | [identity](identity.md) | Certificates, the group key and revocations | Stands |
 | [chatter](chatter.md) | A gateway that is heard and cannot answer | Stands |
-| [crossing](crossing.md) | Lookups and feeders cross a full way by ferry, and a retry says what it waits for | Stands. A lone bridge is still slow |
+| [crossing](crossing.md) | Lookups and feeders cross a full way by ferry, and a retry says what it waits for | Stands |
+| [holding-back](holding-back.md) | Weak gateways repeat their word, ranges follow leads, and a full way is rationed | Stands |
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
 | [openers](openers.md) | A feeder's first members call the rest | Stands |
 | [crowds](crowds.md) | Keeping a crowd off a narrow link | Stands. Marks for slow gateways won too, and are not merged |

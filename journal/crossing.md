@@ -81,6 +81,8 @@ The list is no denial of anybody else. That would have needed all the checks of 
 
 ## What is left
 
+[A later page](holding-back.md) takes up the first two.
+
 - **Behind a pair,** most late requests begin before the ways are named, which is 8 to 16 s into the block.
 - **A lone bridge** was known to most only after 14 to 26 s in four traces. Half of its feeders' ranges stay late even then, since its downlink is flooded. On seeds 2 and 303 it was offered 225 and 245 kB/s, on a link of 125. Messages to relay were 108 and 125 of that, questions for the ferry 61 and 69, and its own repair 35 and 37. So the senders must hold back, and no order of its own lanes can help.
 - **Churn** waits for verdicts, in two ways (seeds 1 and 2, on 0636e9ed and a little after). A starved machine passes for a bridge, so the dead all over the fleet wait over 8 s on "a bridge reaches its hole". And a dead gateway with starved neighbors cannot be denied for 16 to 20 s: those try it only every 2.5 s, and their views veto all others meanwhile. Its healthy witnesses had not begun their closing tries after 11 s either, which was not traced.

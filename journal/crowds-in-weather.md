@@ -1,6 +1,6 @@
 # A crowd for one id in bad weather
 
-Nothing here is merged. [The patch](patches/crowds-in-weather.patch) was written on ce9f533b, and now applies to f35746ec. Figures are single simulated runs, with attempts of 3 s.
+Only the shared lookups and the choice of couriers are merged, with [standing calls](holding-back.md). [The patch](patches/crowds-in-weather.patch) was written on ce9f533b, and now applies to f35746ec. Figures are single simulated runs, with attempts of 3 s.
 
 ## The problem
 

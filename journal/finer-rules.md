@@ -67,6 +67,8 @@ While it stands, those losses are not denied, and no range grows. A gateway that
 The word names the *ways* that carried the proof. A keeper asks them for a gateway that gives no answer, and after 10 s to hold an *inquest*. Each way tries the last address, and has two gateways on either side do so. The id may be denied while every way has just said that all those tries fail. One that answers gets no other inquest for 5 s.
 
 A lookup or a range crosses by *ferry*, once for all who ask: the near way asks the far one, and that a *scout* among its neighbors, which calls the members. Only the living come back, and a way that is a member adds its own word. If a member stays missing, the way also tries a scout at random, and the ways of other ties. While a tie stands, these messages go ahead of the repair beyond its reserved half.
+
+Before any tie, a keeper that hears a neighbor only through a relay names that relay as a *lead*, and ranges take the ferry there. A way is full while most of its datagrams say so, and keepers then leave their calls to the ferry. While nearly all say so, each gateway gives it two datagrams of repair a second, besides those that prove the tie.
 For a minute after a way has said that it is full, it is sent no query to pass on, and no repair for a stranger or a suspect. It still carries answers, the edges that work or prove the tie, and the repair of those who join.
 
 Until there can be proof, several losses at once are *held*. Each waits for at most 8.3 s after its own first missed try. These are the causes:

@@ -313,7 +313,7 @@ Some came from the fixes above, and were in no release.
 | [Repair grew faster than log² n above 4,000 gateways](r062-repair-outgrows-its-law.md) | open |
 | [On long, lossy paths, ranges are refused for over 10 s](r063-ranges-on-long-paths.md) | open |
 | [A narrow link that reorders datagrams is measured too fast](r064-shuffled-train-reads-too-fast.md) | open |
-| [A link that narrows while idle fills a deep queue once](r065-idle-link-fills-a-deep-queue.md) | open |
+| [A link that narrows while idle fills a deep queue once](r065-idle-link-fills-a-deep-queue.md) | fixed |
 | [A loaded small fleet takes 16 to 38 s to recover from a fault](r066-loaded-fleet-recovers-slowly.md) | open |
 | [A fleet with nearly all links under 128 kbit/s cannot carry the field load](r067-narrow-fleet-under-field-load.md) | open |
 | [A watch can stay stale or marked after 30 calm seconds](r068-watch-stays-stale.md) | open |

@@ -39,7 +39,7 @@ A lookup crosses after its second missed try, and not its first. Edges across a 
 
 ## What is left
 
-The ways of a pair are named 8 to 16 s after a block begins, so the requests of its first seconds are still late. A lone bridge under the check's load is named later, and stays full. [A later page](../crossing.md) has the figures, and the further fixes.
+Some requests of a block's first seconds are still late, and a lone bridge under the check's load stays full. [Two](../crossing.md) [later pages](../holding-back.md) have the figures, and the further fixes.
 
 ## Tried
 

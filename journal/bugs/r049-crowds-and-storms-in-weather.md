@@ -12,6 +12,8 @@ Models that ran the simulator's searches.
 Weather passes for a narrow link, and each retry of a crowd waits anew. [Crowds in weather](../crowds-in-weather.md) has the trace.
 
 ## Fix
+[Standing calls and shared lookups](../holding-back.md) mend much of it for the living. What follows came before those.
+
 That page has a patch which nearly halves the worst run at 1,000. It was tried again on seeds 1 to 4 at 200, and is not merged: `storm-random` gave up 4,053 against 4,294, but broke P9 706 times against 555, and one more seed of `links-random` failed.
 
 ## A second attempt

@@ -40,3 +40,6 @@ func SideOf(from, id skipplus.ID) Side {
 
 // Step is the change of index that moves outward on this side of a sorted slice.
 func (s Side) Step() int { return int(s)*2 - 1 }
+
+// Surely shortens a time that another gateway will rely on, since clocks may differ in speed.
+func Surely(elapsed Time) Time { return elapsed * 15 / 16 }

@@ -124,3 +124,25 @@ func TestASmallBudgetKeepsNoLookupWaitingForLong(t *testing.T) {
 		t.Errorf("%d notices and %d queries wait, for %v", p.Waiting(Notices), p.Waiting(Queries), p.Backlog())
 	}
 }
+
+func TestAnAnswerThatHasWaitedTooLongGivesWayToANewerOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		old   wire.Message
+		newer bool
+		sent  int
+	}{
+		"an answer":               {&wire.Report{Finding: wire.Pending}, true, 1},
+		"an answer that is alone": {&wire.Report{Finding: wire.Pending}, false, 1},
+		"any other message":       {&wire.Taken{}, true, 2},
+	} {
+		sent := 0
+		p := newPacer(1, func(netip.AddrPort, []byte) { sent++ })
+		p.Post(Queries, coretest.Peer(2).Address, c.old)
+		if p.self.Now += 2 * longestWait; c.newer {
+			p.Post(Queries, coretest.Peer(3).Address, &wire.Report{Finding: wire.Pending})
+		}
+		if p.Drain(Queries, Lookups); sent != c.sent || p.Waiting(Queries) > 0 {
+			t.Errorf("%s: %d were sent, want %d", name, sent, c.sent)
+		}
+	}
+}

@@ -94,16 +94,22 @@ func (r *Router) collectors(q *wire.Query, named int) uint8 {
 		weight = min(max(named, r.listed(q.Range)), maxNear) / 2
 	}
 	r.demand.ranges.Add(now, float64(weight))
+	return r.crowd()
+}
+
+// crowd returns how many collectors the ranges need. While one's call stands, each further range costs this gateway nothing there.
+func (r *Router) crowd() uint8 {
+	now := r.Self.Now / rangeMemories
 	if r.squeezed() {
 		return 1 // the calls to a whole feeder cross one channel
 	}
 	// A single Open would pass for a crowd on a slow link.
-	rate := base.Rate{Level: r.demand.ranges.Level - maxNear/2, At: now}
+	rate := base.Rate{Level: r.demand.ranges.LevelAt(now) - maxNear/2, At: now}
 	most := crowdLoad
 	if r.Pacer.State() >= pacer.Full {
 		most = busyLoad
 	}
-	if rate.Share(now, r.Pacer.Takes(1))/rangeMemories < most {
+	if rate.Share(now, r.Pacer.Takes(1))/rangeMemories < most && !r.standing.collected() {
 		return 0
 	}
 	return uint8(min(1+r.demand.ranges.Share(now, collectEvery)/rangeMemories, maxCollectors))

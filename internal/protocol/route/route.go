@@ -53,6 +53,7 @@ type Router struct {
 	receipts receipts
 	repeats  []queryKey
 	demand   demand
+	standing standing
 	// kept are the queries that have ended here unanswered, until Kept hands them over.
 	kept []wire.Query
 	// introducedAt is when slow neighbors were last introduced to their kin.
@@ -330,7 +331,7 @@ func (r *Router) forward(q *wire.Query, to wire.Pointer, ownFirst bool) {
 	} else if ownFirst && r.Pacer.Waiting(pacer.Queries) > 0 && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
 		lane = pacer.Notices // this gateway's own few queries could be shut out for good by others'
 	}
-	r.Replier.Post(lane, to.Address, &sent, sent.Twice && q.Weight <= 1)
+	r.Replier.Post(lane, to.Address, &sent, sent.Twice && q.Weight <= 1 && !r.narrow(to.ID)) // a narrow link loses most in its own queue
 }
 
 func (r *Router) keep(q *wire.Query) {
@@ -352,11 +353,12 @@ func (r *Router) Kept() []wire.Query {
 func (r *Router) Advance() {
 	r.goAroundSilent()
 	r.introduceSlow()
+	r.repeatWord()
 }
 
 // DueAt returns when Advance is next needed.
 func (r *Router) DueAt() base.Time {
-	at := r.receiptDueAt()
+	at := min(r.receiptDueAt(), r.beatDueAt())
 	if r.Tenure.Bereaved() || r.squeezed() {
 		at = min(at, r.introducedAt+introduceEvery)
 	}

@@ -38,7 +38,7 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	l.pay(ss.asker.behind())
 	t.class = ss.classOf(t, tag)
 	s, w := &search{topic: t}, waiter{since: now, deadline: now + min(timeout, MaxTimeout), tag: tag, shortBefore: ss.shortage.total}
-	s.shared = s.purpose == wire.Locate && !s.trace && ss.Center()
+	s.shared = s.purpose == wire.Locate && !s.trace && (ss.Center() || !ss.goesAlone(t))
 	switch {
 	case ss.stopped:
 		ss.server.deliver(Answer{Tag: tag, Reason: ReasonStopping})
@@ -113,6 +113,18 @@ func (ss *Searches) begin(s *search) {
 	ss.start(s)
 	ss.lobby.charge(s)
 	ss.step(s)
+}
+
+// goesAlone reports whether a lookup is better off beside the search for the same id than in it. Sharing costs a wait for the next round.
+// That pays once the search is overdue, and waits for a verdict or has a link too weak for each lookup's own copies and retries.
+func (ss *Searches) goesAlone(t topic) bool {
+	s := ss.table.byTopic[t]
+	if s == nil || len(s.waiters) == 0 {
+		return ss.Pacer.AmongChannels()
+	}
+	overdue := ss.Self.Now-s.waiters[0].since >= ridersAfter
+	weak := ss.Pacer.Lossy() || ss.Pacer.Slowed()
+	return !overdue || !weak && !s.enter(t.want.From).onTrial || ss.Pacer.AmongChannels()
 }
 
 // ride adds a lookup to a shared search for the same id, and reports whether there is one.

@@ -239,7 +239,10 @@ func (d blockedDistrict) move(t *testing.T, seed uint64) (requests []districtReq
 
 func TestAGatewayThatMovesBesideATieIsSoonFound(t *testing.T) {
 	t.Parallel()
-	requests := districtOf36(40*time.Second, blockedDistrict{}).move(t, 0)
+	var requests []districtRequest
+	for seed := range uint64(4) { // about one in three has no refusal
+		requests = append(requests, districtOf36(40*time.Second, blockedDistrict{}).move(t, seed)...)
+	}
 	if err := denials(requests); err != nil {
 		t.Error(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -58,5 +59,29 @@ func TestAHopMergesTheRetriesForAPopularIDAndNeverCallsIt(t *testing.T) {
 	f.run(time.Second)
 	if len(found) != retries || *sent > retries/2 || *calls > 0 {
 		t.Errorf("it answered %d of %d retries, with %d queries and %d calls", len(found), retries, *sent, *calls)
+	}
+}
+
+func TestOverdueLookupsOfOneIDOnASlowLinkShareTheirQueriesAndOneWord(t *testing.T) {
+	const lookups = 100
+	f := newFleet(t)
+	g := f.gateways[f.stranger(subjectID)]
+	g.Pacer.Gauge().SetRate(16_000, 0)
+	sent, _ := f.countQueries(g.Self.ID, subjectID)
+	count := f.lost
+	f.lost = func(from, to skipplus.ID, m wire.Message) bool {
+		_, report := m.(*wire.Report)
+		return count(from, to, m) || report && to == g.Self.ID
+	}
+	g.lookUpMany(subjectID, 1, 1)
+	f.run(time.Second / 2)
+	for range lookups {
+		g.lookUpMany(subjectID, 1, 1)
+		f.run(time.Second * 2 / lookups)
+	}
+	f.lost = count
+	g.lookUpMany(subjectID, 1, 1)
+	if f.run(time.Second / 2); g.count(1, search.Found) != lookups+2 || *sent > lookups/4 {
+		t.Errorf("%d were found, with %d queries", g.count(1, search.Found), *sent)
 	}
 }

@@ -12,7 +12,7 @@ const scoutTries = 2
 
 // scout calls the members, and reports once those that it may reach have had their tries.
 func (f ferry) scout(s *search) base.Time {
-	now, next := f.Self.Now, base.Never
+	now, next, longest := f.Self.Now, base.Never, acrossRest+f.waits.callTakes(s)
 	if s.waiters[0].since > s.roundAt {
 		s.roundAt = now
 	}
@@ -28,8 +28,9 @@ func (f ferry) scout(s *search) base.Time {
 		if e.due(now) && (e.tries < scoutTries || now >= e.dueAt+acrossEvery) {
 			f.call(s, e)
 		}
-		if e.tries <= scoutTries && !e.due(now) {
-			next = min(next, e.dueAt, s.roundAt+acrossRest+f.waits.callTakes(s))
+		awaited := e.aliveAt >= s.began || now < s.began+longest // any other lies across, and would hold up each round
+		if awaited && e.tries <= scoutTries && !e.due(now) {
+			next = min(next, e.dueAt, s.roundAt+longest)
 		}
 	}
 	if next != base.Never && now < next {

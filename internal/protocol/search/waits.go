@@ -16,6 +16,8 @@ const (
 	slowRetry = time.Second
 	// A keeper promises word within viewTakes if only a view vetoes, laggedVerdictTakes if its suspect is short of CPU, and else at most longestPromise.
 	viewTakes, laggedVerdictTakes, longestPromise = slowRetry / 4, 4 * slowRetry, 2 * slowRetry
+	// A lookup takes riders while it has kept one waiting for ridersAfter, and asks for those that are new every ridersBeat.
+	ridersAfter, ridersBeat = slowRetry / 2, 2 * slowRetry / 5
 	// longestRest leaves a waiter several calls.
 	longestRest = 3 * slowRetry / 2
 	// jammedRest lets a full queue drain, in which a call would only wait.
@@ -61,7 +63,13 @@ func (w waits) routeTakes(s *search) base.Time {
 // rest is the least time between a keeper's calls. It is about what their subject needs to answer each neighbor once,
 // so the load on its link grows neither with the crowd nor with retries.
 func (w waits) rest(id skipplus.ID) base.Time {
-	if n := w.Table.Neighbors.Find(id); n != nil && n.Cost() > base.UsualCost && w.Table.Shielded(id) {
+	switch n := w.Table.Neighbors.Find(id); {
+	case n == nil:
+	case w.Tenure.Vetoes.Burdens(n.Address):
+		return acrossEvery // the ferry asks once for all keepers
+	case w.Port.Relays(n.Address):
+		return max(w.Table.Rest(id), acrossRest) // one relay may carry the calls of all keepers
+	case n.Cost() > base.UsualCost && w.Table.Shielded(id):
 		return max(w.Table.Rest(id), min(n.Cost()-n.RoundTrip(), longestRest))
 	}
 	return w.Table.Rest(id)

@@ -114,6 +114,8 @@ type Query struct {
 	Path  []skipplus.ID
 	// Detailed asks for each member's Detail, and Early for the living of a List ahead of its Result.
 	Detailed, Early bool
+	// Standing, with Locate or Call, asks a subject on a weak link to repeat its word for some seconds. It travels in Early's place.
+	Standing bool
 	// Calls, unless zero, asks the subject of an Open to call the members of that stretch for the origin.
 	Calls skipplus.Range
 	Leg   Leg
@@ -121,11 +123,13 @@ type Query struct {
 
 func (m *Query) fields(c *codec) {
 	receipt, ageLast := m.Receipt != 0, m.Age != 0 && !m.handsOver()
-	c.flags(&m.Doubt, &m.Careful, &m.Twice, &m.Trace, &receipt, &m.Detailed, &m.Early, &ageLast)
+	ahead := m.Early || m.Standing
+	c.flags(&m.Doubt, &m.Careful, &m.Twice, &m.Trace, &receipt, &m.Detailed, &ahead, &ageLast)
 	packed := uint8(m.Purpose)<<4 | uint8(m.Way)
 	integer(c, &packed, 1)
 	m.Purpose, m.Way = Purpose(packed>>4), Way(packed&15)
 	c.failed = c.failed || m.Purpose >= purposes || m.Way >= ways
+	m.Early, m.Standing = ahead && m.Purpose > Call, ahead && m.Purpose <= Call
 	m.Ticket.fields(c)
 	flat := beforeFirst
 	c.pointerAfter(&m.To, &flat)

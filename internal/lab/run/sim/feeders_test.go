@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 var (
@@ -279,5 +280,37 @@ func TestFeedersAndLookupsCrossAFullPair(t *testing.T) {
 	}
 	if late := countLate(lookups); float64(late) >= mostLateLookups*float64(len(lookups)) {
 		t.Errorf("%d of %d lookups were late", late, len(lookups))
+	}
+}
+
+// A tie takes 7 s or more to prove, which leaves a range that began with the block too little of its 10 s.
+func TestMostRangesCrossABlockBeforeItsWaysAreNamed(t *testing.T) {
+	for name, pair := range map[string]bool{"pair": true, "bridge": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := feederPhase{size: 100, lasts: 6 * time.Second, plan: func(l *feederLoad) { l.blockDistrict(pair) }}.play(t, 1)
+			if late := countLate(l.ranges); late > len(l.ranges)/5 {
+				t.Errorf("%d of %d ranges were late", late, len(l.ranges))
+			}
+		})
+	}
+}
+
+func TestAGatewayThatReachesOnlyTheCentersListsFeeders(t *testing.T) {
+	const centerBudget = 4096
+	t.Parallel()
+	f, nodes := newFleet(t, Settings{Seed: 1}, 100)
+	centers, walled := []*Node{nodes[10], nodes[90]}, nodes[30:55]
+	for _, n := range centers {
+		n.Config.Budget = centerBudget
+		setLink(n, link.Profile{DelayMs: 2})
+	}
+	f.must(f.Converge(nodes))
+	f.RunFor(10 * time.Second)
+	f.cut(walled, except(nodes, centers...))
+	f.RunFor(15 * time.Second)
+	calls := f.finish(f.schedule(25*time.Second, 2, walled, *RangeCall(skipplus.Range{From: nodes[60].ID() - 1, To: nodes[80].ID() + 1})))
+	if refused := countRefused(calls); refused > len(calls)/20 {
+		t.Errorf("%d of %d attempts were refused", refused, len(calls))
 	}
 }

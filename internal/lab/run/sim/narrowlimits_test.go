@@ -19,7 +19,9 @@ func TestALinkThatHasNarrowedWhileIdleAnswersItsFirstCrowd(t *testing.T) {
 		vigils = append(vigils, f.insistFrom(origin, slow, LookupCall(slow.ID()), longestRefusal))
 		f.RunFor(time.Second / 2)
 	}
-	knownbug.Always(t, "r065-idle-link-fills-a-deep-queue", f.lateness(vigils))
+	if err := f.lateness(vigils); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAFleetOnTheNarrowestLinksCarriesTheFieldLoad(t *testing.T) {
