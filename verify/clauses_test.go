@@ -54,8 +54,19 @@ func TestDoctoredStarvation(t *testing.T) {
 // Gateway 10 asks for the feeder of 20 and 30, which die. In so small a fleet both are neighbors of 40, which is distant.
 func TestDoctoredDeathsInARow(t *testing.T) {
 	feeder := func(_ *record, r *request) { r.From, r.To, r.Limit = 20, 30, 256 }
+	attempts := func(timeout float64, starts ...float64) doctor {
+		return func(rec *record, r *request) {
+			attempt := *r
+			attempt.Timeout, rec.Requests = seconds(0, timeout).To, nil
+			for _, start := range starts {
+				attempt.During = seconds(start, start+timeout)
+				rec.Requests = append(rec.Requests, attempt)
+			}
+		}
+	}
 	row := func(second float64, more ...doctor) []doctor {
-		return append([]doctor{fourth, distant(40), feeder, refused, lived(target, 0, 20), lived(bystander, 0, second), insisted(21, 31.1)}, more...)
+		all := []doctor{fourth, distant(40), feeder, refused, lived(target, 0, 20), lived(bystander, 0, second), insisted(21, 33.6)}
+		return slices.Concat(all, []doctor{attempts(3, 21, 24.2, 27.4, 30.6)}, more)
 	}
 	quicker := func(rec *record, _ *request) { rec.Distant[40] = 1500 * time.Millisecond }
 	goodbye := func(rec *record, _ *request) { rec.Lives[bystander].Goodbye = left }
@@ -63,19 +74,20 @@ func TestDoctoredDeathsInARow(t *testing.T) {
 		rec.Lives = append(rec.Lives, &life{pointer: at(20), Exists: seconds(27, 200), Serves: seconds(28, 200)})
 	}
 	mustJudge(t, []doctored{
-		{"the second just before the first may be denied", "", row(28.2)},
-		{"the second just after", "P9", row(28.4)},
+		{"the second just before the attempt in which the first may be denied", "", row(27.4)},
+		{"the second within that attempt, which could list it", "P9", row(27.5)},
 		{"both may be denied just before the time is up", "P9", row(22.6)},
 		{"both just after", "", row(22.8)},
-		{"asked just before the first", "P9", row(28.2, insisted(19.9, 30))},
-		{"beside a quicker neighbor", "P9", row(28.2, quicker)},
-		{"when the slow neighbor had died before", "P9", row(28.2, lived(3, 0, 25))},
-		{"with no slow neighbor", "P9", row(28.2, distant(50))},
-		{"the second said goodbye", "P9", row(28.2, goodbye)},
-		{"the first was back before the second", "P9", row(28.2, returned)},
+		{"asked just before the first", "P9", row(27.4, lived(target, 0, 21.1))},
+		{"in one attempt", "P9", row(27.4, attempts(10, 21))},
+		{"beside a quicker neighbor", "P9", row(27.4, quicker)},
+		{"when the slow neighbor had died before", "P9", row(27.4, lived(3, 0, 25))},
+		{"with no slow neighbor", "P9", row(27.4, distant(50))},
+		{"the second said goodbye", "P9", row(27.4, goodbye)},
+		{"the first was back before the second", "P9", row(27.4, returned)},
 	})
 	rec := honest()
-	for _, doctor := range row(28.2) {
+	for _, doctor := range row(27.4) {
 		doctor(rec, &rec.Requests[0])
 	}
 	if got := newCourt(rec).countOutranked(); got != 1 {

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -11,22 +10,29 @@ import (
 // quickestVerdict is a fade, and the time to notice it. A call through a slow neighbor adds two of that one's round trips.
 const quickestVerdict = 2300 * time.Millisecond
 
-// outranked tells whether P8 left no moment in a vigil's time at which its feeder could be answered.
-// That takes several deaths in a row, each beside a slow neighbor, since no one wait is as long as a vigil's patience.
+// outranked tells whether P8 left none of a vigil's attempts a moment at which its feeder could be answered.
+// A member that dies during an attempt may be listed, so each needs a wait that spans it. That takes several deaths in a row,
+// each beside a slow neighbor, since no one wait is as long as a vigil's patience.
 func (c *court) outranked(v *vigil) bool {
 	if v.isLookup() {
 		return false
 	}
-	covered := v.During.From
-	for _, wait := range c.forcedWaits(v.asked()) {
-		if wait.From <= covered {
-			covered = max(covered, wait.To)
+	waits, end, attempts := c.forcedWaits(v.asked()), v.During.From+v.Patience, 0
+	for i := range c.Requests {
+		r := &c.Requests[i]
+		if r.Origin != v.Origin || r.asked() != v.asked() || r.Tag != v.Tag || r.During.From < v.During.From || r.During.From >= end {
+			continue
 		}
+		// No call reaches a member sooner than linkDelay.
+		if !slices.ContainsFunc(waits, span{r.During.From + linkDelay, min(r.During.To, end)}.within) {
+			return false
+		}
+		attempts++
 	}
-	return covered >= v.During.From+v.Patience
+	return attempts > 1
 }
 
-// forcedWaits returns, in order, the times in which a crashed member of a range may not be denied, for the sake of a slow neighbor.
+// forcedWaits returns the times in which a crashed member of a range may not be denied, for the sake of a slow neighbor.
 func (c *court) forcedWaits(asked idRange) (waits []span) {
 	for _, l := range c.Lives {
 		off := c.offAfter(l)
@@ -37,7 +43,6 @@ func (c *court) forcedWaits(asked idRange) (waits []span) {
 			waits = append(waits, span{off.From, min(off.To, off.From+quickestVerdict+2*roundTrip)})
 		}
 	}
-	slices.SortFunc(waits, func(a, b span) int { return cmp.Compare(a.From, b.From) })
 	return waits
 }
 
@@ -64,18 +69,10 @@ func (c *court) offAfter(l *life) span {
 	return off
 }
 
-// countOutranked counts the vigils and commands that were refused for their whole time, with no other excuse.
+// countOutranked counts the vigils that were refused for their whole time, with no other excuse.
 func (c *court) countOutranked() (count int) {
-	excused := func(v vigil) bool { return c.local(&v) && c.outranked(&v) }
-	for _, v := range c.Vigils {
-		if v.During.To-v.During.From > v.Patience && excused(v) {
-			count++
-		}
-	}
-	for _, cmd := range c.Commands {
-		second := cmd.request
-		second.Origin = cmd.Second
-		if cmd.Answer.Status == retry && (excused(vigil{cmd.request, commandTimeout}) || excused(vigil{second, commandTimeout})) {
+	for i := range c.Vigils {
+		if v := &c.Vigils[i]; v.During.To-v.During.From > v.Patience && c.shielded(v) && c.outranked(v) {
 			count++
 		}
 	}

@@ -109,16 +109,13 @@ func (c *court) judgeVigil(v *vigil) {
 	case !c.answerable(&v.request):
 	case c.quiet(v.During):
 		c.blame("P4", &v.request, format, v.Patience, v.Answer.Status, v.Answer.Reason)
-	case c.shielded(v):
+	case c.shielded(v) && !c.outranked(v):
 		c.blame("P9", &v.request, format, v.Patience, v.Answer.Status, v.Answer.Reason)
 	}
 }
 
-// shielded tells whether P9 promised a vigil its answer.
-func (c *court) shielded(v *vigil) bool { return c.local(v) && !c.outranked(v) }
-
-// local tells whether all trouble during a vigil was that of other gateways, each by itself.
-func (c *court) local(v *vigil) bool {
+// shielded tells whether all trouble during a vigil was that of other gateways, each by itself.
+func (c *court) shielded(v *vigil) bool {
 	recently := span{v.During.From - quietTime, v.During.To}
 	inTrouble := func(l *life) bool { return l.touched(recently) || l.Looping && l.Exists.overlaps(recently) }
 	if origin := c.Lives[v.Origin]; !v.During.within(origin.Serves) || inTrouble(origin) {

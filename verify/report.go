@@ -67,7 +67,7 @@ func printVigilsAndWatches(w io.Writer, c *court) {
 	var held, watches int
 	var longest time.Duration
 	for i := range c.Vigils {
-		if v := &c.Vigils[i]; c.answerable(&v.request) && (c.quiet(v.During) || c.local(v)) {
+		if v := &c.Vigils[i]; c.answerable(&v.request) && (c.quiet(v.During) || c.shielded(v)) {
 			held, longest = held+1, max(longest, v.During.To-v.During.From)
 		}
 	}
