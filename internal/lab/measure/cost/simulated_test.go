@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
@@ -48,6 +49,29 @@ func BenchmarkSimulated(b *testing.B) {
 	b.Run("feeders/center", func(b *testing.B) { listFeeders(b, world, center, random) })
 	b.Run("listing/field", func(b *testing.B) { listFleet(b, world, field) })
 	b.Run("listing/center", func(b *testing.B) { listFleet(b, world, center) })
+	b.Run("watch/center", func(b *testing.B) { watchFleet(b, world, center) })
+}
+
+// watchFleet times a watch of all until it is synced. Only the first of a gateway has to list them, so it does not loop.
+func watchFleet(b *testing.B, world *sim.World, origin *sim.Node) {
+	const patience, step = 10 * time.Minute, 100 * time.Millisecond
+	began, took, up := world.Now(), time.Duration(0), 0
+	origin.Watch(sim.Watch{Ranges: []skipplus.Range{skipplus.WholeLine}, Told: func(at time.Duration, event watch.Event) {
+		switch {
+		case took != 0:
+		case event.Kind == watch.Up:
+			up++
+		case event.Kind == watch.Synced:
+			took = at - began
+		}
+	}})
+	for took == 0 && world.Now()-began < patience {
+		world.RunFor(step)
+	}
+	if took == 0 || up != len(world.Nodes()) {
+		b.Fatalf("%d gateways were up, of %d, and the watch was synced after %v", up, len(world.Nodes()), took)
+	}
+	b.ReportMetric(took.Seconds(), "simulated-s")
 }
 
 // lookUpFleet asks for each gateway once, at the rate of the whole utility.
