@@ -66,6 +66,8 @@ type Ledger struct {
 	setAside []SetAside
 	// returning has when the register said of each that it has run, while it is still shown as retired.
 	returning map[skipplus.ID]instant
+	// doubtedAt has when this run first had each undoing that no clock orders.
+	doubtedAt map[skipplus.ID]instant
 	// cleared are for [Ledger.TakeCleared].
 	cleared []skipplus.ID
 	// lagging: that copy lacks some of the fleet's decisions.

@@ -152,6 +152,7 @@ func (l *Ledger) follow(m *member, e register.Entry, now instant) {
 		l.awaitReturn(m, e, now)
 	default:
 		l.noteSetAside(m, e)
+		l.noteDoubt(e, now)
 		l.setVersion(m, e.Version, instant(register.DateOf(e)), now)
 	}
 }
@@ -249,10 +250,25 @@ func (l *Ledger) Aged(entries []register.Entry, t time.Time) []wire.AgedEntry {
 	return aged
 }
 
+// noteDoubt keeps when an undoing has come that stands only for want of an order.
+func (l *Ledger) noteDoubt(e register.Entry, now instant) {
+	if !register.Read(e).Unordered {
+		delete(l.doubtedAt, e.Key)
+		return
+	}
+	if l.doubtedAt == nil {
+		l.doubtedAt = map[skipplus.ID]instant{}
+	}
+	l.doubtedAt[e.Key] = now
+}
+
 // unordered reports whether a gateway is dark only because no clock shows that its retirement was the later. A run since then ends that doubt.
 func (l *Ledger) unordered(m *member) bool {
 	e := l.register.Get(m.ID)
 	ranSince := l.clock.unixMilli(m.heardAt()) > register.DateOf(e)+NoticeWithin.Milliseconds()
+	if at, seen := l.doubtedAt[m.ID]; seen { // The date is by its maker's clock, which may be wrong.
+		ranSince = m.heardAt() > at
+	}
 	return m.phase == dark && register.Read(e).Unordered && !ranSince
 }
 
