@@ -207,6 +207,9 @@ func (w *Watcher) remove(m *member, reason string, partitioned bool) {
 	event := m.event(Down)
 	event.Partitioned, event.Reason, event.Returns = partitioned, reason, w.returnsOf(m)
 	w.tell(m, event)
+	if partitioned && !w.partitioned {
+		w.goStale(skipplus.Only(m.ID), ReasonReach) // Only the next Synced can tell the clients that they are not cut off.
+	}
 	from, to := w.members.bounds(skipplus.Only(m.ID))
 	w.members = slices.Delete(w.members, from, to)
 	w.wake()
