@@ -519,6 +519,7 @@ Some came from the fixes above, and were in no release.
 | [A member that is no longer trusted floods every ten minutes](n-untrusted-member-floods.md) | fixed |
 | [An undoing that overtook its retirement changed nothing, and exited 0](n-undoing-overtakes-a-retirement.md) | fixed |
 | [After junk, rosters waited 30 s for a whole one that nobody had](n-scrambled-rosters-wait-for-one-another.md) | fixed |
+| [One marked down left the outage list incomplete for good](n-marked-down-leaves-the-list-incomplete.md) | fixed |
 | [Retries kept a router's stale translation alive](n-stale-translation.md) | fixed |
 | [One gap in one view had hosts mark thousands of answers in a storm](n-one-gap-halves-the-count.md) | fixed |
 | [A leaf that reaches only a site that is gone is denied](n-leaf-reaches-only-a-lost-site.md) | limit |

@@ -39,7 +39,7 @@ func TestADownKeepsTheMarkOfItsSearchThoughTheCutHasHealed(t *testing.T) {
 	r.marked = true
 	r.stop(30)
 	r.news(40)
-	r.expect(moment, "down 30.1 marked silent")
+	r.expect(moment, "down 30.1 marked silent", "stale "+ReasonReach, "synced") // Only that list ends the cut in a ledger.
 }
 
 func TestFalseNewsChangesNothing(t *testing.T) {
