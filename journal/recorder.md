@@ -90,21 +90,34 @@ Real agents also played the lead about undoings under 0.5.0: an upgrade straight
 
 The excuses were not widened for those three.
 
-**After both fixes, 7 of another 2,000 fresh runs failed** (seeds 60000 to 61999), and 5 hidden outages and 9 listings were excused. Each of the seven lists a gateway whose retirement should stand. None hides an outage, and only the last has been traced.
+**After both fixes, 7 of another 2,000 fresh runs failed** (seeds 60000 to 61999), and 5 hidden outages and 9 listings were excused. Each of the seven lists a gateway whose retirement should stand. None hides an outage.
 
-| Seeds | What the log shows |
-|---|---|
-| 60283, 61319, 61826, 61942 | Listed with `order_unknown`. The first three have a partition and power cuts, and the last was not read |
-| 60330 | Listed so after a blackout, with no partition. It and 61826 passed before the register's latest changes |
-| 60504 | Listed with no reason, after decisions that crossed in a partition |
-| 61795 | Listed with no reason. A restored backup brought back a later undoing that the fleet had never had, so the model may be wrong here |
+| Seeds | Cause | Change |
+|---|---|---|
+| 60330 | A full disk brought back the third-last undoing, which [an entry no longer named](bugs/n-marks-agree-by-chance.md) | Entries name 16 |
+| 60283, 61319, 61942 | A retirement crossed an undoing, and clocks were lost both before a decision and after one | The model allows `order_unknown` |
+| 61826 | Retired [between two blackouts](bugs/n-retired-between-two-blackouts.md), and the other side saw it until the cut | The same |
+| 60504 | An undoing in a folder in doubt is on no timeline, and passes for the retirement's successor | The model allows the listing |
+| 61795 | A restored backup brought back an unconfirmed last decision | The model allows it |
+
+The excuse for a witness's power cut now allows 10 s for its save, which covers 31772 by its description. That seed no longer fails, with or without it.
+
+Fresh runs then found two more bugs of the product.
+
+| Seeds | Failed | Why |
+|---|---|---|
+| 70000 to 71999 | 2 | The list lacked `order_unknown`, since it compared the undoing's date with its own clock. It now goes by when the doubt came |
+| 820 from 72000 on | 1 | [A marked down left the list incomplete](bugs/n-marked-down-leaves-the-list-incomplete.md) |
+| 920 from 74000 on | 0 | |
 
 The search between two fleets [found a leak](bugs/n-record-saved-before-its-lineage.md) in 5 of its first 40 runs. After the fix, 200 fresh runs of it passed, as did 200 of the revocations (seeds 40000 to 40199).
 
 ## What is left
 
 - **Each row of `--gateways` still has a keeper and a record of its own.** [Its page](bugs/r145-each-api-of-a-site-keeps-a-record.md) says what stands in the way.
-- **Trace those seven seeds,** 60330 and 60504 first. The model also needs the two cases that it lacks, each as exact as the others. Then make 2,000 fresh runs.
+- **Make 2,000 fresh runs** of the final code. The last sweep was stopped early.
+- **Two listings can lack `order_unknown`:** after a decision in a folder in doubt, and at a center that has restarted since an undoing by a wrong clock.
+- **The doubt after two blackouts is wider than it need be.** It goes by the last save of the one gateway that began the timeline. A witness that saw that gateway later knows better.
 - **A return that only a center's list has seen waits for that center's disk.** If that hangs, the return gets a late date, and may undo a retirement from beyond a cut. Sharing it at each tick would end that.
 - **The simulated driver** has no pause, last gasp or late mount, and no search plays a roll call or a change of authority. Real agents test those.
 - **All other simulated tests use `sim/disk.go`.** It shares the recorder's growing pause, but has none of its early saves, and its own stand-in for the keyring's file. Giving them keepers would change every seeded run.

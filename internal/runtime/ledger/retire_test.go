@@ -93,7 +93,7 @@ func TestAnUndoingThatNoClockOrdersSaysSoUntilTheGatewayRunsAgain(t *testing.T) 
 	_, _ = b.Retire(all, b.now)
 	retirement := b.Decisions()[0]
 	undoing := register.Retirement(1, retirement.Version+1, b.now.AddDate(-1, 0, 0).UnixMilli()) // by a clock that is wrong
-	undoing.Note += "\x00\x00\x00\x02\x00\x00\x00\x00" // an even timeline
+	undoing.Note += "\x00\x00\x00\x02\x00\x00\x00\x00"                                           // an even timeline
 	table, _ := register.Table{}.With(slices.Values([]register.Entry{undoing}))
 	b.Follow(table, b.now)
 	if dark := slices.Collect(b.Deaths(Dark, 0, nil)); len(dark) != 1 || !dark[0].Unordered || len(b.TakeSetAside()) != 1 {
