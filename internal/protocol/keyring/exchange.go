@@ -52,6 +52,8 @@ type exchange struct {
 	// accompaniedAt is when the gateway last had a neighbor, and unopenedAt when none of its keys last opened a datagram.
 	accompaniedAt, unopenedAt base.Time
 	refused                   spell
+	// gaveKeyUp: refusals under the group key have made it do so.
+	gaveKeyUp bool
 }
 
 // lead is a gateway that may have a better key, for the set with this digest.
@@ -153,7 +155,7 @@ func (k *Keyring) onKeying(from netip.AddrPort, m *wire.Keying) {
 		k.onReferral(from, m)
 	case m.Step == wire.Refusal:
 		if k.mayCheck(from, m) && k.mayRead(k.isNeighbor(from)) {
-			k.onRefusal(from, m)
+			k.onRefusal(from, m, false)
 		}
 	case k.Revoked(number):
 		if k.mayCheck(from, m) && k.mayRead(false) {
@@ -249,7 +251,8 @@ func (k *Keyring) Refuse(to netip.AddrPort, number credential.Number) {
 }
 
 // onRefusal believes one with no revocation only if it explains something, as anybody could have sent it.
-func (k *Keyring) onRefusal(from netip.AddrPort, m *wire.Keying) {
+// Only those of members can begin to silence this gateway, or any stranger could keep it out.
+func (k *Keyring) onRefusal(from netip.AddrPort, m *wire.Keying, ofMember bool) {
 	number := cmp.Or(credential.Number(m.Number), k.Own.Number)
 	own := register.Entry{Key: skipplus.ID(number), Version: m.Weight, Note: wire.Note(m.Content)}
 	switch {
@@ -257,7 +260,9 @@ func (k *Keyring) onRefusal(from netip.AddrPort, m *wire.Keying) {
 		k.Write(own)
 	case len(k.Overlay.Neighbors) == 0 || !k.Self.Joined:
 		k.Self.Warn(base.WarnUntrusted, from)
-		k.heedRefusals()
+		if ofMember || k.exchange.gaveKeyUp && k.ring.current.Rank < established {
+			k.heedRefusals()
+		}
 	}
 }
 
@@ -272,7 +277,7 @@ func (k *Keyring) Refused() bool {
 func (k *Keyring) heedRefusals() {
 	k.exchange.refused.lasts(k.Self.Now, k.ring.best().ID)
 	if k.Refused() && k.ring.current.Rank > lone && !k.Lenient() {
-		k.ring, k.loan = ring{}, loan{}
+		k.ring, k.loan, k.exchange.gaveKeyUp = ring{}, loan{}, true
 		k.review()
 		k.changed()
 	}

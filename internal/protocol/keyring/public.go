@@ -60,7 +60,7 @@ func (k *Keyring) Hear(from *session.Sender, message wire.Message) {
 		}
 	}
 	if m, ok := message.(*wire.Keying); ok && m.Step == wire.Refusal && len(m.Content) == 0 {
-		k.onRefusal(from.Address, m)
+		k.onRefusal(from.Address, m, true)
 	}
 	if m, ok := message.(*wire.Fetch); ok && m.Topic == topic {
 		k.visits.visitors.Put(from.Address, visit{}, maxStrangers) // It has a group key by now.

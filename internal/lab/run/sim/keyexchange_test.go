@@ -214,6 +214,31 @@ func TestStrangersCannotKeepTheNextKeyFromAGateway(t *testing.T) {
 	}
 }
 
+// A gateway that has moved is found only through its own knocks.
+func TestAStrangersRefusalsKeepNoGatewayOut(t *testing.T) {
+	const gap = 3 * time.Second
+	f, nodes := certifiedFleet(t, 1, 20)
+	victim := nodes[7]
+	sealer := wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{{}})
+	refusal := sealer.Seal(nil, wire.Header{Sender: 1, Boot: 1}, new(wire.Encoder).Append(nil, &wire.Keying{Step: wire.Refusal}))
+	refuseFor := func(period time.Duration) {
+		for range period / gap {
+			victim.Inject(netip.MustParseAddrPort("192.0.2.1:7470"), slices.Clone(refusal))
+			f.RunFor(gap)
+		}
+	}
+	heal := f.Partition([]*Node{victim})
+	victim.PowerCut()
+	victim.Readdress(f.Address(100))
+	victim.Start(nodes[0].Address())
+	refuseFor(3 * time.Minute)
+	heal()
+	refuseFor(30 * time.Second)
+	if answer := nodes[0].Lookup(victim.ID()); answer.Outcome != search.Found {
+		t.Errorf("30 s after the heal it gets %v", answer.Outcome)
+	}
+}
+
 // mustKeepKeysInCommon runs for a period. Two gateways in a row may lack a common key only for the time of a greeting.
 func (f fleet) mustKeepKeysInCommon(nodes []*Node, period time.Duration) {
 	f.t.Helper()
