@@ -71,6 +71,15 @@ func (c *court) soundSites(s span) (count int) {
 	return count
 }
 
+// lostSite tells whether no host of some site was.
+func (c *court) lostSite(s span) bool {
+	var served [sites]bool
+	for host := firstHost; isHost(host); host++ {
+		served[siteOf(host)] = served[siteOf(host)] || c.sound(host, s)
+	}
+	return slices.Contains(served[:], false)
+}
+
 // listening tells whether some site and the carrier had been at work for so long that L4 allows no mark in s.
 // No phase takes half of the leaves, but for the carrier's outage.
 func (c *court) listening(s span) bool {
@@ -106,7 +115,7 @@ func (c *court) callable(leaf id, s span, maxAge time.Duration) bool {
 	return maxAge >= renewal || l.PlanMB == 0 && (l.Network == onAPN || !forgotten)
 }
 
-// deniable is L3: the leaf had been dead for long enough before s, while a site listened.
+// deniable is L3: the leaf had been dead for long enough before s, and a site listened in s.
 func (c *court) deniable(leaf id, s span) bool {
 	var last *life
 	for _, l := range c.lives[leaf] {
@@ -123,10 +132,10 @@ func (c *court) deniable(leaf id, s span) bool {
 	switch {
 	case last.Goodbye != "" && !last.touched(lastRenewal):
 		due = ended + deniedAfterGoodbye
-	case c.soundSites(lastRenewal) < sites || last.touched(lastRenewal):
+	case c.lostSite(lastRenewal) || last.touched(lastRenewal):
 		due = last.Exists.To + last.Keepalive + deniedAfterLostSite
 	}
-	return s.From >= due && c.listening(span{ended, s.To})
+	return s.From >= due && c.listening(s)
 }
 
 // answerable tells whether L3 and L4 promise a word on each leaf that a request covers, and a way there from its origin.
@@ -139,18 +148,18 @@ func (c *court) answerable(r *request) bool {
 	})
 }
 
-// steady tells whether no member or host had a fault begin or end in s, or in the 30 s before it.
-func (c *court) steady(s span) bool {
+// steady tells whether no member, and unless they are left aside no host, had a fault begin or end in s or in the 30 s before it.
+func (c *court) steady(s span, hostsAside bool) bool {
 	lately := s.since(quietTime)
 	changes := func(of span) bool { return lately.overlaps(of) && !lately.within(of) }
 	return !slices.ContainsFunc(c.Lives, func(l *life) bool {
 		hurt := slices.ContainsFunc(l.Outages, func(o outage) bool { return changes(o.Maybe) })
-		return !l.isLeaf() && (changes(l.Exists) || changes(l.Serves) || hurt)
+		return !l.isLeaf() && !(hostsAside && isHost(l.ID)) && (changes(l.Exists) || changes(l.Serves) || hurt)
 	}) && !slices.ContainsFunc(c.Splits, func(cut split) bool { return changes(cut.Stands) })
 }
 
 // judgeLeafLookup demands that one attempt does, from a sound member while the members are steady.
-// A cut may keep the members from denying a leaf's id, but not from finding the leaf.
+// L3 holds whatever happens to hosts, as long as a site listens.
 func (c *court) judgeLeafLookup(r *request) {
 	origin, status := c.Lives[r.Origin], r.Answer.Status
 	began := c.lives[r.From][0].Exists.From <= r.During.To
@@ -158,8 +167,8 @@ func (c *court) judgeLeafLookup(r *request) {
 	switch {
 	case status == found && dead && c.ran(r.Answer.Gateway, r.During.since(r.MaxAge)) != nil:
 		c.blame("L3", r, "found, though it had to be denied by then")
-	case status != retry || origin.isLeaf() || !c.sound(origin.ID, r.During.since(quietTime)) || !c.steady(r.During):
-	case dead && !slices.ContainsFunc(c.Splits, func(cut split) bool { return cut.Stands.overlaps(r.During) }):
+	case status != retry || origin.isLeaf() || !c.sound(origin.ID, r.During.since(quietTime)) || !c.steady(r.During, dead):
+	case dead:
 		c.blame("L3", r, "not denied in time: %s", r.Answer.Reason)
 	case c.callable(r.From, r.During, r.MaxAge) && !c.due(r):
 		c.blame("L4", r, "refused, though it could be called: %s", r.Answer.Reason)
