@@ -18,6 +18,8 @@ const endSavedWithin = 10 * time.Second
 type truth struct {
 	// lostPower has when each last did, while it ran. unable has when each last had a disk that was full or hung.
 	lostPower, unable map[*recorded.Agent]time.Duration
+	// able has when each last had one that could save, and ableBeforeLoss what that was when it last lost power.
+	able, ableBeforeLoss map[*recorded.Agent]time.Duration
 	// blackouts are the times in the present cut at which one whole side lost power.
 	blackouts []time.Duration
 	// cutAt is when that cut began, and clockLost has when each center's side has lost its timeline in it.
@@ -45,13 +47,16 @@ type cutHistory struct {
 }
 
 func newTruth() truth {
-	return truth{lostPower: map[*recorded.Agent]time.Duration{}, unable: map[*recorded.Agent]time.Duration{}, clockLost: map[*recorded.Agent][]time.Duration{}}
+	type times = map[*recorded.Agent]time.Duration
+	return truth{lostPower: times{}, unable: times{}, able: times{}, ableBeforeLoss: times{}, clockLost: map[*recorded.Agent][]time.Duration{}}
 }
 
 func (p *play) noteDisks() {
 	for _, a := range p.Agents {
 		if a.Disk.Capacity != memdisk.Unlimited || a.DiskWait == hung {
 			p.unable[a] = p.Now()
+		} else {
+			p.able[a] = p.Now()
 		}
 	}
 }
@@ -73,7 +78,7 @@ func (p *play) notePowerCut(a *recorded.Agent) {
 		return
 	}
 	p.noteDisks()
-	p.lostPower[a] = p.Now()
+	p.lostPower[a], p.ableBeforeLoss[a] = p.Now(), p.able[a]
 	for _, g := range p.targets {
 		if g.agent == nil {
 			continue
@@ -119,8 +124,7 @@ func (p *play) excuseListing(g *target, cut cutHistory) {
 		// A loss before either puts them on two timelines, and one after either takes its age.
 		otherBefore, otherAfter := p.lostClock(undoing)
 		crossed := (before || otherBefore) && (after || otherAfter)
-		g.mayBeUnordered = g.mayBeUnordered || crossed
-		g.mayBeDark = g.mayBeDark || undoing.undated || cut.retirement.undated
+		g.mayBeUnordered = g.mayBeUnordered || crossed || undoing.undated || cut.retirement.undated
 	}
 }
 
@@ -141,8 +145,9 @@ func (p *play) excuse(g *target) {
 	isTarget := func(a *recorded.Agent) bool {
 		return slices.ContainsFunc(p.targets, func(other *target) bool { return other.agent == a })
 	}
-	forgot := func(a *recorded.Agent) bool { return p.lostPower[a] >= g.endedAt || isTarget(a) && !a.Running() }
-	couldNotSave := func(a *recorded.Agent) bool { return forgot(a) && (p.unable[a] >= g.endedAt || isTarget(a)) }
+	gone := func(a *recorded.Agent) bool { return isTarget(a) && !a.Running() }
+	forgot := func(a *recorded.Agent) bool { return p.lostPower[a] >= g.endedAt || gone(a) }
+	couldNotSave := func(a *recorded.Agent) bool { return gone(a) || forgot(a) && p.ableBeforeLoss[a] <= cut.retirement.at }
 	noSharedClock := len(p.blackouts) > 0 && p.blackouts[0] < g.endedAt && p.allBeside(g.agent, forgot)
 	g.mayBeHidden = g.mayBeHidden || noSharedClock || p.allBeside(g.agent, couldNotSave)
 }
