@@ -45,7 +45,7 @@ So those runs say nothing of L3 and L4. None of them denied a running leaf witho
 | A watch said that a revoked leaf had `left` | Mended since |
 | A leaf behind NAT with no host answered a lookup of itself with its private address | It now says `retry`. Only the phase hosts off tests that, and has not been run again |
 | At 5 minutes behind NAT, a leaf used 2.15 MB a month, and later 2.32 | The first was before keep-alives were shortened. The second held the message about a short binding. Not measured again |
-| A last gasp just after a site had died was denied after 5 s, since the origin still waited for that site | Open. L3 says 1 s. The judge allows 10 s for 30 s after a host's fault |
+| A last gasp just after a site had died was denied after 5 s, since the origin still waited for that site | Mended since. The judge had allowed 10 s after a host's fault, and no longer does. [A leaf that died silently](bugs/n-dead-leaf-waits-for-a-failed-host.md) still waits |
 
 The check was wrong four times. Hosts had the field's 1 Mbit/s, and the one run with that never recovered from its crowd. All leaves had clients, so no NAT ever forgot one.
 And the revocation came just after the hosts had restarted, so the leaves' moves counted against it: 24 to 28 MB a month.

@@ -85,7 +85,7 @@ Some came from the fixes above, and were in no release.
 | [An address for the API that was gone kept the agent from starting](n-absent-api-address-keeps-the-agent-down.md) | fixed |
 | [A gateway is denied if ARP fails before it has told of loss](n-arp-fails-before-loss-is-known.md) | limit |
 | [A gateway that stalls with no warning is denied](n-stall-without-warning.md) | limit |
-| [A gateway is denied if ARP fails for under 10 s as its link turns lossy](n-short-arp-failure-is-denied.md) | limit |
+| [A gateway is denied if ARP fails for under 10 s as its link turns lossy](n-short-arp-failure-is-denied.md) | open |
 | [The audit took titles for gateways, and a mistyped id for a title](n-audit-titles-and-slips.md) | fixed |
 | [`upgrade back` on a finished gateway started a twin, and its record was lost](n-back-starts-a-twin-after-the-upgrade.md) | fixed |
 | [A picture that was first opened during a cut dated a later death before its opening](n-before-date-false-after-a-cut.md) | fixed |
@@ -523,5 +523,8 @@ Some came from the fixes above, and were in no release.
 | [Retries kept a router's stale translation alive](n-stale-translation.md) | fixed |
 | [One gap in one view had hosts mark thousands of answers in a storm](n-one-gap-halves-the-count.md) | fixed |
 | [A leaf that reaches only a site that is gone is denied](n-leaf-reaches-only-a-lost-site.md) | limit |
+| [A host with a new disk denies the leaves that had lost its site](n-new-disk-forgets-a-lost-site.md) | open |
+| [A stranger's refusals kept a gateway out for good](n-strangers-refusals-keep-a-gateway-out.md) | fixed |
+| [A leaf that is long dead gets `retry` in the first 5 s of a host's failure](n-dead-leaf-waits-for-a-failed-host.md) | open |
 | [A carrier that loses under half of the leaves gets them denied](n-carrier-loses-some-leaves.md) | limit |
 | [A leaf with a long keep-alive cannot be called until its next, once its hosts have restarted](n-slow-leaf-after-its-hosts-restart.md) | open |

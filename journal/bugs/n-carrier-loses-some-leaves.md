@@ -32,5 +32,8 @@ Nothing.
 
 The proof holds: a storm can take any set that a carrier can. The paragraph on a larger set was written after that check.
 
+Another reader checked that paragraph. It holds on a private APN too, since a host cannot know that no firewall there forgets. With 55 to 70% of 40 or 200 such leaves lost at once, one simulated fleet of six had unmarked denials: 2 of its 22 leaves, for 0.3 s.
+The proof takes the design's definition of a listening site as given, so it shows that some threshold is needed, and not that a half is the best.
+
 ## Test
 `TestACarriersLossGetsLeavesDeniedOnlyUntilHalfAreLost` holds the rate. The checker counts these denials as `leaf_out_of_reach`, and its own tests fail one leaf more than half, 2 s after the time allowed.

@@ -17,10 +17,7 @@ In both of these runs, site 1 is gone from time 0, and site 0 has long listened.
 A leaf speaks only to hosts, so every member and every host of site 0 receives the same in both, for ever.
 In A, L3 demands a denial, and L4 forbids a mark, since only one site was lost. So B gets the same unmarked denial.
 
-Two variants end in the same two runs:
-
-- x loses site 0 first, and site 1 goes before x's next keep-alive is due and has failed. Nobody has known of the loss by then.
-- Site 0 had been told, and then restarts with an empty or old disk while site 1 is gone. Compare the run in which x died before that restart. Site 0 begins both with the same disk and receives the same, and L4 ends its marks within K + 250 s.
+One variant ends in the same two runs: x loses site 0 first, and site 1 goes before x's next keep-alive is due and has failed. Nobody has known of the loss by then.
 
 ## Fix
 None for those. A leaf that loses a site tells the other, which passes that on, and its denial is then marked. A host keeps that word on its disk, in the file `hosting`.
@@ -34,7 +31,10 @@ Nothing.
 ## Checked by a second reader, a model
 
 The proof holds. A call from a host is lost in both runs, and a carrier need send no error. To mark every denial while a site is missing would be true in both, but L4 forbids it.
-That reader found that a restart with the disk kept was no limit, which led to the file. The two variants were written out after that check.
+That reader found that a restart with the disk kept was no limit, which led to the file.
+
+Another reader checked two variants that were written out later. The one above holds. The other, a host that restarts with an empty or old disk, [is a bug](n-new-disk-forgets-a-lost-site.md).
+The runs must look alike for the K + 220 s that L3 allows a leaf which has lost a site. A shorter loss of the second site is denied too, from 15 s on. No promise covers that, since L2 allows a fade of 5 s.
 
 ## Test
 `TestOnlyALeafThatLosesASiteAfterTheOtherHasFailedIsDenied` holds the rate, and `TestASiteThatRestartsStillKnowsWhichLeavesHadLostIt` the fix. The checker counts these denials as `leaf_on_one_site`.

@@ -80,6 +80,8 @@ P8 forbids that a restart *turns* a gateway into not-found. The partner was not 
 The checker is stricter, and we leave it so, since it then still finds any denial after the word has come.
 
 **Checked by a second reader, a model.** That proof stands for what it covers, and the quicker path is a merge.
+Another reader agreed. The proof forces only a denial on a path that takes a whole attempt, which is not where the search sees them. Those on quicker paths are no wrong answers: the partner has yet to be in that part of the network, as in any larger merge.
+A test bounds the rate of one saved case, at 3 of 8. None bounds the search's 7 of 100.
 
 **Rate.** The search for merges has it in about 7 runs of 100, as on 0.6.1. Each such run asks within a moment of the start, on purpose.
 

@@ -1,6 +1,6 @@
 # A gateway is denied if ARP fails for under 10 s as its link turns lossy
 
-Status: limit.
+Status: open. It is a limit only while other members of the feeder keep dying.
 
 ## Found by
 A second reader, a model, who checked [the proof for a longer silence](n-arp-fails-before-loss-is-known.md).
@@ -25,11 +25,12 @@ So every protocol that keeps P1 and P9 denies, in some run, a gateway that ARP s
 
 ## What the proof does not cover
 It does not force each such denial. A protocol could wait nearly 10 s for a lone death, and hurry only once a feeder has been held for long. That would make every storm over three times slower to answer, and would still have run B.
-For the lone case we go by P8's own words, as for [a stall](n-stall-without-warning.md): a silence of over 1.5 s is the gateway's own outage. We read that as covering a silence that loss has caused below IP, of which the gateway has given no sign.
 A gateway that has told of loss is waited for, for 15 s.
 
 ## Checked by a second reader, a model
-The proof stands for what it covers, and the lone case is outside P8's words.
+The proof stands for deaths in a row. But the tests and the rate below are all of a lone gateway, and there the two runs part in time.
+A first check passed that case as the gateway's own outage, like [a stall](n-stall-without-warning.md). A later one did not: the proof needs run B's only fault to be its loss, which P8 covers, and the same silence cannot also be an outage that P8 leaves out.
+So the lone case is a wrong answer that quick verdicts cost, and stays a known issue.
 
 ## Rate
 In the simulator, ARP failed for 6 s at a gateway that is not steady. It was denied in 9 runs of 20 when that came 2 s after the loss began, and in 2 after 5 s. With no time between, it always is.

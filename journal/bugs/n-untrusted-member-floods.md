@@ -12,7 +12,7 @@ In the simulator, a member restarts with the group key, and with a certificate t
 The others shun it for ten minutes. Each time that this lapses, it is heard again, and tries them all. In a large fleet it would go on to ever new gateways, which was not measured.
 
 ## Fix
-Whoever finds its certificate untrusted tells it so. After 30 s of refusals with no join, it gives up the group key. If they were false, its next greeting brings the key back, so they need no signature. While refusals go on it sends no knocks, and one greeting in 5 s.
+Whoever finds its certificate untrusted tells it so. After 30 s of refusals with no join, it gives up the group key. They need no signature, but [the first must come under that key](n-strangers-refusals-keep-a-gateway-out.md). While refusals go on it sends no knocks, and one greeting in 5 s.
 A shunned run is no longer heard again after ten minutes. It is only asked for its certificate.
 
 | Bytes a second that it sends, after ten minutes | Among 13 | Among 61 |

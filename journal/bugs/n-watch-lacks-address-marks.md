@@ -1,6 +1,6 @@
 # A watch and DNS give a doubtful address with no mark
 
-Status: fixed. A gateway that needs no relay has no mark: see [the limit](r083-address-that-works-only-at-its-site.md).
+Status: fixed. A gateway that needs no relay has no mark. [The limit's proof](r083-address-that-works-only-at-its-site.md) does not cover that, so it is a known issue.
 
 ## Found by
 A second reader, a model, who checked the proofs for [a shared subnet](r083-address-that-works-only-at-its-site.md) and [a gateway behind NAT](r084-lone-gateway-behind-nat.md).

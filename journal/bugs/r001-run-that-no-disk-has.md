@@ -34,7 +34,7 @@ No witness comes back with its disk.
 
 Nothing from the site ever reaches the fleet in either run. A must list the gateway. B is the ordinary use of a retirement: if it were listed there, even as a doubt, no destroyed gateway could ever be retired.
 
-The same holds if their disks were full. If the center too has lost power in the cut, it shares no clock with the witnesses: [the limits](../../docs/limits.md#a-retired-gateway-that-ran-behind-a-partition) have that case.
+The same holds if their disks were full or hung. If the center too has lost power in the cut, it shares no clock with the witnesses: [the limits](../../docs/limits.md#a-retired-gateway-that-ran-behind-a-partition) have that case.
 Gateways of 0.6.1 keep no unended sightings, and do not pass the second register on.
 
 ## Cost
@@ -54,6 +54,9 @@ A first proof called the time between two saves a limit. A second reader, a mode
 
 This proof holds: nothing of the site is left to ask, and a doubt in run B would undo every retirement of a destroyed site. A disk that was full has the same bytes whenever the power went. It happens in every such run.
 I also played retirements from 5 to 45 s into a cut, on each side, with a blackout 2 s later. Those at 5 and 6 s on the small side stayed, though the witnesses returned. The proof does not cover that, nor witnesses of 0.6.1.
+
+Another reader checked it for disks that hang. It holds if no witness could save from the retirement until it lost power: the disks then have the bytes of a blackout just before the retirement.
+The search had excused a disk that was full or hung at any moment after the death, and a dark witness that had come back. It no longer does.
 
 ## Test
 

@@ -63,6 +63,9 @@ The proof shows that D cannot be given the group key. But the wrong answer is th
 The fleet hears D's greetings, under a certificate that it trusts, and a fresh challenge would rule out a replay. So it can tell D from a dead gateway, and `retry` or a marked answer for that id would be true. Answers that leave out another fleet which is heard are marked already.
 Once the answer is mended, the exclusion is a limit.
 
+Another reader checked the mended answer. The test demands the mark from 30 s after the heal, which is P4's time, and that it ends after D's death. The proof holds for any design in which D must serve T.
+It does not cover the missing mark of a D that runs 0.6.1, which the manual now names, nor a recorded hail, which is a known issue.
+
 ## Test
 
 `TestEveryProcedureOfTheManualBearsFaultsAtEachStep` in lab/run/sim, `TestKeysFollowTheOldAuthorityUntilAGatewayDropsIt` and `TestANewcomerInStepFiveGivesNoKeyToAThiefWhoseRevocationLapses`. `TestARevocationDuringStepTwoSparesADarkGateway`, `TestNoRevocationSplitsAFleetWhoseAuthorityIsBeingReplaced` and `TestRevocationsOutlastTheirRevoker` in cmd/fernmoor. `TestARenewalLeavesAFullRegisterToLapse` in runtime/authority.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -30,6 +31,33 @@ func TestOnlyALeafThatLosesASiteAfterTheOtherHasFailedIsDenied(t *testing.T) {
 	f.RunFor(leaseLasts)
 	shown := f.deniedUnmarked(slices.Concat(before, after))
 	knownbug.AtMost(t, "n-leaf-reaches-only-a-lost-site", knownbug.Rate{Most: len(after), Of: 8}, shown)
+}
+
+func TestASiteWithANewDiskStillKnowsWhichLeavesHadLostIt(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	lost, host := f.leaves[:8], f.site(0)[0]
+	f.sever(lost, f.site(0))
+	f.RunFor(leaseLasts)
+	cutPower(f.hosts)
+	host.SetDisk(nil)
+	f.start(host)
+	f.RunFor(listensAfter)
+	knownbug.Always(t, "n-new-disk-forgets-a-lost-site", errors.Join(f.deniedUnmarked(lost)...))
+}
+
+func TestALeafThatIsLongDeadIsDeniedAsAHostFails(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	f.leaves[0].PowerCut()
+	f.RunFor(2 * leaseLasts)
+	cutPower(f.site(0))
+	call := LookupCall(f.leaves[0].ID())
+	call.Timeout = 3 * time.Second
+	var shown error
+	if answer := f.members[0].await(call); answer.Outcome != search.NotFound {
+		shown = fmt.Errorf("it gets %v", answer.Outcome)
+	}
+	knownbug.Always(t, "n-dead-leaf-waits-for-a-failed-host", shown)
+	f.mustDeny(f.leaves[0], false)
 }
 
 func TestACarriersLossGetsLeavesDeniedOnlyUntilHalfAreLost(t *testing.T) {
