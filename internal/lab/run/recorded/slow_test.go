@@ -2,9 +2,11 @@ package recorded_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/memdisk"
 	"fernmoor.example/fernmoor/internal/lab/run/recorded"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -157,4 +159,27 @@ func TestAReturnThatAHungDiskHeldUpUndoesNoLaterRetirement(t *testing.T) {
 			t.Errorf("%d has lost the second retirement", center.Node.ID())
 		}
 	}
+}
+
+// The cut-off center's backup is from before a new key, so its folder is in doubt until the heal.
+func TestAnUndoingFromAFolderInDoubtSetsNoLaterRetirementAsideInSilence(t *testing.T) {
+	t.Parallel()
+	p := newPlay(t, 0)
+	near, far, g := p.centers[0], p.centers[1], p.targets[0]
+	decide := func(center *recorded.Agent, undo bool) func() {
+		return func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id), Undo: undo}) }
+	}
+	for _, step := range []func(){
+		g.agent.PowerCut, func() { p.backUp(far) }, func() { p.newKeyForAll(far) }, func() { p.cutOff(1) },
+		func() { p.restore(far) }, decide(far, false), decide(far, true), decide(near, false),
+	} {
+		step()
+		p.RunFor(time.Minute)
+	}
+	p.settle()
+	var shown error
+	if death, dark := p.has(near, ledger.Dark, g.id); dark && !death.Unordered {
+		shown = errors.New("it is listed again, with no reason")
+	}
+	knownbug.Always(t, "n-undoing-in-doubt-beats-a-retirement", shown)
 }
