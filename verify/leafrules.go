@@ -154,7 +154,8 @@ func (c *court) steady(s span, hostsAside bool) bool {
 	changes := func(of span) bool { return lately.overlaps(of) && !lately.within(of) }
 	return !slices.ContainsFunc(c.Lives, func(l *life) bool {
 		hurt := slices.ContainsFunc(l.Outages, func(o outage) bool { return changes(o.Maybe) })
-		return !l.isLeaf() && !(hostsAside && isHost(l.ID)) && (changes(l.Exists) || changes(l.Serves) || hurt)
+		aside := l.isLeaf() || hostsAside && isHost(l.ID)
+		return !aside && (changes(l.Exists) || changes(l.Serves) || hurt)
 	}) && !slices.ContainsFunc(c.Splits, func(cut split) bool { return changes(cut.Stands) })
 }
 

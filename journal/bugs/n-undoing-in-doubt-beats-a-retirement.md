@@ -10,7 +10,7 @@ In simulation. A center is cut off, and restored from a backup that is older tha
 After the heal the gateway is dark, without `order_unknown`. No outage is hidden.
 
 ## Cause
-Not traced. A folder in doubt is on no timeline, so no clock orders its decisions. The manual's rule then lists the gateway, but also says why.
+A folder in doubt is on no timeline, so its undoing passes for the retirement's successor, though no clock orders them. The manual's rule then lists the gateway, but also says why.
 
 ## Fix
 None.
