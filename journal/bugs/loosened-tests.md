@@ -285,3 +285,28 @@ A model that had written none of them read every line that a test, checker or ge
 | Trouble of single gateways, again | After it failed, it judged only the median of five fleets, and allowed 1 in 5 late | **Looser, and restored.** The old form passes since the holds' last change: 16, 13 and 123 of 1,314 were late on three shifts, where 164 may be. A fleet that proves a false tie can still fail it |
 | The hole that a wall's veto opens | It lost the subtest that renewed such a hole for long. Two new tests forbid that | **Looser** against denials, by design. This reader did not check the searches that stand in for it |
 | A restored center's later decision | It now waits until the center has saved the fleet's steady clock, before the backup | As strict, by another second reader. Under heavy load, 16 of 1,400 runs failed. The four that we traced had a backup with no clock, and such a gateway is now listed by the rule |
+
+## Changes after 9b88a87e
+
+A model that had written none of them read the lines that tests, checkers, generators and `verify` lost or changed, and each new mark. Its own changes, in bold, have had no second reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `verify`'s L3, which is new | It allowed 10 s after any host's fault, K + 220 s for one host of a site, and any time in a standing cut or for a leaf that had died before an outage of the hosts | **Looser than L3, and tightened,** with five planted cases. That showed [a wait of 5 s](n-dead-leaf-waits-for-a-failed-host.md). It still gives a denial a whole attempt of 3 s, and 10 s while members change |
+| Its L1, L2, L4 and L5 | New. Hosts' budgets are not judged, and no client asks a frozen host | No wider than the manual, but that L4 has 10 s after a change. The members' rules are as before in a run with no leaves |
+| Its phase of a leaf's theft | Moved ahead of the hosts' faults after it had failed | The first form charged the revocation with the leaves' moves. The limit is the same |
+| Its excuse for deaths in a row | It first took any chain of waits | Too wide, since an attempt may list a member that dies during it. Its author narrowed it to a wait that spans each attempt |
+| The lab's excuses for leaves | Each leaf is judged by its own hosts, and L5 has no allowance | Stricter. Marks are excused by a quarter of one host's leaves, where any cut did before |
+| The same, for unmarked denials | Any host's bad link excused them, and so did a blip at any host of a leaf with one site | Wider than L2 and the proofs. Their author tightened both. They still excuse [a new disk](n-new-disk-forgets-a-lost-site.md) and [a long keep-alive](n-slow-leaf-after-its-hosts-restart.md), which are open bugs |
+| The recorder's search, for hidden outages | It needs the conditions of r001 | Stricter than before, but it took a disk that had failed at any time. **Tightened.** 100 seeds of each search pass |
+| The same, for listings | More may have `order_unknown`, and a restore may bring an unconfirmed decision back | Looser, but by the manual's rule. Between two blackouts it takes any death in the cut, where the cost is only a late one |
+| The same, for a folder in doubt | A confirmed retirement might be listed with no reason | **Looser, and taken out.** It had hidden [a bug](n-undoing-in-doubt-beats-a-retirement.md), so about 1 fresh seed in 2,000 fails |
+| Silences of 9 s | A new plain test became at most 2 of 12, once other draws failed it | The bug was reopened, and the limits are the same. The ledger's test now hands in what the watcher gives |
+| Old disks on an island | 16 seeds, with a death, and marked only with a restart | Stricter |
+| A leaf's data at 5 minutes | It skips the first 15 minutes, and allows 1.2 MB for 1.6 | L5 leaves joins out, and the lab's checker counts whole runs. Fair |
+| A watch that is too wide | It drops `not joined yet` | That event is true, and the timing is the same |
+| Plans, idle data, a host's keep-alive | They follow shorter keep-alives, and a setting that has gone | Stricter |
+| The node's tests | Moved with their code | Each is still there, with its demand |
+| The packages' settings file | Its test is deleted, since it is no longer a configuration file of the package | A script tests an upgrade with an edited one. Not run by this reader |
+| k03, k08, k26, marks by chance, a cut's first seconds, cutoffs, address marks, the untrusted member, r065 | Marks became plain demands | Stricter |
+| The leaves' generator | A third of the larger runs have regions, so those seeds give other runs | More cases |

@@ -14,5 +14,8 @@ After 30 s of refusals with no neighbor, a gateway gave up its key and stopped k
 ## Fix
 Only refusals under the group key begin that. Others count once it has given that key up, until it has a fleet's key again.
 
+## What is left
+By reading: a thief with the key that a cut-off gateway still has can begin that too, and keep it up after the heal. The manual grants that a member can hold up joins, and to that gateway the thief still is one.
+
 ## Test
 `TestAStrangersRefusalsKeepNoGatewayOut` in lab/run/sim.
