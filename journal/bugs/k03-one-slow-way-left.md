@@ -40,9 +40,12 @@ Small budgets are now spared, and none of those 48 denies. Hurrying every mayday
 **The last three of 600.** We logged each gateway's standing on the id. There were two causes.
 
 - In two, the denial came 10 s after the deaths. The blocked gateway had given its dead neighbors up, so it missed nobody, and its maydays stopped. It held only its way, which was too full to relay its repair.
-  They now go on for up to 15 s, while it has at most three neighbors and their views name others that it should hold.
+  They now go on for up to 15 s, while at most three neighbors answer it directly, and others who should hold it do not yet.
 - In one, five gateways gained the id 4 s after the deaths, before the way's link had drained. They had been too far off to be told of the veto. In a fleet of up to 64, vetoes now also ride on Syncs.
 
-The two were replayed only together. In a larger fleet, the second is left to the veto's way through the id's kin, who are the ones that gain it there. That has not been seen to fail.
+At first those who had lost the gateway took such a veto too, and so waited for a stranger's longer lease. A feeder with a gateway that a rotation had shut out was then refused on 25 of 40 shifts, and now on none.
+Without that accident, 1 replay of 1,500 denied: the blocked gateway held seven neighbors through relays, which did not hold it, and so sent no mayday. Only direct neighbors count now.
+
+The two fixes were replayed only together. In a larger fleet, the second is left to the veto's way through the id's kin, who are the ones that gain it there. That has not been seen to fail.
 
 **Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied`, `TestNobodyIsDeniedWhenAllWhoLodgeDieAsTheWayFades` and `veto/hemmed_test.go`. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

@@ -50,3 +50,15 @@ func TestOnlyInASmallFleetAVetoRidesOnSyncs(t *testing.T) {
 		}
 	}
 }
+
+// A stranger's lease is the longer, and would have a dead gateway's own neighbors wait as long.
+func TestAVetoThatRidesIsNotForThoseWhoHaveLostItsGateway(t *testing.T) {
+	const ridingHops = 13
+	r, lost := newRig(), right[0]
+	r.PresumedDead(r.Neighbor(lost))
+	r.Table.Remove(r.Neighbor(lost), overlay.Silent)
+	word := &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Untried: true, Hops: ridingHops, Named: []wire.Named{{ID: lost}, {ID: stranger}}}
+	if r.OnVeto(repairtest.From(left[0]), word, nil); r.Names(lost) || !r.Names(stranger) {
+		t.Errorf("it names %d", slices.Collect(r.All()))
+	}
+}
