@@ -12,7 +12,7 @@ A *limit* has a proof that a second reader has checked, and a test of its rate. 
 |---|---|---|
 | K1 | [Newcomers behind a blocked seed founded a second fleet](k01-second-fleet-behind-a-blocked-seed.md) | fixed |
 | K2 | [After a merge, a complete range left out a running gateway](k02-roster-trusted-after-a-merge.md) | fixed |
-| K3 | [A blocked gateway with one slow way left was denied](k03-one-slow-way-left.md) | fixed |
+| K3 | [A blocked gateway with one slow way left was denied](k03-one-slow-way-left.md) | open |
 | K4 | [Two fleets whose only tie is blocked deny each other](k04-fleets-whose-only-tie-is-blocked.md) | limit |
 | K5 | [A block, and soon after it the loss of the last view, got a gateway denied](k05-block-and-then-the-last-view.md) | fixed |
 | K6 | [Agents on full cores were evicted and denied](k06-agents-on-full-cores-denied.md) | open |

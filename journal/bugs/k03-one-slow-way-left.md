@@ -1,6 +1,6 @@
 # A blocked gateway with one slow way left was denied
 
-Status: fixed. If a narrow only way fades just as all of the gateway's other neighbors stop, 0.6.1 denied it in 6 replays of 80. That is now none of 1,500. A fade and then loss on that way is [a limit](n-two-faults-of-the-only-way.md).
+Status: open. If a narrow only way fades just as all of the gateway's other neighbors stop, 0.6.1 denied it in 6 replays of 80. That is now 3 of 2,500. A fade and then loss on that way is [a limit](n-two-faults-of-the-only-way.md).
 
 **Found by** the fault search (`--vary lifelines`, 10 to 13 runs in 2,000). A model traced it, and wrote the first form of the fix.
 
@@ -48,4 +48,8 @@ Without that accident, 1 replay of 1,500 denied: the blocked gateway held seven 
 
 The two fixes were replayed only together. In a larger fleet, the second is left to the veto's way through the id's kin, who are the ones that gain it there. That has not been seen to fail.
 
-**Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied`, `TestNobodyIsDeniedWhenAllWhoLodgeDieAsTheWayFades` and `veto/hemmed_test.go`. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.
+**What is left.** We called it fixed after 1,500 clean replays, which was too few. With the changes above, seeds 1350, 1360 and 1860 of the first 2,500 denied.
+In all three, no veto had been lodged when the others died. The first reached the way 3.3 to 6.4 s later, since its link was full. In two, one gateway denied, under 0.5 s too soon. In the third, 14 did.
+Not traced: why nobody lodged in the 2 s before the deaths. Not tried: having a gateway that hears only one neighbor send its first mayday before it misses three quarters.
+
+**Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied` and `veto/hemmed_test.go`. `TestNobodyIsDeniedWhenAllWhoLodgeDieAsTheWayFades` allows one replay of ten. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.
