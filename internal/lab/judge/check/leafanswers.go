@@ -81,12 +81,12 @@ func (j *leafJudge) judgeDeniedLeaf(r *record.Request, a *record.Attempt, f *fin
 		return
 	}
 	f.missed = true
-	promise, excuse := "L2", j.excuseUnmarked(f.origin, leaf, during)
-	if a.Partitioned {
-		promise, excuse = "L4", report.LeafMarked
-		if j.mayAsk(f.origin, during) && j.callable(f.origin, leaf, during) {
-			excuse = ""
-		}
+	promise, excuse := "L4", report.LeafMarked
+	switch {
+	case !a.Partitioned:
+		promise, excuse = "L2", j.excuseUnmarked(f.origin, leaf, during)
+	case j.callable(f.origin, leaf, during) && j.mayAsk(f.origin, during):
+		excuse = ""
 	}
 	if excuse != "" {
 		f.excuse = cmp.Or(f.excuse, excuse)
