@@ -62,6 +62,9 @@ func (w *World) route(to netip.AddrPort) (slot int, port uint16) {
 
 // admits reports whether a datagram gets past what stands before the machine.
 func (n *Node) admits(arrival *happening) bool {
+	if n.onAPN && n.world.nodes[n.world.lastAt(int(arrival.from))].Config.Host == nil {
+		return false
+	}
 	if n.nat == nil {
 		return arrival.toPort == 0
 	}

@@ -60,6 +60,8 @@ type Node struct {
 	// leaf is nil for a member, and nat for a machine that has none before it.
 	leaf *LeafSettings
 	nat  *nat
+	// onAPN: only hosts reach it.
+	onAPN bool
 	// upgraded: it never runs the last release.
 	upgraded     bool
 	baseProfile  link.Profile

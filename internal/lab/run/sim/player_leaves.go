@@ -29,6 +29,7 @@ func (p *Player) giveRole(n *Node, role scenario.Role) (err error) {
 		plan, err = leaf.NewPlan(settings.MonthlyMB, settings.Keepalive, p.options.IPv6)
 	}
 	n.MakeLeaf(LeafSettings{Keepalive: settings.Keepalive, Plan: plan})
+	n.onAPN = role == scenario.APN
 	if role == scenario.NAT {
 		n.PutBehindNAT(settings.NATTimeout)
 	}
