@@ -1,6 +1,7 @@
 package leafsearch
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -19,6 +20,8 @@ type Finding struct {
 	Up, Down, Held bool
 	// Marked, with Down, says that no site is sure.
 	Marked bool
+	// Unheard, with Marked, are its hosts that have not answered.
+	Unheard []skipplus.ID
 	// Lease is the word that has found it, or that has told of its goodbye.
 	Lease wire.Lease
 	// Heard is how long ago a host last heard it, or zero if none has.
@@ -54,7 +57,7 @@ func (ss *Searches) stepCheck(r *request) base.Time {
 			leased := q.verdict == held || q.verdict == metered
 			r.report(Finding{
 				ID: q.id, Up: q.verdict == found, Down: down, Held: leased, Marked: q.verdict == marked,
-				Lease: q.lease, Heard: q.heard,
+				Unheard: q.unheard(ss.Self.Now), Lease: q.lease, Heard: q.heard,
 			})
 		default:
 			open = true
@@ -64,4 +67,11 @@ func (ss *Searches) stepCheck(r *request) base.Time {
 		return base.Never
 	}
 	return min(next, r.deadline)
+}
+
+func (q *question) unheard(now base.Time) []skipplus.ID {
+	if q.verdict != marked {
+		return nil
+	}
+	return slices.DeleteFunc(q.hosts.All(), func(host skipplus.ID) bool { return q.words.of(host).stands(now) })
 }

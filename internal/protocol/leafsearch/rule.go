@@ -44,6 +44,9 @@ type word struct {
 	justLeft bool
 }
 
+// stands takes nil for a host that has not been asked.
+func (w *word) stands(now base.Time) bool { return w != nil && now-w.saidAt < safety.WordLasts }
+
 // words are those on one leaf.
 type words []word
 
@@ -74,7 +77,7 @@ func (all words) judge(now base.Time, hosts *hostid.Ranking, waitedFor func(host
 		for _, host := range hosts.In(site) {
 			w := all.of(host)
 			switch {
-			case w == nil || now-w.saidAt >= safety.WordLasts:
+			case !w.stands(now):
 				awaited, whole = awaited || waitedFor(host), false
 			case !all.leased(w):
 				whole, justLeft = whole && w.sure, justLeft || w.justLeft

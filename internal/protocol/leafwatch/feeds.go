@@ -58,6 +58,11 @@ func (fs *feeds) confirm(sum uint32) bool {
 	return slices.ContainsFunc(fs.all, func(d feed) bool { return d.answers() && d.list == sum })
 }
 
+func (fs *feeds) goesOn(host skipplus.ID) bool {
+	d := fs.find(host)
+	return d != nil && !d.silent
+}
+
 func (d *feed) answers() bool { return d.heardAt != base.LongAgo && !d.silent }
 
 func (fs *feeds) allSilent(hosts *leaflist.Hosts) bool {

@@ -185,6 +185,10 @@ func (f *Follower) take(found leafsearch.Finding, began base.Time) {
 	}
 	// News that came meanwhile stands.
 	l.doubtedAt = l.checkAt
+	// A host that has missed the check may have a lease. Only if its feed breaks too does anything else bring that up.
+	if slices.ContainsFunc(found.Unheard, f.feeds.goesOn) {
+		l.checkAt = min(l.checkAt, now+recheckAfter)
+	}
 }
 
 // tell passes an event to the clients that have been told of a leaf.

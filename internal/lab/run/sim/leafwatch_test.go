@@ -134,6 +134,20 @@ func TestALeafThatIsDownWithTheMarkAndDiesAsItReturnsKeepsNoWatchStale(t *testin
 	log.expect(leaseLasts)
 }
 
+// The way from the only host with a lease fails during a check, and is back before the feed misses it.
+func TestAWatchChecksAgainALeafWhoseHostHasMissedTheCheck(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 1})
+	f.sever(f.leaves, f.site(0))
+	f.RunFor(leaseLasts)
+	log := f.watchAt(f.members[0], firstThreeLeaves)
+	log.expect(3*time.Second, "up 0", "synced")
+	mend := f.Block(f.site(1), f.members[:1])
+	f.watchAt(f.members[0], firstThreeLeaves) // so that it checks
+	log.expect(9*time.Second, "stale", "synced marked", "down 0 silent marked")
+	mend()
+	log.expect(20*time.Second, "up 0", "stale", "synced")
+}
+
 func TestAWatcherThatIsCutOffTellsNoLeafDown(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
 	log := f.watchAt(f.members[0], firstThreeLeaves)
