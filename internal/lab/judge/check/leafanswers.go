@@ -106,30 +106,45 @@ func (j *leafJudge) excuseUnmarked(origin, leaf int32, during span) report.Excus
 	}
 	recent = j.lives[leaf].sinceBoot(recent, during.from)
 	lost := [2][]*leafCut{j.lostSite(leaf, 0, recent, during.from), j.lostSite(leaf, 1, recent, during.from)}
-	badWay := slices.ContainsFunc(j.hostsOf(leaf), func(host int32) bool { return j.onBadWay(leaf, host, recent) })
+	outOfReach := func(site int) bool {
+		onBadWay := func(host int32) bool { return j.onBadWay(leaf, host, recent) }
+		return lost[site] != nil || slices.ContainsFunc(j.sites[leaf][site], onBadWay)
+	}
 	switch {
-	case t.beyond[leaf].touch(recent), t.junk[leaf].touch(recent), badWay, lost[0] != nil && lost[1] != nil:
+	case t.beyond[leaf].touch(recent), t.junk[leaf].touch(recent), outOfReach(0) && outOfReach(1):
 		return report.LeafOutOfReach
 	case j.mayLackLeaf(origin, leaf, during):
 		return report.DeniedInUpheaval
 	}
 	for site, cuts := range lost {
-		if slices.ContainsFunc(cuts, func(k *leafCut) bool { return !j.toldOfLoss(leaf, site, k, during) }) {
+		untold := func(k *leafCut) bool { return !j.toldOfLoss(leaf, site, k, during) }
+		unknown := cuts == nil || slices.ContainsFunc(cuts, untold)
+		if outOfReach(site) && unknown && !j.holdsAndAnswers(origin, leaf, 1-site, during) {
 			return report.LeafOnOneSite
 		}
 	}
 	return ""
 }
 
+// holdsAndAnswers reports whether a site has been in order for long enough to hold a leaf, and to say so to an origin.
+func (j *leafJudge) holdsAndAnswers(origin, leaf int32, site int, during span) bool {
+	since := during.since(j.settings.Keepalive + calledAfterReturn)
+	return j.allServe(j.sites[leaf][site], since, slices.Concat(j.hostsOf(leaf), j.askersFor(origin), []int32{leaf})...)
+}
+
 // onBadWay reports whether a host's own link, while it ran, was worse than L2 covers, or added to a leaf's trouble.
+// L2 does cover one that passes nothing.
 func (j *leafJudge) onBadWay(leaf, host int32, during span) bool {
 	troubles := j.truth.beyond[host]
 	if j.truth.rough[leaf].touch(during) {
 		troubles = j.truth.rough[host]
 	}
-	return slices.ContainsFunc(troubles, func(s span) bool {
-		return s.touches(during) && !slices.Contains(j.lives[host].pauses, s)
-	})
+	passesSome := func(s span) bool {
+		return slices.ContainsFunc(j.links.Paths(int(host)), func(path scenario.Path) bool {
+			return s.covers(instant(path.Since)) && path.Loss() < 1
+		})
+	}
+	return slices.ContainsFunc(troubles, func(s span) bool { return s.touches(during) && passesSome(s) })
 }
 
 // lostSite returns the cuts that have kept a leaf from a host of a site, and that the site could not tell from a storm

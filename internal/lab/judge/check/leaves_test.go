@@ -141,11 +141,27 @@ func TestARunningLeafIsDeniedUnmarkedOnlyWhereNoProtocolCouldTell(t *testing.T) 
 		})},
 		{"it lost a site, the other failed, and the first restarted", "L2", denyAfter(restartOfTheLost(scenario.DiskKept))},
 		{"that, with an empty disk", "", denyAfter(restartOfTheLost(scenario.DiskEmpty))},
+		{"it lost a site while the other blinked, and that is back", "L2", denyAfter(func(h *history) {
+			h.blockLeaves(50*sec, "site1", leaf)
+			h.fault(scenario.Fault{At: 55 * sec, Op: scenario.OpPause, ID: h.Fleet[leavesEnd].ID})
+			h.fault(scenario.Fault{At: 56 * sec, Op: scenario.OpResume, ID: h.Fleet[leavesEnd].ID})
+		})},
+		{"the hosts' whole links have failed", "L2", denyAfter(hostsLose(1, "site0", "site1"))},
+		{"one site's link is lossy", "L2", denyAfter(hostsLose(0.8, "site0"))},
+		{"both are", "", denyAfter(hostsLose(0.8, "site0", "site1"))},
 		{"the carrier lost half of the leaves", "", denyAfter(carrierLoses(100*sec, 16))},
 		{"it lost one more", "L2", denyAfter(carrierLoses(100*sec, 17))},
 		{"that, before all were overdue", "", denyAfter(carrierLoses(171*sec, 17))},
 		{"that, just after", "L2", denyAfter(carrierLoses(169*sec, 17))},
 	})
+}
+
+func hostsLose(share float64, sites ...string) func(*history) {
+	return func(h *history) {
+		for _, site := range sites {
+			h.fault(scenario.Fault{At: 150 * sec, Op: scenario.OpDegrade, Group: site, Extra: scenario.Link{Loss: share}})
+		}
+	}
 }
 
 func carrierLoses(at time.Duration, leaves int) func(*history) {
