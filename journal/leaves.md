@@ -34,13 +34,13 @@ Records of `mixed` and `storm`, and the logs of chaos runs, were compared byte f
 A call that goes unanswered proves nothing, since a NAT may have forgotten a running leaf. Only leases count.
 
 1. A leaf renews each K at both sites. A renewal is tried for 15 s, and from the third try on at all hosts of the site. A lease lasts K + 15 s.
-2. A leaf that has lost a site tries it every 25 s, and such a lease lasts K + 215 s. It has told the other site by then, which passes that on.
-3. A host *listens* for a leaf after that leaf's K and 215 s in which it was joined, had no stall, lost no lease, dropped few datagrams, was not deaf, and its site had the same hosts.
+2. A leaf that has lost a site tries it every 9 s, and in the end every 25 s, and such a lease lasts K + 215 s. It has told the other site by then, which passes that on.
+3. A host *listens* for a leaf after that leaf's K and 215 s in which it was joined, had no stall, lost no lease, dropped few datagrams, was not deaf, kept its address, and its site had the same hosts.
 4. It is *deaf* while its site hears no leaf though one is overdue or called, or while most of its own leaves are missing.
 5. The origin denies a leaf once each host that it still waits for has said, within 5 s, that it has no lease, and the members have denied the id too.
 6. The denial is unmarked only if all hosts of one site have said so, all listen, and none knows that the leaf had lost that site.
 
-A goodbye names its run, and one is enough: it cancels that run's lease at every host.
+A goodbye names its run, and one is enough: it cancels that run's lease at every host. For 7 s after it, one sure site's word is enough too.
 
 ## Choices
 
@@ -61,24 +61,10 @@ Only the chosen ways were built. The others were judged on paper.
 |---|---|
 | The carrier fails at a host that has few leaves | Mended. A host lets no lease lapse unless other leaves reach its site meanwhile, and calls some to find out. The price: a host's only leaf, or all of them dead at once, is denied with the mark |
 | It fails while a host restarts with an empty disk | Mended. The list says how many to expect |
-| A leaf reaches one site, and that site fails | Mended if it lost the other site first, and that site has not restarted since. The rest is the first limit below |
-| The carrier loses under half of the leaves | The second limit |
+| A leaf reaches one site, and that site fails | Mended if it lost the other site first, and that site has kept its disk. [The rest](bugs/n-leaf-reaches-only-a-lost-site.md) has a proof |
+| The carrier loses under half of the leaves | [A limit](bugs/n-carrier-loses-some-leaves.md) |
 
 Both lie outside L2, whose leaf can reach both sites. The checker counts them apart, as `LeafOnOneSite` and `LeafOutOfReach`.
-
-**A leaf that reaches only a site that is gone.** In both runs, site 1 is off or cut off from time 0, and site 0 has long listened.
-In run A, leaf x dies at time t. In run B it runs on, and from t nothing passes between it and site 0, which still hears all other leaves.
-A leaf speaks only to hosts, so every member and every host of site 0 receives the same in both runs, for ever.
-In A, L3 demands a denial by t + K + 20 s, and L4 forbids a mark, since only one site was lost. So B gets the same unmarked denial.
-The same holds if x lost site 0 first, and site 0 then restarts after site 1 has gone. Compare the run in which x died before that restart: L4 ends the marks within K + 250 s.
-That variant is **not** a full proof, since site 0 could have kept on its disk what it was told. It keeps that in memory only.
-
-**A carrier that loses some leaves.** In run A, a storm cuts the power of a set S of leaves at time t, with no goodbye. In run B, the carrier drops all traffic of S from t.
-Nobody else receives anything different. In A, both sites listen if S is under half of a host's leaves, so L3 demands denials within K + 20 s, and they are unmarked. So they are in B.
-The threshold is a choice: a lower one marks more true denials in each storm. No threshold separates the two runs.
-
-**Checked by a second reader, a model.** Both proofs hold. A call from a host is lost in both runs, a carrier need send no error, and a storm can take any set that a carrier can. To mark every denial while a site is missing would be true in both runs of the first, but L4 forbids it.
-The variant with a restart of site 0 is no limit, since a disk would part its runs. It breaks no promise, but `LeafOnOneSite` excuses it too, which is more than the proof covers.
 
 ## What the searches found
 
@@ -132,6 +118,8 @@ Under field load with `max_age` zero, a leaf uses 600 to 775 MB a month, for cal
 
 ## Hosts under load
 
+These were the first trials. [Later work](leaves-load.md) traced the marks, and ran 100,000 gateways.
+
 `leaves-outages` has field load with `max_age` zero, through a storm, the loss of a site, and a carrier's outage. At 16,000 gateways it has 13,060 leaves and 4 hosts. Four requests in five come from leaves, so hosts make them.
 
 | Build | Hosts' budget | Result at 16,000 |
@@ -164,12 +152,10 @@ The field link's counters showed 24.3 MB a month for each leaf, over 200 s while
 In the order of what a utility would miss:
 
 1. See the ends of the pages on [certificates](leaves-certificates.md#what-is-left), [idle data](leaves-ticks.md#what-is-left) and [the mended wrong answers](leaves-wrong-answers.md#what-is-left).
-2. **Load.** Run 100,000 gateways. Trace the hosts' false marks. Let requests at one origin share their questions, and let an overloaded host refuse new errands.
+2. **Load and the checker.** [That page](leaves-load.md#what-is-left) has what is left of them.
 3. **Checks on real agents.** [That page](leaves-on-real-agents.md#what-is-left) has what is left of them.
 4. **A leaf's own agent** cannot watch, or ask for another gateway's status.
 
 Leads, none seen in a run:
 
-- While no site is sure and a watched leaf is down, the whole watch is marked, so a center's metric of dark gateways is absent.
 - Each agent counts a leaf's outages by itself, so their ids may differ between agents.
-- The checker takes all hosts for one region. It allows IPv6 two fifths more bytes than L5 does.

@@ -59,10 +59,10 @@ type run struct {
 }
 
 type formerRun struct {
-	boot   uint64
-	source netip.AddrPort
-	until  base.Time
-	// twin: it was heard after the present run had been.
+	boot           uint64
+	source         netip.AddrPort
+	firstAt, until base.Time
+	// twin: it was heard well after the present run had been.
 	twin bool
 	// several: the lease is also that of a run before it, so its goodbye does not end that.
 	several bool
@@ -70,8 +70,10 @@ type formerRun struct {
 
 // displace makes another run the present one. No lease ends sooner for that.
 func (l *lease) displace(now base.Time, boot uint64) {
-	displaced := formerRun{boot: l.boot, source: l.source, until: l.until, twin: l.former.boot == boot}
-	returns := displaced.twin && !l.former.several
+	displaced, back := formerRun{boot: l.boot, source: l.source, firstAt: l.firstAt, until: l.until}, l.former.boot == boot
+	// The last datagram of an earlier run may have been overtaken by this one's first.
+	displaced.twin = back && l.heardAt-l.former.firstAt >= straggleFor
+	returns := back && !l.former.several
 	if now < l.former.until && !returns {
 		displaced.until, displaced.several = max(l.until, l.former.until), true
 	}

@@ -129,6 +129,10 @@ func (j *leafJudge) excuseUnmarked(origin, leaf int32, during span) report.Excus
 // holdsAndAnswers reports whether a site has been in order for long enough to hold a leaf, and to say so to an origin.
 func (j *leafJudge) holdsAndAnswers(origin, leaf int32, site int, during span) bool {
 	since := during.since(j.settings.Keepalive + calledAfterReturn)
+	// On a rough link, all tries at a site that has returned may be lost for as long as a slow lease lasts.
+	if slowly := during.since(j.settings.Keepalive + slowDeniedAfterKeepalive); j.truth.rough[leaf].touch(slowly) {
+		since = slowly
+	}
 	return j.allServe(j.sites[leaf][site], since, slices.Concat(j.hostsOf(leaf), j.askersFor(origin), []int32{leaf})...)
 }
 

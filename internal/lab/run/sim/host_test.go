@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -192,6 +193,28 @@ func TestALastGaspJustAfterTheLossOfASiteIsDeniedWithinASecond(t *testing.T) {
 	for _, call := range f.finish(calls) {
 		if call.Answer.Outcome != search.NotFound || call.Ended-call.Began > 900*time.Millisecond {
 			t.Errorf("%v got %v after %v", call.Range.From, call.Answer.Outcome, call.Ended-call.Began)
+		}
+	}
+}
+
+func TestALateDatagramOfARunThatCrashedAtOnceIsNoTwin(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+	n := f.leaves[0]
+	late := map[*Node][]byte{}
+	n.OnSend = func(to netip.AddrPort, datagram []byte) { late[f.At(to)] = slices.Clone(datagram) }
+	mend := f.Block(f.leaves[:1], f.hosts)
+	f.start(n)
+	f.RunFor(time.Second / 2)
+	mend()
+	n.OnSend = nil
+	f.start(n)
+	f.RunFor(time.Second)
+	for _, host := range f.hosts {
+		f.replay(host, late[host])
+	}
+	for _, call := range f.finish(f.schedule(leaseLasts+keepalive, 1, f.members, *LookupCall(n.ID()))) {
+		if len(call.Answer.Conflict) > 0 {
+			t.Fatalf("at %v it got %+v", call.Ended, call.Answer)
 		}
 	}
 }
