@@ -41,7 +41,7 @@ Simulated, with a fleet key, 81,521 leaves or so, and 16 hosts of budget 4,096. 
 |---|---|---|---|---|
 | `leaves-storm`, its first 70 s, without the return | 2.3 million | None, and no mark | 16,100 | 40 |
 | `leaves-site`, seed 1 | 2.3 million | The one refusal above | 21,400 | 32 |
-| `leaves-site`, seed 2, after that mend | SITE2 |
+| `leaves-site`, seed 2, after that mend | 2.3 million | None, and no mark | 22,900 | 27 |
 | `leaves-carrier` | 7.3 million | None. 1.2 million answers were marked, the last within 10 s of the last leaves' return | 19,200 | 60, and more to check |
 
 | In that storm | Result | Must; aim |
@@ -66,7 +66,7 @@ It now reads L1 to L5 as they stand, and its tests plant a lie just beyond each 
 
 ## What the searches found
 
-SEARCH
+The searches made about 5,200 fresh runs, over half with certificates, on eight builds as the mends came. About 3,100 of them had all but the last four mends of the protocol. Five more were reported as hung while starved of CPU, and passed when replayed.
 
 | Seed | Found | Mended by |
 |---|---|---|
@@ -77,6 +77,8 @@ SEARCH
 | 302312 | A host missed a watch's check, but its feed did not break, so a running leaf stayed down with the mark | The watch checks again |
 | 302404 | Members with scrambled pointers knocked at a leaf on a private APN, over its plan | The simulator was wrong: only hosts reach such a leaf |
 | 310106 | A leaf on the worst link lost all its tries at a site that had returned | The checker was wrong, for five minutes: the proof covers that |
+| 310372 | A carrier lost 56 of 70 leaves. A lossy one's lease lapsed 13 s later, when only 17 were overdue, and it was denied unmarked | Not mended. The proof covers it, but the checker still wants the mark at once if three quarters of many are lost. Leaving answers to calls out of the heard was tried, and changed nothing |
+| On real agents | Members that became leaves stayed in the fleet's size, so the rest marked all answers, and no more leaves joined | Ids that are in both the roster and the list are taken off it |
 | Beside 0.6.1 | 8 runs of 150 refused a request for 10 s after all hosts had restarted, since their lists were not yet whole | A host says that it is behind. The same seeds and 50 more then passed. No test of the suite covers it |
 | On real agents | A last gasp just after the loss of a site was denied after 5 s | A sure site's word of a goodbye in the last 7 s is enough |
 | On real agents | Three crashes in a second, on a link that reorders, gave a false conflict | A twin must be heard 5 s after the other run was. Checked only in the simulator |
@@ -90,5 +92,6 @@ A watch's mark for unsure leaves now spares the ranges of an outage list that ha
 - After 42 minutes without a site, a leaf tries it only every 25 s again, so one lost try misses L4's 30 s.
 - A new watch is stale while a leaf that it has never had as up is silent and has a lease, which may be K + 220 s.
 - On real agents, a member that took a dead leaf's id kept a center's watch stale for 30 to 58 s. Not traced.
-- Seeds 85000 and 86156 had members of a small fleet mark their own answers beside paused neighbors, and 82156 had an origin deny a member unmarked after a mark. None shows on later builds, and none was traced. The last may be the checker taking a leaf's mark for the origin's.
+- In garbage seeds 85000, 86156 and, with certificates, 303216, members of a fleet of 8 to 20 seem to have marked their own answers beside paused neighbors. The first two no longer show. None was traced, and none has a test.
+- An earlier build's seed 82156 had an origin deny a member unmarked after a mark. That may be the checker taking a leaf's mark for the origin's.
 - The checker calls a lookup late only after 3 s, so L3's 1 s after a goodbye rests on the tests of `sim`. No flaw was planted in the protocol to measure the search's reach.

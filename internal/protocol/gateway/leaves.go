@@ -42,6 +42,8 @@ type leaves struct {
 	// blindUntil is when the sign came, if leaves may have been acknowledged before.
 	// A request that began earlier has not asked about them.
 	blindUntil base.Checked[base.Time]
+	// compared is the list's sum and the roster's length, as of the last search for ids that are in both.
+	compared base.Checked[[2]uint32]
 }
 
 // HostConfig is the settings that make a gateway a host.
@@ -377,12 +379,30 @@ func (l *leaves) leave() {
 	}
 }
 
+// followConversions counts again only if the list or the roster has changed.
+func (l *leaves) followConversions() {
+	list, known := l.list.Saved(), l.g.roster.Saved().Known
+	sums := [...]uint32{list.Sum(), uint32(known.Len())}
+	if !l.g.roster.CaughtUp() || l.compared.Held() && l.compared.Get() == sums {
+		return
+	}
+	l.compared.Set(sums)
+	converted := 0
+	for id := range known.Within(skipplus.WholeLine) {
+		if list.Has(id) {
+			converted++
+		}
+	}
+	l.g.census.FollowConversions(converted)
+}
+
 func (l *leaves) audit() {
 	if l == nil {
 		return
 	}
 	l.list.Audit()
 	l.searches.Audit()
+	l.followConversions()
 	if l.keys != nil {
 		l.keys.Audit()
 	}

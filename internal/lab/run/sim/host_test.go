@@ -219,6 +219,24 @@ func TestALateDatagramOfARunThatCrashedAtOnceIsNoTwin(t *testing.T) {
 	}
 }
 
+func TestAFleetMostOfWhoseMembersBecomeLeavesIsNotCutOff(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4})
+	converted := f.members[3:]
+	for _, n := range converted {
+		n.Stop()
+		f.RunFor(2 * time.Second)
+		n.MakeLeaf(LeafSettings{Keepalive: keepalive})
+		f.start(n)
+	}
+	f.RunFor(90 * time.Second)
+	for _, n := range converted {
+		if !n.LeafStatus().Joined {
+			t.Errorf("%v has not joined", n.ID())
+		}
+	}
+	f.mustList(allMembers, false, f.members)
+}
+
 func TestSitesThatAreCutApartEachFindAndDenyEveryLeaf(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
 	half := len(f.members) / 2
