@@ -10,7 +10,7 @@ A scratch build logged each message, and noted for each attempt that ran out whe
 
 | Trace | What it showed |
 |---|---|
-| `storm-random` at 1,000, seed 1 | Four in five of the attempts that ran out at a collector lacked a dead member. From 4 to 16 s after a death, its keepers mostly waited on "a bridge reaches its hole", though there was no block. Two thirds of a narrow downlink's load was repair |
+| `storm-random` at 1,000, seed 1 | Over four in five of the attempts that ran out at a collector lacked a dead member. From 4 to 16 s after a death, its keepers mostly waited on "a bridge reaches its hole", though there was no block. Two thirds of a narrow downlink's load was repair |
 | The same at 300, seed 1 | A narrow member got 65 calls a second and answered 17. With a hundredth of the load, 11 ranges on damaged feeders still gave up, of 126 requests |
 | Seed 207 | A narrow gateway's answers waited 2 s in its own lane, whose depth allows for the whole budget while repair takes three quarters |
 | `storm-weather` | 1,765 attempts at collectors lacked only the dead, and 76 only the living. No change here can help that |
@@ -66,11 +66,39 @@ A ration on any way that had once been full tripled the traffic of `firewall`, s
 
 In `firewall` at 300, seed 11, the first 65 s gave up 25 requests and now 1. A way is full only while most datagrams say so, and an origin that strangers cannot reach waits for no collector.
 
+Lookups were first shared whenever they were overdue, which cost 2% of the attempts on long, clean paths. They now also need a weak link or a pending verdict, and seeds 201, 207 and 3 then gave up 926, 416 and 370.
+A collector on a slow link asks for no repeats: a feeder's flooded it, and 347 of 480 attempts were refused.
+
+## Result
+
+These are of 13662f3a. The scoreboard is at 1,000, on seed 1. "Parent" is the commit before these changes.
+
+| Gave up | 0.6.1 | [Before](scoreboard-0.7.md) | Parent | Now |
+|---|---|---|---|---|
+| `storm-random` | 4,238 | 5,285 | | 5,037; 4,484 in a draft |
+| `storm-weather` | 131 | 138 | 155 | 164 |
+| `mixed-storm` | 60 | 59 | | 54 |
+| `fades` | 82 | 24 | 155 | 57 |
+| `sites` | 81 | 34 | | 40 |
+| `cuts` | 13 | 20 | 21 | **46**, which was not traced |
+
+No storm had a false denial, and `bridges`, `ties` and `walls` denied as often as 0.6.1. The saved case `bridge-with-a-small-budget` has a refusal in 2 of 12 replays, against 8 on the parent and none on 0.6.1.
+
+| `BenchmarkFeeders`, seeds 301 to 304 | Late ranges | Late lookups |
+|---|---|---|
+| `pair` | 17 of 2,560; [before](crossing.md), 117 | 56; before, 107 |
+| `bridge` | 190 of 2,560, of which 126 on one seed; before, 828 | 382; before, 897 |
+| `churn` | 195 of 696, nearly all for want of a denial | 24 |
+| `mixed` | 71 of 991 | 2 |
+
+At 1,000, on the one fresh seed 720901, `firewall` gave up 22 of 76,533 requests and broke P9 three times. `backhaul` gave up 175 of 70,037 and `bad-rollout` 70 of 78,370, and both kept every promise.
+
 ## What is left
 
 - The dead. Most give-ups in every storm wait for a verdict, a hold or a hole.
 - A range that begins in a block's first 3 s can still be late, mostly if its feeder also draws a crowd. Until the tie stands, the ferry gets only what repair leaves at the ways, and a crossing takes up to 2 s. Letting it go first there might delay the proof.
 - A lone bridge is still offered 120 to 140% of its downlink, most of it repair, and its ways may be named later than before: after 9 to over 17 s, against 6.5 and 9 in two earlier runs. That was not traced. Lookups follow no lead, so those of the first seconds are late.
 - An origin on a full narrow link makes two last calls in turn, which take most of an attempt. Each delegate names another seven of the silent, so a retry calls again.
+- The three refusals of `firewall` at 1,000 were not traced, and its waits for absent ids were not measured again.
 - A gateway in weather picks first hops and keepers that are in weather too, which alone can take 3 s.
 - `TestADistrictThatGetsOneLinkBackBesideAnotherTieIsNotDenied` passes by its seeds: of 32, one had a denial before these changes, and two in a build with the stricter ration.
