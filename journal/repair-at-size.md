@@ -1,6 +1,6 @@
 # Three things that grew too fast with the fleet
 
-A review ran 0.6.1 at up to 60,000 simulated gateways, and left a rough patch for each. The figures here are single simulated runs with seed 1, on up to 16,000 gateways. Those marked * are the review's. Nothing here has been run at 60,000.
+A review ran 0.6.1 at up to 60,000 simulated gateways, and left a rough patch for each. The figures here are single simulated runs with seed 1, on up to 16,000 gateways. Those marked * are the review's. [The last section](#at-60000) has the runs at full size.
 
 ## Confirmations crowded out repair
 
@@ -24,7 +24,7 @@ After the garbage, the last temporary pointer went after 11.3 s, against 10.7, a
 That offered each seed 354%* of its link, when 12,000 of 60,000 returned. A gateway that remembers a fleet of over 1,024 now tries its peers for 1.5 s first. If it is then inside, and two of its neighbors have joined with it, it knocks at a time of its own within 20 s.
 
 The review's patch spread the knocks of all over a minute. But a seed may be the only way to another fleet, which must be found within 30 s. So a gateway that returns alone, or has met no member, waits only the 1.5 s.
-By arithmetic, 12,000 knocks of about 175 bytes in 20 s are 84% of 1 Mbit/s. That is not measured, and misses the aim of 70%.
+By arithmetic, 12,000 knocks of about 175 bytes in 20 s are 84% of 1 Mbit/s. At 60,000 it measured 79%, which misses the aim of 70%.
 
 Not built: to save which seeds have answered, and spare those altogether. It needs no spread, but gains nothing where a seed has never answered, as after a mass join.
 
@@ -40,3 +40,33 @@ Only a page's answer said where the next began, so a watch took in 200 gateways 
 | 16,000 | 4,096 | 82* | 2.7 |
 
 A budget of under 224 has no room for a page ahead, and lists as before. The simulator charges nothing for the processor.
+
+## At 60,000
+
+These are single simulated runs, with attempts of 3 s. The simulator charges nothing for the processor.
+
+| | 0.6.1* | Now | Must | Build and seed |
+|---|---|---|---|---|
+| `storm`: storm p99, s | 5.26 | 2.58 | 2.7 | 9b88a87e, 9101. It kept every promise, and no request gave up |
+| Damaged p99, s | 7.50 | **5.31** | 5 | The same run |
+| A death; a return, kB | 141; 213 | 110; 122 | 115; 190 | The same run |
+| Offered to a seed, share of its link | 354% | **79%** | 70% | The same run |
+| A line is exact, s, beside 1,000 | 11.4; 2.7 | 4.6; 2.2 | 2.5 times | b156539a, 7201 |
+| The same | | 4.3; 2.5 | | 54959e1c, 1 |
+| A center's watch is synced, s | About 310 | 8.4 | 10 | b156539a, 7202. It had looked all up before |
+| A center lists all, page after page, s | 10 to 15 | **6.0** | 4 | The same run |
+
+    fernlab generate storm --gateways 60000 --seed 9101 --out s
+    fernlab run s --out r --sim --seed 9101 --attempt 3s --roofline
+    fernlab scaling start-line --gateways 1000,60000 --seed 7201
+    go test ./internal/lab/measure/cost -run xxx -bench Simulated -benchtime 1x -gateways 60000 -fleet-seed 7202
+
+### What is left
+
+- **The slowest damaged feeders** spend 0.7 s before anybody tries their last dead member, 0.5 s for the origin's budget, and 0.4 s on a lost query. The trial itself takes 2.4 s.
+- **Half of what a seed is offered** is the sample of eight ids with which each knock names its fleet. Four would give about 66%, but change how a merge is told from a return, so that was not tried. Saving which seeds have answered would spare them at any size, which no spread can at 100,000.
+- **A listing** asks for one page after another.
+
+## One setting for a center
+
+The manual's example budget of 320 carried 3,000 lookups a second*. `--center` sets 4,096 and the whole fleet's picture, and either can still be given. The review measured 20,000 a second with that budget on two cores, among 3,000 real gateways with certificates. We have not repeated that on this build.

@@ -310,7 +310,7 @@ Some came from the fixes above, and were in no release.
 | [Without the kernel settings, a death on a lossy link holds its feeder for 16 to 19 s](r051-lossy-death-without-kernel-settings.md) | open |
 | [Many agent processes on one core have requests refused in a storm](r060-many-processes-on-a-core.md) | open |
 | [Garbage among slow links and small budgets can outlast the bound on repair](r061-repair-misses-its-bound.md) | open |
-| [Repair grew faster than log² n above 4,000 gateways](r062-repair-outgrows-its-law.md) | open |
+| [Repair grew faster than log² n above 4,000 gateways](r062-repair-outgrows-its-law.md) | fixed |
 | [On long, lossy paths, ranges are refused for over 10 s](r063-ranges-on-long-paths.md) | open |
 | [A narrow link that reorders datagrams is measured too fast](r064-shuffled-train-reads-too-fast.md) | open |
 | [A link that narrows while idle fills a deep queue once](r065-idle-link-fills-a-deep-queue.md) | fixed |

@@ -1,6 +1,6 @@
 # Repair grew faster than log² n above 4,000 gateways
 
-Status: open. Both causes are fixed, and the law holds up to 16,000. 60,000 have not been run since.
+Status: fixed.
 
 ## Found by
 The model that ran `fernlab scaling`.
@@ -21,7 +21,7 @@ The command above now gives 2.7 s at 1,000 and 4.0 s at 4,000, in single runs wi
 A narrow uplink behind a fast downlink may learn its rate a second later.
 
 ## The second cause
-[Confirmations of views crowded out the repair](../repair-at-size.md). A line now takes 2.5 s at 1,000 and 3.6 s at 16,000.
+[Confirmations of views crowded out the repair](../repair-at-size.md). A line now takes 2.5 s at 1,000 and 3.6 s at 16,000. At 60,000 it takes 1.7 and 2.1 times as long as at 1,000, on two seeds, and log² n grows 2.5 times.
 
 ## Test
-`TestNoFastLinkPassesForSlowWhileAFleetIsBuiltFromALine`. `TestRepairGrowsNoFasterThanItsBoundUpToFullSize` is marked to fail. It needs `-large`, and has not been run.
+`TestNoFastLinkPassesForSlowWhileAFleetIsBuiltFromALine`. `TestRepairGrowsNoFasterThanItsBoundUpToFullSize` needs `-large`, and passes.

@@ -3,7 +3,6 @@ package study
 import (
 	"errors"
 	"flag"
-	"fmt"
 	"testing"
 	"time"
 
@@ -45,9 +44,7 @@ func TestRepairGrowsNoFasterThanItsBoundUpToFullSize(t *testing.T) {
 	if err != nil || max(shares[small], shares[fullSize]) > 1 {
 		t.Fatal(shares, err)
 	}
-	var shown error
-	if shares[fullSize] > shares[small] {
-		shown = fmt.Errorf("repair takes these shares of its bound: %v", shares)
+	if t.Log(shares); shares[fullSize] > shares[small] {
+		t.Error("repair takes a larger share of its bound at full size")
 	}
-	knownbug.Sometimes(t, "r062-repair-outgrows-its-law", shown)
 }
