@@ -16,6 +16,7 @@ import (
 func (o *Own) Describe(m *wire.Sync) {
 	o.link.ForgetJunk(o.self.Now) // this may be its last word
 	m.Flooded, m.Fragile, m.Slack = o.pacer.Flooded(), o.pacer.Fragile(), inUnits(o.slack())
+	m.Returned = o.Returned()
 	o.describeLag(m)
 	if o.pacer.Lossy() {
 		m.Loss = uint8(100 * o.pacer.Loss())
@@ -25,6 +26,19 @@ func (o *Own) Describe(m *wire.Sync) {
 		m.Cost = inUnits(cost)
 	}
 	m.Deaf = o.unansweredAt < o.self.Now-safety.Deaf-o.link.Delay()-o.self.Lag && slices.ContainsFunc(o.table.Neighbors, (*overlay.Neighbor).Doubted)
+}
+
+// Returned reports whether this gateway's own silence explains why others have just missed it.
+// A block may begin during a fade, and would hide far neighbors. So unless that was an outage, some on each side must have echoed since.
+func (o *Own) Returned() bool {
+	const farthest, outage = 3, safety.LongestSilence + base.AdjacentEvery
+	endedAt, silentFor := o.pacer.LastFade()
+	if (o.self.Now - endedAt).Abs() >= safety.VetoLasts {
+		return false
+	}
+	all, far := o.table.Neighbors, min(farthest, len(o.table.Neighbors))
+	echoed := func(n *overlay.Neighbor) bool { return n.DirectAt >= endedAt }
+	return silentFor > outage || slices.ContainsFunc(all[:far], echoed) && slices.ContainsFunc(all[len(all)-far:], echoed)
 }
 
 // statedDelay leaves out a delay that no peer need be warned of.

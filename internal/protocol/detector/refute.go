@@ -59,7 +59,7 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 	h.accusations = slices.DeleteFunc(h.accusations, func(a accusation) bool {
 		if a.suspect == n.ID {
 			n.Contradict(h.self.Now)
-			h.passWord(a.by, &wire.Sought{By: n.Pointer, Answering: true, Queued: n.Queued()})
+			h.passWord(a.by, &wire.Sought{By: n.Pointer, Answering: true, Direct: !h.port.Relays(n.Address), Queued: n.Queued()})
 		}
 		return a.suspect == n.ID
 	})

@@ -38,7 +38,7 @@ func (g *Gateway) onRelay(from *session.Sender, m *wire.Relay) {
 	to, first := m.To, !m.From.Address.IsValid()
 	if next, ok := g.port.PassOn(from, m); ok {
 		if m.Repair {
-			g.tenure.Vetoes.OnPassedOn(m.From.Address, to, !first || next != to)
+			g.tenure.Vetoes.OnPassedOn(m.From.Address, to, !first || next != to, hasReturned(m))
 		}
 		m.Busy = m.Busy || g.pacer.Busy()
 		g.pacer.Post(lane, next, m)
@@ -46,6 +46,13 @@ func (g *Gateway) onRelay(from *session.Sender, m *wire.Relay) {
 			g.carryWatch(from, m, to, first, ends)
 		}
 	}
+}
+
+// hasReturned reports whether the sender of relayed repair says that its link has only just come back.
+func hasReturned(m *wire.Relay) bool {
+	inner, _, _ := new(wire.Decoder).Next(m.Messages)
+	sync, isSync := inner.(*wire.Sync)
+	return isSync && sync.Returned
 }
 
 // carryWatch takes a watch across a tie. Neither end of a pair reaches both gateways, so a question also goes through the other end.

@@ -93,7 +93,7 @@ func (p *Pacer) Budget() int {
 // MeterInbound counts a datagram that has arrived, and reports whether the link is so full that it must be dropping others.
 func (p *Pacer) MeterInbound(bytes int) (full bool) {
 	if p.self.Now-p.received.At >= fadeGap && p.unanswered >= fadeSyncs {
-		p.fadedAt = p.self.Now
+		p.fadedAt, p.silentFor = p.self.Now, p.self.Now-p.received.At
 	}
 	p.unanswered = 0
 	p.followCadence(bytes + packetOverhead)
@@ -104,6 +104,9 @@ func (p *Pacer) MeterInbound(bytes int) (full bool) {
 
 // FadedWithin reports whether a fade of this link has ended within a period.
 func (p *Pacer) FadedWithin(period base.Time) bool { return p.self.Now-p.fadedAt < period }
+
+// LastFade returns when this link last came back, and how long it had brought nothing.
+func (p *Pacer) LastFade() (endedAt, silentFor base.Time) { return p.fadedAt, p.silentFor }
 
 // NoteFlood notes that the link is full, in either direction.
 func (p *Pacer) NoteFlood() { p.floodedUntil = p.self.Now + time.Second }

@@ -27,9 +27,9 @@ type Pacer struct {
 	sounding sounding
 	// sent and received count bytes, with headers.
 	sent, received base.Rate
-	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
-	unanswered uint8
-	fadedAt    base.Time
+	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended, after a silence of silentFor.
+	unanswered         uint8
+	fadedAt, silentFor base.Time
 	// sampledAt is when a probe was last asked for.
 	sampledAt base.Time
 

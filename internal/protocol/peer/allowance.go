@@ -8,8 +8,8 @@ import (
 
 // said is the allowance: what a neighbor's newest Sync asked others to allow for, in the units of the wire. It times that neighbor's trial.
 type said struct {
-	slack, lag, stall, slowest, loss, cost uint8
-	deaf, fragile, flooded, overrun        bool
+	slack, lag, stall, slowest, loss, cost    uint8
+	deaf, fragile, flooded, overrun, returned bool
 	// steady: ARP adds nothing to its fades. steadyWays: nor to those of its neighbors, of which any may be the only way to it.
 	steady, steadyWays bool
 }
@@ -18,7 +18,7 @@ type said struct {
 func allowanceOf(m *wire.Sync, deaf bool) said {
 	return said{
 		slack: m.Slack, lag: m.Lag, stall: m.Stall, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded,
-		steady: m.Steady, steadyWays: m.SteadyWays, overrun: m.Overrun,
+		steady: m.Steady, steadyWays: m.SteadyWays, overrun: m.Overrun, returned: m.Returned,
 	}
 }
 
@@ -72,6 +72,9 @@ func (a *said) Jam() (fragile, jammed bool) { return a.fragile, a.fragile && a.f
 
 // Flooded reports whether it last said that its link is full.
 func (a *said) Flooded() bool { return a.flooded }
+
+// Returned reports whether it last said that its link has only just come back.
+func (a *said) Returned() bool { return a.returned }
 
 // Lossy reports whether it has said that it is losing tries.
 func (a *said) Lossy() bool { return a.loss > 0 }

@@ -11,8 +11,8 @@ import (
 
 // relayBothWays has the gateway pass repair between two others, perhaps through a second relay.
 func (r *rig) relayBothWays(a, b skipplus.ID, chained bool) {
-	r.OnPassedOn(coretest.Peer(a).Address, coretest.Peer(b).Address, chained)
-	r.OnPassedOn(coretest.Peer(b).Address, coretest.Peer(a).Address, chained)
+	r.OnPassedOn(coretest.Peer(a).Address, coretest.Peer(b).Address, chained, false)
+	r.OnPassedOn(coretest.Peer(b).Address, coretest.Peer(a).Address, chained, false)
 }
 
 func TestOneChainOfRelaysAmongDeathsIsNoSignOfABlock(t *testing.T) {
@@ -30,5 +30,16 @@ func TestOneChainOfRelaysAmongDeathsIsNoSignOfABlock(t *testing.T) {
 		if told := repairtest.Only[*wire.Tie](r.Take()); len(told) > 0 != c.holds {
 			t.Errorf("%s: %d were told to hold their losses", name, len(told))
 		}
+	}
+}
+
+func TestGatewaysThatAreJustBackOnTheAirAreNoSignOfABlock(t *testing.T) {
+	r := newRig()
+	for i := range 2 {
+		r.OnPassedOn(coretest.Peer(right[i]).Address, coretest.Peer(left[i]).Address, true, true)
+		r.relayBothWays(left[i], right[i], true)
+	}
+	if told := repairtest.Only[*wire.Tie](r.Take()); len(told) > 0 {
+		t.Errorf("%d were told to hold their losses", len(told))
 	}
 }

@@ -33,8 +33,7 @@ func (r *rig) forgetInViews(lost ...skipplus.ID) {
 
 // hearOfAnswer has the bridge say that a gateway answers it.
 func (r *rig) hearOfAnswer(id skipplus.ID) {
-	r.OnWord(coretest.Peer(id), coretest.Peer(bridge).Address, 0)
-	r.OnAnswerElsewhere(id)
+	r.OnSought(repairtest.From(bridge), &wire.Sought{By: coretest.Peer(id), Answering: true})
 }
 
 // heldFor returns for how long a loss stays held.

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 const (
@@ -123,6 +124,12 @@ func (v *Load) distance(n *overlay.Neighbor) base.Time {
 
 func (v *Load) answersDirectly(n *overlay.Neighbor) bool {
 	return !n.Doubted() && !v.Port.Relays(n.Address)
+}
+
+// returned reports whether a neighbor has just said that its link has come back. For a moment it is heard only through others, as if behind a block.
+func (v *Load) returned(id skipplus.ID) bool {
+	n := v.Table.Neighbors.Find(id)
+	return n != nil && n.Returned() && v.Self.Now-n.HeardAt() < safety.VetoEvery
 }
 
 // wellRelayed reports whether a third of the neighbors answer through relays. No bridge is then too full for a detour's proof.

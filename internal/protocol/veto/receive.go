@@ -1,6 +1,7 @@
 package veto
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -83,6 +84,20 @@ func (v *Vetoes) OnRelayed(origin, way wire.Pointer, waited base.Time) {
 	}
 }
 
+// OnSought takes in a helper's word that it has heard another gateway.
+func (v *Vetoes) OnSought(from *session.Sender, m *wire.Sought) {
+	v.OnWord(m.By, cmp.Or(from.Via, from.Address), m.Waited.Duration()+from.Waited.Duration())
+	if !m.Answering {
+		return
+	}
+	if c := v.findCrossing(m.By.ID); c != nil {
+		c.vouched = true
+	}
+	if m.Direct && !from.Via.IsValid() {
+		v.onReached(m.By.ID, from.ID)
+	}
+}
+
 // OnAnswer notes a datagram which shows that its sender hears others. A deaf gateway sends through relays too.
 func (v *Vetoes) OnAnswer(from *session.Sender) {
 	id := from.ID
@@ -92,8 +107,8 @@ func (v *Vetoes) OnAnswer(from *session.Sender) {
 	if i := slices.IndexFunc(v.detours, func(d detour) bool { return d.ID == id }); i >= 0 {
 		v.detours[i].heardAt = v.Self.Now
 	}
-	if i := slices.IndexFunc(v.crossings, func(c crossing) bool { return c.id == id }); i >= 0 {
-		v.crossings[i].hears = true
+	if c := v.findCrossing(id); c != nil {
+		c.hears = true
 	}
 }
 

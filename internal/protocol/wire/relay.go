@@ -90,12 +90,14 @@ type Sought struct {
 	Answering bool
 	// Stray: By seeks the receiver as a seed that has never answered it. So it may not be the run that the receiver holds.
 	Stray bool
+	// Direct: the sender has heard it with no relay.
+	Direct bool
 	Queued
 }
 
 func (m *Sought) fields(c *codec) {
 	c.pointer(&m.By)
-	c.flags(&m.Answering, &m.Stray)
+	c.flags(&m.Answering, &m.Stray, &m.Direct)
 	integer(c, &m.Waited, 1)
 }
 

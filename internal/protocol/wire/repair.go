@@ -55,6 +55,8 @@ type Sync struct {
 	Stall uint8
 	// Overrun: its process keeps several gateways waiting. It travels last, after Stall.
 	Overrun bool
+	// Returned: its link has only just come back, which explains why others have missed it. It travels with Overrun.
+	Returned bool
 	// Loss is the percentage of its tries that go unanswered, if that is more than field links lose.
 	Loss uint8
 	// Cost is how long it would take to call a feeder, in units of SlackUnit, if that is long.
@@ -119,7 +121,7 @@ func (m *Sync) fields(c *codec) {
 		m.Held, m.Slowed, m.Busy, m.Suspected, m.SteadyWays, m.Slowest = 0, false, false, false, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		integer(c, &m.Stall, 1)
-		c.flags(&m.Overrun)
+		c.flags(&m.Overrun, &m.Returned)
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
@@ -129,7 +131,7 @@ func (m *Sync) fields(c *codec) {
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)
 	integer(c, &m.Stall, 1)
-	c.flags(&m.Overrun)
+	c.flags(&m.Overrun, &m.Returned)
 }
 
 // loadFields moves Held, Slowed and Busy as one byte.
