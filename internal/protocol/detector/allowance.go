@@ -66,7 +66,7 @@ func (o *Own) Slowest(told *overlay.Neighbor) uint8 {
 		if n == told || n.PresumedDead() {
 			continue
 		}
-		slack = max(slack, asWitness(n))
+		slack = max(slack, AsWitness(n))
 		if o.Ways().Few() && n.RoundTrip() > o.link.Delay()*3/2+slowerBy {
 			slack = max(slack, n.RoundTrip()) // it matters here even if it is too little for that one to state
 		}
@@ -74,10 +74,10 @@ func (o *Own) Slowest(told *overlay.Neighbor) uint8 {
 	return inUnits(slack)
 }
 
-// asWitness is the round trip to allow a neighbor if it is the only way to this gateway.
+// AsWitness is the round trip to allow a neighbor if it is the only way to this gateway.
 // A narrow link is quick while it idles, but then has the calls of all the accusers to carry.
 // Word through one that is short of CPU takes two of its turns.
-func asWitness(n *overlay.Neighbor) base.Time {
+func AsWitness(n *overlay.Neighbor) base.Time {
 	if 2*n.Shortage().Lag >= safety.LongestFade || n.Slowed && n.Cost() > base.UsualCost { // one low reading of a good link does not count
 		return max(n.Slack(), safety.CrowdedRelay)
 	}

@@ -89,7 +89,7 @@ func (o *Own) remeasure() {
 // tellOfSlowWitness brings the others up to date if a neighbor is slower than they were told.
 // A far one would not hear of it for a sweep, and its early verdict would be adopted by those who know better.
 func (o *Own) tellOfSlowWitness(n *overlay.Neighbor) {
-	takes := int(inUnits(min(asWitness(n), safety.LongestRoundTrip)))
+	takes := int(inUnits(min(AsWitness(n), safety.LongestRoundTrip)))
 	stale := func(other *overlay.Neighbor) bool { return other != n && takes > int(other.ToldSlowest)*5/4 }
 	if takes > 0 {
 		o.probeAll(stale)

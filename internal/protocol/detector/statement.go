@@ -13,7 +13,7 @@ import (
 func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	d.reprieveFor(n, m)
 	starved := n.Shortage().Starves() || n.HeardAt() == 0 // a new neighbor may have for long
-	lagged, took, steady := n.Lagging(), asWitness(n), !unsteady(n)
+	lagged, took, steady := n.Lagging(), AsWitness(n), !unsteady(n)
 	n.Synced(d.self.Now, m)
 	if m.Neighbor {
 		n.Slowed = m.Slowed
@@ -25,7 +25,7 @@ func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	if m.Nonce&base.TryMask > 0 && m.Loss == 0 && m.Slack == 0 && !m.Suspected && !d.Alarm.InStorm() && !d.port.Relays(n.Address) {
 		d.Own.checkLoss(afterOthersLoss)
 	}
-	if took >= notableDelay && asWitness(n) < notableDelay {
+	if took >= notableDelay && AsWitness(n) < notableDelay {
 		d.Own.takeBackSlowWitness()
 	}
 	if n.Lagging() && !lagged {

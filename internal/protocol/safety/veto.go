@@ -42,10 +42,17 @@ const MostArrivals = 1024
 // An accusation and its answer take a call's trips. The rest is for the accusation to be made, and the vetoes to spread.
 func Bridge(roundTrip time.Duration) time.Duration { return VetoEvery + callTrips*roundTrip }
 
-// SlowEnd is how long after that try word may come of a silent gateway with this round trip, if only one neighbor still reaches it.
+// SlowEnd is how long after that try word may come of a silent gateway with this round trip, or of those behind it, if only one neighbor still reaches it.
 // It must miss several tries before it is sought. No storm waits longer for that than for the slowest bridge.
 func SlowEnd(roundTrip time.Duration) time.Duration {
 	return Bridge(min(2*roundTrip, LongestRoundTrip))
+}
+
+// Stretch is what a hold gains among links with this mean round trip. Its waits count on one slow way, and on quick links
+// to accuse and to spread the word. Where those are slow too, all takes longer in proportion.
+func Stretch(hold, roundTrip time.Duration) time.Duration {
+	const quick = 200 * time.Millisecond
+	return time.Duration(float64(min(hold, HoldDeadline)) * max(roundTrip-quick, 0).Seconds())
 }
 
 // SlowTie is how long the proof of a tie may take if it must cross such a link: for the end to be sought, to seek in turn, and to testify.

@@ -36,7 +36,9 @@ type blockedDistrict struct {
 	// So many gateways on each side die as the block begins. So many restart a third of the way through it, or stop for good then.
 	dying, restarting int
 	forGood           bool
-	lasts, gap        time.Duration
+	// fade is how long the whole district passes nothing, as the block begins.
+	fade       time.Duration
+	lasts, gap time.Duration
 }
 
 // districtRequest is one request, and how it ended.
@@ -147,7 +149,12 @@ func (d blockedDistrict) play(t *testing.T, seed uint64) (requests []districtReq
 			requests = append(requests, r)
 		}
 	}
-	world.RunFor(d.lasts / 3)
+	if d.fade > 0 {
+		mend := world.Degrade(sides[0], link.Profile{Loss: 1})
+		world.RunFor(d.fade)
+		mend()
+	}
+	world.RunFor(d.lasts/3 - d.fade)
 	for _, n := range restarted {
 		if n.Stop(); !d.forGood {
 			n.Start()

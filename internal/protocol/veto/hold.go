@@ -30,8 +30,8 @@ func (h hold) takes() base.Time { return h.until - h.began }
 func (h hold) extended() bool { return h.takes() > safety.HoldDeadline+leastGrace }
 
 // allows is how long after its own first missed try a loss waits. Only those of the hold's own moment wait past the deadline.
-func (h hold) allows(missedAt base.Time) base.Time {
-	if (missedAt - h.began).Abs() >= safety.SameBlock {
+func (h hold) allows(missedAt, moment base.Time) base.Time {
+	if (missedAt - h.began).Abs() >= moment {
 		return min(h.takes(), safety.HoldDeadline)
 	}
 	allowed := max(h.takes(), h.until-missedAt) // the witness may have missed its first a little later
@@ -71,6 +71,11 @@ func (all *holdList) add(h hold, now base.Time) {
 	(*all)[slices.Index(*all, nearest)] = hold{until - max(h.takes(), nearest.takes()), until}
 }
 
+// covers reports whether a hold adds too little to be told as well.
+func (all *holdList) covers(h hold) bool {
+	return slices.ContainsFunc(*all, func(old hold) bool { return old.covers(h, leastGrace, retellAfter) })
+}
+
 func (all *holdList) audit(now base.Time) {
 	*all = append(holdList(nil), slices.DeleteFunc(*all, func(h hold) bool {
 		return h.until+retellAfter <= now || h.until > now+safety.LongestVeto || h.began > now
@@ -84,12 +89,25 @@ type Holds struct {
 	standing, passed, offered holdList
 	// witnesses are the last gateways to have told of one, and when each word ends. extenders have told of an extended one.
 	witnesses, extenders base.Notices
+	// vagueness is how much further apart than usual gateways may date one block, among poor links.
+	vagueness base.Time
+	// lone is the last to end of those that were offered, on the word of loneWitness.
+	lone        hold
+	loneWitness skipplus.ID
+}
+
+// stand has a hold apply here. It lasts longer among poor links, where the next word is seconds on its way.
+func (v *Holds) stand(h hold) {
+	trip := v.meanTrip()
+	v.vagueness = safety.Stretch(safety.SameBlock, trip)
+	h.until = min(h.until+safety.Stretch(h.takes(), trip), v.Self.Now+safety.LongestVeto)
+	v.standing.add(h, v.Self.Now)
 }
 
 // keeps reports whether a loss still waits, if it is given some more time.
 func (v *Holds) keeps(missedAt, more, now base.Time) bool {
 	return slices.ContainsFunc(v.standing, func(h hold) bool {
-		return now <= h.until+retellAfter && now-missedAt <= h.allows(missedAt)+more
+		return now <= h.until+retellAfter && now-missedAt <= h.allows(missedAt, safety.SameBlock+v.vagueness)+more
 	})
 }
 
@@ -108,6 +126,9 @@ func (v *Holds) auditHolds(now base.Time) {
 	v.standing.audit(now)
 	v.passed.audit(now)
 	v.offered.audit(now)
+	if v.lone.until > now+safety.LongestVeto {
+		v.lone = hold{}
+	}
 	v.witnesses.Keep(now, now+safety.LongestVeto)
 	v.extenders.Keep(now, now+safety.LongestVeto)
 }
@@ -146,7 +167,7 @@ func (v *Holds) onHold(m *wire.Tie, from skipplus.ID, hearsAcross bool, concerns
 		v.takeLoneHold(h, m.Way.ID, from)
 		return
 	}
-	v.standing.add(h, now)
+	v.stand(h)
 	v.witness(from, h, now)
 	if m.Hops >= maxHops {
 		return
@@ -160,11 +181,14 @@ func (v *Holds) onHold(m *wire.Tie, from skipplus.ID, hearsAcross bool, concerns
 // So one false alarm cannot hold a fleet.
 func (v *Holds) takeLoneHold(h hold, witness, from skipplus.ID) {
 	now := v.Self.Now
-	v.standing.add(h, now)
+	v.stand(h)
 	switch {
 	case v.witness(witness, h, now):
 		v.tellHold(h, h.word(nearHops, now), from, &v.passed)
 	case witness == from:
+		if h.until > v.lone.until {
+			v.lone, v.loneWitness = h, witness
+		}
 		word := h.word(loneHops, now)
 		word.Way.ID = witness
 		v.tellHold(h, word, from, &v.offered)
@@ -175,8 +199,7 @@ func (v *Holds) takeLoneHold(h hold, witness, from skipplus.ID) {
 func (v *Holds) tellHold(h hold, word wire.Tie, from skipplus.ID, told *holdList) {
 	now := v.Self.Now
 	told.audit(now)
-	known := slices.ContainsFunc(*told, func(old hold) bool { return old.covers(h, leastGrace, retellAfter) })
-	if known || len(*told) >= maxHolds {
+	if told.covers(h) || len(*told) >= maxHolds {
 		return
 	}
 	first := !slices.ContainsFunc(*told, func(old hold) bool { return old.until >= now })
@@ -188,13 +211,20 @@ func (h hold) word(hops uint8, now base.Time) wire.Tie {
 	return wire.Tie{Awaited: true, Hops: hops, Lasts: wire.SpanOf(h.until - now), AgeTenths: tenths(now - h.began)}
 }
 
-// repeatHolds adds those that were passed on to the Sync that is under way.
+// repeatHolds adds those that were told to the Sync that is under way. A full link sends little else, and may be the only one that has them.
 func (v *Holds) repeatHolds() {
-	for _, h := range v.passed {
+	repeat := func(h hold, hops uint8, witness skipplus.ID) {
 		if h.until-v.Self.Now > leastGrace && h.began <= v.Self.Now {
-			word := h.word(nearHops+1, v.Self.Now)
+			word := h.word(hops, v.Self.Now)
 			word.Lasts-- // rounded down, or it would grow as it goes round
+			word.Way.ID = witness
 			v.Port.Put(&word)
 		}
+	}
+	for _, h := range v.passed {
+		repeat(h, nearHops+1, 0)
+	}
+	if !v.passed.covers(v.lone) {
+		repeat(v.lone, loneHops, v.loneWitness)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -185,5 +186,38 @@ func TestWordOfAGatewayThatManyStillHoldBeginsNoHold(t *testing.T) {
 	r.pass(time.Second, func() { r.hearOfAnswer(right[0]) })
 	if r.Held(right[1]) {
 		t.Error("the other is held")
+	}
+}
+
+func TestAHoldLastsLongerOnlyWhereTheFarNeighborsAreSlow(t *testing.T) {
+	near := slices.Concat(left[2:], right[:2])
+	for name, c := range map[string]struct {
+		slow []skipplus.ID
+		want time.Duration
+	}{
+		"its feeder": {near, safety.VetoLasts},
+		"the fleet":  {all, 2 * safety.VetoLasts},
+	} {
+		r := newRig()
+		for _, id := range c.slow {
+			r.Neighbor(id).Echoed(r.Self.Now, 1200*time.Millisecond)
+		}
+		r.hearHold(stranger, 1, 0, safety.VetoLasts)
+		r.lose(right[0])
+		if held := r.heldFor(right[0], func(time.Duration) {}); (held - c.want).Abs() > time.Second {
+			t.Errorf("with %s slow, a loss was held for %v, not %v", name, held, c.want)
+		}
+	}
+}
+
+func TestASingleWitnessRepeatsItsHoldWithEachSync(t *testing.T) {
+	r := newRig()
+	r.hearHold(left[0], loneHops, 0, safety.VetoLasts)
+	r.Port.Begin()
+	r.Accompany()
+	r.Pacer.Send(coretest.Peer(right[0]).Address, pacer.Echoes)
+	told := repairtest.Only[*wire.Tie](r.Take())
+	if len(told) != 1 || told[0].Message.Hops != loneHops || told[0].Message.Way.ID != left[0] {
+		t.Errorf("it told %+v", told)
 	}
 }

@@ -1,9 +1,11 @@
 package veto
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
@@ -120,6 +122,17 @@ func (v *Load) distance(n *overlay.Neighbor) base.Time {
 		return 0
 	}
 	return min(n.RoundTrip(), n.Slack())
+}
+
+// meanTrip is the mean round trip to the outer half of the neighbors, with a narrow link as slow as a block would make it.
+// Those are a sample of the fleet, where the nearer ones share this gateway's feeder.
+func (v *Load) meanTrip() base.Time {
+	all, sum := v.Table.Neighbors, base.Time(0)
+	far := (len(all) + 3) / 4
+	for _, n := range slices.Concat(all[:far], all[len(all)-far:]) {
+		sum += min(max(detector.AsWitness(n), n.RoundTrip()), safety.LongestRoundTrip)
+	}
+	return sum / base.Time(max(2*far, 1))
 }
 
 func (v *Load) answersDirectly(n *overlay.Neighbor) bool {

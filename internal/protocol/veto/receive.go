@@ -90,11 +90,16 @@ func (v *Vetoes) OnSought(from *session.Sender, m *wire.Sought) {
 	if !m.Answering {
 		return
 	}
-	if c := v.findCrossing(m.By.ID); c != nil {
+	c, helper := v.findCrossing(m.By.ID), v.Table.Neighbors.At(from.Pointer)
+	if c != nil {
 		c.vouched = true
 	}
-	if m.Direct && !from.Via.IsValid() {
-		v.onReached(m.By.ID, from.ID)
+	// The members of a deaf district vouch for one another too.
+	if !m.Direct || from.Via.IsValid() || helper == nil || !v.answersDirectly(helper) {
+		return
+	}
+	if v.onReached(m.By.ID, from.ID); c != nil {
+		c.reachedBy.Renew(from.ID, v.Self.Now, fewWays)
 	}
 }
 

@@ -27,7 +27,7 @@ type Signs struct {
 
 // holdForSuspects begins a hold if this gateway misses several, and a slow gateway may be the way to them.
 func (v *Signs) holdForSuspects() {
-	if !v.Detector.Doubting() || v.weak() || v.count((*overlay.Neighbor).Accused) < wallCrossings {
+	if !v.Detector.Doubting() || v.count((*overlay.Neighbor).Accused) < wallCrossings {
 		return
 	}
 	wordAt, beyond := v.lastWordFromAcross(), v.proofBeyond()
@@ -37,21 +37,34 @@ func (v *Signs) holdForSuspects() {
 		}
 		missedAt, slow := n.Challenge().FirstAt, v.distance(n)
 		if slow >= slowEnd && v.Self.Now > missedAt+slow {
-			v.beginHold(missedAt, missedAt+safety.SlowEnd(slow))
+			v.holdSuspect(missedAt, safety.SlowEnd(slow))
 			v.askHolders(n)
 		}
 		least := beyond
 		if wordAt > missedAt {
 			least = max(least, safety.VetoLasts) // the proof takes longer than a verdict
 		}
-		takes := max(safety.Bridge(n.Slowest()), least)
+		takes := max(safety.SlowEnd(n.Slowest()), least)
 		if v.seconded() && !v.Explains(Loss{At: v.Self.Now, DirectAt: n.DirectAt}) {
 			takes = max(takes, safety.HoldDeadline) // the block may have grown, and its bridge is slow for being full
 		}
+		if n.Slowest() >= slowEnd && v.CutOff() {
+			takes = max(takes, safety.HoldDeadline) // all its word must come through the poor link, which the large side floods
+		}
 		lost := n.PresumedDead() || least > 0
 		if lost && n.Accused() {
-			v.beginHold(missedAt, missedAt+takes)
+			v.holdSuspect(missedAt, takes)
 		}
+	}
+}
+
+// holdSuspect begins a hold of some length. A weak gateway tells nobody, since its own link may be why it misses several.
+func (v *Signs) holdSuspect(missedAt, takes base.Time) {
+	switch h := (hold{missedAt, missedAt + min(takes, safety.HoldDeadline)}); {
+	case !v.weak():
+		v.beginHold(missedAt, missedAt+takes)
+	case takes > safety.Verdict && h.until > v.Self.Now:
+		v.stand(h)
 	}
 }
 
@@ -82,7 +95,10 @@ func (v *Signs) holdForCrossings() {
 			v.beginHold(c.missedAt, max(c.since, c.livedAt)+c.slowest+safety.VetoEvery)
 		case c.walled && c.proves() && c.heardAt > c.since && !v.Tied():
 			v.beginHold(c.missedAt, c.heardAt+safety.VetoLasts)
-		case c.unanswered() && !v.mending() && c.isNews() && !v.Tied() && !v.heldHere(c):
+		case !c.outOfReach() || c.longRelayed || v.mending() || v.Tied() || v.heldHere(c):
+		case c.poorWitness: // word that it answers may be seconds behind word that it runs
+			v.beginHold(c.missedAt, c.livedAt+safety.VetoLasts+safety.VetoEvery)
+		case c.isNews():
 			v.beginHold(c.missedAt, c.livedAt+safety.VetoLasts)
 		}
 	}
@@ -104,7 +120,7 @@ func (v *Signs) holdForDetour(d *detour) {
 }
 
 // hasNews reports whether gateways that fell silent at a time have been heard through another since, so that a proof is on its way.
-// One blocked gateway says nothing of others. It takes two, or one that is slow and so may be the end of a pair.
+// One blocked gateway says nothing of others. It takes two, of which one answers, or one that is slow and so may be the end of a pair.
 func (v *Signs) hasNews(began base.Time) bool {
 	if v.Pacer.FadedWithin(v.Self.Now - began) {
 		return false // that explains why it missed them
@@ -112,21 +128,25 @@ func (v *Signs) hasNews(began base.Time) bool {
 	if v.proofBeyond() > 0 {
 		return true // its side has none until word has crossed the slow link both ways
 	}
-	var heard []skipplus.ID
+	var heard []skipplus.ID // those that answer
+	runs := false           // another is heard, as the members of a deaf feeder are too
 	// One that was out of direct reach long before, or that a tie already hides, says nothing of this moment.
 	lostThen := func(directAt base.Time) bool {
 		return directAt > began-base.SweepEvery && directAt < began+safety.SameBlock && !v.tieHides(directAt)
 	}
 	for i := range v.crossings {
 		c := &v.crossings[i]
-		if c.answered || (c.missedAt-began).Abs() >= safety.SameBlock || !lostThen(c.directAt) || !c.isNews() {
+		if c.answered || (c.missedAt-began).Abs() >= safety.SameBlock || !lostThen(c.directAt) {
 			continue
 		}
-		if c.slow && v.doubts(c.id) {
+		switch {
+		case c.slow && c.isNews() && v.doubts(c.id):
 			return true
-		}
-		if !v.heldHere(c) {
+		case v.heldHere(c) || c.narrow && !c.outOfReach():
+		case c.isNews():
 			heard = append(heard, c.id)
+		case !c.narrow && c.unanswered() && c.isLate():
+			runs = true
 		}
 	}
 	for _, d := range v.detours {
@@ -141,7 +161,23 @@ func (v *Signs) hasNews(began base.Time) bool {
 			heard = append(heard, d.ID)
 		}
 	}
-	return len(heard) >= wallCrossings
+	return len(heard) >= wallCrossings || len(heard) > 0 && runs
+}
+
+// awaitsNews reports whether word has come that a poor link may be slow to bear out. That takes about as long as the deadline.
+// It is of one gateway on a narrow link that answers, or of two on sound links that answer nobody, as a deaf feeder would not either.
+func (v *Signs) awaitsNews(began base.Time) bool {
+	deaf := 0
+	for i := range v.crossings {
+		switch c := &v.crossings[i]; {
+		case !c.outOfReach() || !c.isLate() || (c.missedAt-began).Abs() >= safety.SameBlock || v.heldHere(c):
+		case c.narrow && c.isNews():
+			return true
+		case !c.narrow && c.poorWitness:
+			deaf++
+		}
+	}
+	return deaf >= wallCrossings
 }
 
 // holdForPleas begins a hold if two gateways have just asked about two others, of which word has come through this one.
@@ -165,9 +201,13 @@ func (v *Signs) holdAsWay() {
 // beginHold has the losses that began at one time held until another, or until their deadline.
 func (v *Signs) beginHold(began, until base.Time) {
 	now, longest := v.Self.Now, safety.HoldDeadline
-	if until > began+longest && v.hasNews(began) {
-		// The extension must be told, and meet a second, well before the deadline.
-		longest, until = safety.LongestProof, max(until, began+safety.HoldDeadline+retellAfter)
+	// An extension must be told, and meet a second, well before the deadline.
+	switch extended := safety.HoldDeadline + retellAfter; {
+	case until <= began+longest:
+	case v.hasNews(began):
+		longest, until = safety.LongestProof, max(until, began+extended)
+	case v.awaitsNews(began):
+		longest, until = extended, began+extended
 	}
 	until = min(until, began+longest, now+safety.LongestVeto)
 	if until > began+safety.Verdict && until > now {
