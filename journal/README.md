@@ -64,6 +64,7 @@ The rest of this page lists every decision by its subject.
 | [gathered-views](gathered-views.md) | Who needs a change of view, and how soon | Stands |
 | [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch is in the patches |
 | [holds](holds.md) | A hold has one deadline, which only news extends, and needs two witnesses | Stands |
+| [poor-links](poor-links.md) | Holds grow among poor links. Returns and singly blocked gateways are no sign of a block | Stands |
 | [ties](ties.md) | What it costs to deny nobody behind a block with life behind it | Stands |
 | [merges](merges.md) | Two fleets that meet | Stands |
 | [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |

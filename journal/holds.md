@@ -120,6 +120,8 @@ Six fresh fleets of 300 (seeds 51 to 56) have 226 of 3,089 requests late in trou
 
 ## What is still late
 
+[A later page](poor-links.md) mends the false ties and the relays' false holds, and lengthens holds among poor links.
+
 - **False ties are most of it,** and come in about one fleet of four. A gateway that is blocked alone has a proof of its own, and meets a second where two such are neighbors. Deaths near that moment need an inquest, and take 15 s, or for ever if no way is named. Not tried: ending a tie whose gateways answer through many different relays.
 - Ranges of a feeder with several deaths, each of which waits 8.3 s for a slow neighbor. P8 forces that.
 - A feeder with a death and a gateway that flaps. An attempt needs both the denial and a moment of light.

@@ -64,7 +64,8 @@ Those seeds guided the work, and no others were played. At 1,000 gateways, `stor
 |---|---|---|
 | `narrow-bridge-among-poor-links` | 1 replay of 40 | On a draft, the hold reached a narrow gateway of the small side 0.7 s after its denial |
 | `bridge-has-no-neighbor-behind-the-wall`, with a round trip of 2.9 s | 11 of 120, 12 of 105, and last 2 of 36 | In one, the small side denied 7.6 s into the block, with no sign of it. In the other, a range that took 19 s left out a gateway of the origin's own side. Both were marked. No fix was tried |
-| A bridge with a round trip of 1.4 or 2 s, and gateways that are not its neighbors | 14 of 20 walls on real agents, and 21 of 24 simulated. The large side's are unmarked | [The cures that were tried](../large-searches.md#a-slow-bridges-strangers) hold the dead for 10 s. That page has the argument |
+| A bridge with a round trip of 1.4 to 2.8 s, and gateways that are not its neighbors | None of 60 simulated fleets, against 21 of 24 before there were holds | Mended. It was not played again on real agents |
+| `ties` seed 100016, where the far end of a pair may send 8 datagrams a second | From 29 s into the block until it ends, as on 0.6.1 | Queries and relays take all that budget, so its Syncs, which carry the tie, stopped for 30 s. The tie then lapsed on the large side. No fix was tried |
 
 A side that no datagram of a bridge reaches cannot tell its wall from a plain cut, and denies with the mark. Nobody else has checked that argument, and no search has shown such a run.
 Those behind a wall that the bridge does not hold are covered only by holes, and the checker excuses their denial.

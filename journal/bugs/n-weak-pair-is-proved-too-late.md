@@ -1,6 +1,6 @@
 # As a block begins, gateways behind a slow or narrow pair are denied for seconds
 
-Status: open. What is left is a pair or bridge among many poor links.
+Status: open. What is left is rare, and mostly among many poor links.
 
 ## Found by
 The model that mended [the lasting denials](r129-tied-district-is-denied.md), in the simulator and with the strict checker.
@@ -35,16 +35,22 @@ At a round trip of 2.85 s, 3 fleets of 24 denied. The tie's word reached the lar
 ## Traced since
 | Seed | Cause | Fix |
 |---|---|---|
-| 77410038025 | Word of the far end came 3.7 s into the block, and denials at 5.5 s. The far end is blocked one way only, so that word is what a deaf feeder sends too | None. [Holding on such word](../holds.md#holds-that-also-mend-denials) mends it, but holds every deaf feeder |
+| 77410038025 | Word of the far end came 3.7 s into the block, and denials at 5.5 s. The far end is blocked one way only, so that word is what a deaf feeder sends too | [Holding on such word](../holds.md#holds-that-also-mend-denials) held every deaf feeder. It now counts only beside a poor link |
 | 77410048001, up to 53 s into the block | The pair's queue kept relayed repair for 25 s, so no detour had an answer, and the tie lapsed. The near end still testified, but only to the far end, and a tie took two | One keeps a tie that stands |
 | A healthy pair under load, among 400 | The relay saw two pairs only 0.1 s before the verdicts | Two pleas count too |
 
-## What is left
-The first seconds of a block. That is no limit: in each trace, word that tells the block from a power cut came within 10 s. To wait for it always would make every storm take 8.3 s.
+## Since holds grow among poor links
+[Seven more causes](../poor-links.md#denials-among-poor-links) were traced and mended. Seeds 77410038025 and 8200108 are among them.
 
-- A district on links of 64 kbit/s that is blocked one way denies in 2 shifts of 14, as it did before the holds had a deadline. The outer side has word of one gateway only, and its proof comes just after 8.3 s.
-- Seed 77410038025 denies in every replay, from 5.5 s on, and at times for over 15 s.
-- `ties` seed 8200108, with `--vary links`, denies in about 1 replay of 3. It is not traced.
+## What is left
+A block's first seconds. That is no limit: in each trace, word that tells the block from a power cut came within the time that the promises allow. To wait for it always would make every storm take 8.3 s or more.
+
+| Form | Denies | What was seen |
+|---|---|---|
+| Most links are slow and jammed | `pair-in-a-jammed-fleet`: 2 of 8 replays, and all before | The tie crossed the pair 14 s into the block, 0.7 s after a hold had ended |
+| Every link is poor | `every-witness-of-a-block-is-weak`: 1 of 8, and 5 of 6 before | Not traced again |
+| A district on 64 kbit/s is blocked one way | 1 of 20 fleets, as before | The far end's link was not yet known to be narrow, so word of it alone extended nothing |
+| The whole district fades for 1.3 s as its block begins, behind a healthy pair | 2 of 30 fleets, as before, for 0.1 s | The first hold needs 0.8 s after the fade, and a verdict only 0.45 s |
 
 ## Test
-`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins` and `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied`. The first two seeds are marked in `TestTheHardestCasesKeepThePromises`, as `weak-tie-*`.
+`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins`, `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied` and `TestADistrictThatFadesAsItsBlockBeginsIsSeldomDenied`. Seven cases are marked in `TestTheHardestCasesKeepThePromises`.
