@@ -72,10 +72,26 @@ The stretch took an earlier draft from 12 of 42 to 7.
 
 With neither holes nor bridging, 2 of 132 replays of the hard cases denied. One was 27 s after a block had grown, when its hold ended and no tie stood, which is what holes are for. They are local, and make under a tenth of the long waits in `storm-random`.
 
-RESULTS
+Bridging alone was not measured again. Without it, the detour's hold, the pleas to a slow suspect's holders and the wait of a side that is cut off, 10 of 80 weak pairs denied, against 1. All four stay.
+
+## As it stands
+
+| Requests that gave up, seed 1 | 0.6.1 | Before | Now |
+|---|---|---|---|
+| `fades` | 82 | 24 | 7 |
+| `sites` | 81 | 34 | 37 |
+| `cuts` | 13 | 20 | 15 |
+| `mixed-storm` | 60 | 59 | **108** |
+| `storm-weather` | 131 | 138 | **161** |
+
+No storm had a false denial. The last two rows are probably the price of the longer holds, and were not traced. On a draft, seeds 1 and 2 of `mixed-storm` went from 62 and 342 to 96 and 93.
+The six searches of the scoreboard deny in the same number of runs as on 0.6.1, and the saved cases in 14 replays of 384, against 36.
+
+Ten fresh fleets in trouble (seeds 71 to 80) had 359 of 5,411 requests late. One of them had a false tie. In another, one late word each of two dead gateways extended a hold. Such word must now keep coming, which took that fleet from 90 late to 29.
 
 ## What is left
 
+- **Two races that any change of luck can show.** A district that restarts behind a pair is acknowledged by a timer, which can end before two proofs of its tie have met: about 1 fleet in 80. Both proofs reach the way, which could second them. And `TestAVerdictLeavesTheOnlyWayTimeAfterAFade` denies in 1 storm of 100, with or without these changes.
 - **Holds still cost `storm-random` about 1,500 of its 5,200 give-ups.** One gateway's extension is kept within two hops, which is much of a fleet of 1,000. Keeping it only where a second has word of its own was not tried.
 - **A hold runs from each keeper's own first missed try,** up to 2.5 s after the death. An adopted verdict could date it earlier.
 - **A hold with no cap might replace holes and stranding,** about 250 lines. False extensions must be rarer first.

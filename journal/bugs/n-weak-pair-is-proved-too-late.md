@@ -49,6 +49,7 @@ A block's first seconds. That is no limit: in each trace, word that tells the bl
 |---|---|---|
 | Most links are slow and jammed | `pair-in-a-jammed-fleet`: 2 of 8 replays, and all before | The tie crossed the pair 14 s into the block, 0.7 s after a hold had ended |
 | Every link is poor | `every-witness-of-a-block-is-weak`: 1 of 8, and 5 of 6 before | Not traced again |
+| Both ends are narrow, and the far one is blocked one way | `pair-is-blocked-one-way`: 1 of 16, and all before | Not traced again |
 | A district on 64 kbit/s is blocked one way | 1 of 20 fleets, as before | The far end's link was not yet known to be narrow, so word of it alone extended nothing |
 | The whole district fades for 1.3 s as its block begins, behind a healthy pair | 2 of 30 fleets, as before, for 0.1 s | The first hold needs 0.8 s after the fade, and a verdict only 0.45 s |
 

@@ -173,7 +173,7 @@ func (v *Signs) awaitsNews(began base.Time) bool {
 		case !c.outOfReach() || !c.isLate() || (c.missedAt-began).Abs() >= safety.SameBlock || v.heldHere(c):
 		case c.narrow && c.isNews():
 			return true
-		case !c.narrow && c.poorWitness:
+		case !c.narrow && c.poorWitness && c.livedAt > c.since: // one late word may be of the dead
 			deaf++
 		}
 	}
