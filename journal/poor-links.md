@@ -84,6 +84,8 @@ Bridging alone was not measured again. Without it, the detour's hold, the pleas 
 | `mixed-storm` | 60 | 59 | **108** |
 | `storm-weather` | 131 | 138 | **161** |
 
+Two fresh seeds, 11 and 12, show less gain: `fades` gave up 29 and 33, `sites` 34 and 55, and `cuts` 16 and 34. They were not traced, and no other build played them.
+
 No storm had a false denial. The last two rows are probably the price of the longer holds, and were not traced. On a draft, seeds 1 and 2 of `mixed-storm` went from 62 and 342 to 96 and 93.
 The six searches of the scoreboard deny in the same number of runs as on 0.6.1, and the saved cases in 14 replays of 384, against 36.
 
@@ -91,7 +93,7 @@ Ten fresh fleets in trouble (seeds 71 to 80) had 359 of 5,411 requests late. One
 
 ## What is left
 
-- **Two races that any change of luck can show.** A district that restarts behind a pair is acknowledged by a timer, which can end before two proofs of its tie have met: about 1 fleet in 80. Both proofs reach the way, which could second them. And `TestAVerdictLeavesTheOnlyWayTimeAfterAFade` denies in 1 storm of 100, with or without these changes.
+- **Two races that any change of luck can show.** A district that restarts behind a pair is acknowledged by a timer, which can end before two proofs of its tie have met: about 1 fleet in 80. Both proofs reach the way, which could second them. And `TestAVerdictLeavesTheOnlyWayTimeAfterAFade` denies in 1 storm of 100, with or without these changes. Its seed `storm=true/4` now does. The way heard the target 0.37 s before the first denial, and told only four of its accusers in that time.
 - **Holds still cost `storm-random` about 1,500 of its 5,200 give-ups.** One gateway's extension is kept within two hops, which is much of a fleet of 1,000. Keeping it only where a second has word of its own was not tried.
 - **A hold runs from each keeper's own first missed try,** up to 2.5 s after the death. An adopted verdict could date it earlier.
 - **A hold with no cap might replace holes and stranding,** about 250 lines. False extensions must be rarer first.
