@@ -37,6 +37,7 @@ The rest of this page lists every decision by its subject.
 | [leaves-load](leaves-load.md) | Hosts share datagrams, pace those who wait, and shed; 100,000 gateways; an exact checker | Stands |
 | [leaves-on-real-agents](leaves-on-real-agents.md) | Hosts answer for their leaves' status; DNS; checking leaves behind the kernel's NAT, beside MQTT | Stands; no run was on a quiet machine |
 | [leaves-first-trial](leaves-first-trial.md) | An independent trial of leaves behind real NAT | It found two wrong answers |
+| [leaves-second-trial](leaves-second-trial.md) | An independent trial of leaves with certificates | It found a wrong date, a false conflict and a false mark, all fixed |
 | [old-releases](old-releases.md) | Only 0.6.1 runs beside this release | Stands |
 | [scoreboard-0.7](scoreboard-0.7.md) | The storms and searches beside 0.6.1, after the holds and the ferry were rebuilt | Some rows are worse |
 | [late-verdicts](late-verdicts.md) | Why verdicts come late, and why storms were marked | The marks are mended |
