@@ -49,7 +49,9 @@ Simulated, with a fleet key, 81,521 leaves or so, and 16 hosts of budget 4,096. 
 | C2: a damaged feeder's survivors, p99 | 1.24 s. In the worst 10 s it was 2.77 s, and 1.92 s in the worst that lie wholly in the storm | 2; 1 |
 | C3: the last lookup that was made within 40 s of a death has ended | 41.0 s after it. Of 61,716 later ones, three took 2.1 s | 45; 32 |
 
-By the loss of a site, 8 hosts carry 10,000 leaves each at two thirds of their budget.
+On the last build, `leaves-outages` at 4,000 gateways, with attempts of 3 s, broke no promise. At 16,000 only the first 26 s of the storm were played, for the counts of datagrams.
+
+After the loss of a site, 8 hosts carry 10,000 leaves each at two thirds of their budget.
 
 ## The checker
 
@@ -66,7 +68,8 @@ It now reads L1 to L5 as they stand, and its tests plant a lie just beyond each 
 
 ## What the searches found
 
-The searches made about 5,200 fresh runs, over half with certificates, on eight builds as the mends came. About 3,100 of them had all but the last four mends of the protocol. Five more were reported as hung while starved of CPU, and passed when replayed.
+The searches made about 6,700 fresh runs, 4,000 of them with certificates, on ten builds as the mends came. The last build had 763, of which two failed.
+Four runs of the 6,700 are still open: 310372 below, and 303216, 304318 and 330067 at the end of this page. Five more were reported as hung while starved of CPU, and passed when replayed.
 
 | Seed | Found | Mended by |
 |---|---|---|
@@ -92,6 +95,7 @@ A watch's mark for unsure leaves now spares the ranges of an outage list that ha
 - After 42 minutes without a site, a leaf tries it only every 25 s again, so one lost try misses L4's 30 s.
 - A new watch is stale while a leaf that it has never had as up is silent and has a lease, which may be K + 220 s.
 - On real agents, a member that took a dead leaf's id kept a center's watch stale for 30 to 58 s. Not traced.
-- In garbage seeds 85000, 86156 and, with certificates, 303216, members of a fleet of 8 to 20 seem to have marked their own answers beside paused neighbors. The first two no longer show. None was traced, and none has a test.
+- In clean seed 330067, with certificates, a watch had a leaf up for 45 s after its goodbye. Probably the host that a check asks first had a lease from the leaf's start, and was not its holder, so it had no goodbye. A check takes that word without asking the others.
+- In garbage seeds 85000, 86156, 304318 and, with certificates, 303216, members of a fleet of 8 to 20 seem to have marked their own answers beside paused neighbors. The first two no longer show. None was traced, and none has a test.
 - An earlier build's seed 82156 had an origin deny a member unmarked after a mark. That may be the checker taking a leaf's mark for the origin's.
 - The checker calls a lookup late only after 3 s, so L3's 1 s after a goodbye rests on the tests of `sim`. No flaw was planted in the protocol to measure the search's reach.
