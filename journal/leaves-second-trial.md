@@ -18,7 +18,7 @@ It listed marks, refusals and late denials too, which were then judged by hand a
 |---|---|---|
 | 1 | **Making most members leaves marked every answer.** 26 of 38 members were restarted with `--leaf`, 2 to 10 s apart. All ran, yet every member warned `partitioned`, which lasts a day. Up to 18 of the new leaves did not join, and had no warning. | Fixed in f5b94392. Rechecked with a key and with certificates, and the small side of a later cut was still marked. |
 | 2 | **A goodbye soon after a crash counted 28 to 36 s late,** since the crashed run's lease lived on. The outage was listed as `left` at that late time, as if witnessed. | Fixed in 75bdd685, and rechecked. If the NAT gives the new run another port, the date is now a span, and the wait is a known issue. |
-| 3 | **A false `conflict`.** With a fleet key, leaves crashed three times in a second, on a link that reorders. Up to 12 of 24 were then conflicts, for up to 35 s. | Fixed in ff920d87, and rechecked. |
+| 3 | **A false `conflict`.** With a fleet key, leaves crashed three times in a second, on a link that reorders. Up to 12 of 24 were then conflicts, for up to 35 s. | Fixed in ff920d87. In 72 more such cases there was no conflict, but two leaves got `retry` for up to 20 s, which is a known issue. |
 | 4 | `revoke --fleet-key` counted every leaf as having no certificate, so a move from a key could not end without `--force`. | Fixed in 0a083144, and rechecked. |
 | 5 | For four minutes after the hosts' restart in such a move, one leaf that is off makes that command exit 3. It said that the agent was cut off. | It now gives the true reason. |
 | 6 | An id that was once a leaf still depended on the hosts as a member. | Fixed in 74fbeb0c. Not rechecked with the hosts off. |
