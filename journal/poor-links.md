@@ -93,7 +93,7 @@ Ten fresh fleets in trouble (seeds 71 to 80) had 359 of 5,411 requests late. One
 
 ## What is left
 
-- **Two races that any change of luck can show.** A district that restarts behind a pair is acknowledged by a timer, which can end before two proofs of its tie have met: about 1 fleet in 80. Both proofs reach the way, which could second them. And `TestAVerdictLeavesTheOnlyWayTimeAfterAFade` denies in 1 storm of 100, with or without these changes. Its seed `storm=true/4` now does. The way heard the target 0.37 s before the first denial, and told only four of its accusers in that time.
+- **Two races that any change of luck can show.** A district that restarts behind a pair is acknowledged by a timer, which can end before two proofs of its tie have met: about 1 fleet in 80. Both proofs reach the way, which could second them. And `TestAVerdictLeavesTheOnlyWayTimeAfterAFade` denies in 1 storm of 100, with or without these changes. The way remembered 32 accusations, and those of the storm's dead pushed out most of the target's. With room for 256, 1 storm of 400 denies, against 3. That one is `storm=true/396` with `-block-runs 400`, and is not traced.
 - **Holds still cost `storm-random` about 1,500 of its 5,200 give-ups.** One gateway's extension is kept within two hops, which is much of a fleet of 1,000. Keeping it only where a second has word of its own was not tried.
 - **A hold runs from each keeper's own first missed try,** up to 2.5 s after the death. An adopted verdict could date it earlier.
 - **A hold with no cap might replace holes and stranding,** about 250 lines. False extensions must be rarer first.

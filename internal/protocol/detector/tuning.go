@@ -21,9 +21,11 @@ const (
 	// stormSuspects at once are a sign that a whole area has failed.
 	stormSuspects = 3
 	// maxReach is how many hops an alarm travels on the word of one gateway.
-	maxReach                                = 2
-	maxFalseAlarms                          = 5
-	maxSuspects, maxSwamped, maxAccusations = 24, 4, 32
+	maxReach                = 2
+	maxFalseAlarms          = 5
+	maxSuspects, maxSwamped = 24, 4
+	// maxAccusations has room for a storm. Those of the dead are never answered, and must not push out those of a living neighbor.
+	maxAccusations = 256
 
 	maxStrangers = 24
 
