@@ -310,3 +310,10 @@ A model that had written none of them read the lines that tests, checkers, gener
 | The packages' settings file | Its test is deleted, since it is no longer a configuration file of the package | A script tests an upgrade with an edited one. Not run by this reader |
 | k03, k08, k26, marks by chance, a cut's first seconds, cutoffs, address marks, the untrusted member, r065 | Marks became plain demands | Stricter |
 | The leaves' generator | A third of the larger runs have regions, so those seeds give other runs | More cases |
+| k03, again | Its plain test allows 1 of 10 once more | The bug was reopened. It allowed 4 at 9b88a87e |
+| A district that fades as its block begins, and five cases of weak pairs | New marks | The fade is no new bug: 3 of 12 seeds deny on 81078cb5, and 1 on d8c8c1fe. The five were not replayed |
+| The lab's excuse for a leaf with one site, again | On a rough link the other site must have been in order for K + 220 s, after K + 30 s had failed on one seed | Stricter than at 9b88a87e, and outside L2. But **wider than the proof,** whose other site is gone. Left so |
+| Leaves on a simulated APN | They receive only from hosts | An easier model, but that is what the role means |
+| Repair up to full size | Its mark became a plain demand | Stricter. It needs `-large`, and this reader did not run it |
+
+The last commit that was read is 274b35fc.
