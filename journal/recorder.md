@@ -116,7 +116,7 @@ The search between two fleets [found a leak](bugs/n-record-saved-before-its-line
 
 - **Each row of `--gateways` still has a keeper and a record of its own.** [Its page](bugs/r145-each-api-of-a-site-keeps-a-record.md) says what stands in the way.
 - **Make 2,000 fresh runs** of the final code. The last sweep was stopped early.
-- **Two listings can lack `order_unknown`:** after a decision in a folder in doubt, and at a center that has restarted since an undoing by a wrong clock.
+- **Two listings can lack `order_unknown`:** after a decision by a wrong clock in a folder in doubt, and at a center that has restarted since an undoing by a wrong clock.
 - **The doubt after two blackouts is wider than it need be.** It goes by the last save of the one gateway that began the timeline. A witness that saw that gateway later knows better.
 - **A return that only a center's list has seen waits for that center's disk.** If that hangs, the return gets a late date, and may undo a retirement from beyond a cut. Sharing it at each tick would end that.
 - **The simulated driver** has no pause, last gasp or late mount, and no search plays a roll call or a change of authority. Real agents test those.

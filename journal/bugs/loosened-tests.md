@@ -300,7 +300,7 @@ A model that had written none of them read the lines that tests, checkers, gener
 | The same, for unmarked denials | Any host's bad link excused them, and so did a blip at any host of a leaf with one site | Wider than L2 and the proofs. Their author tightened both. They still excuse [a new disk](n-new-disk-forgets-a-lost-site.md) and [a long keep-alive](n-slow-leaf-after-its-hosts-restart.md), which are open bugs |
 | The recorder's search, for hidden outages | It needs the conditions of r001 | Stricter than before, but it took a disk that had failed at any time. **Tightened.** 100 seeds of each search pass |
 | The same, for listings | More may have `order_unknown`, and a restore may bring an unconfirmed decision back | Looser, but by the manual's rule. Between two blackouts it takes any death in the cut, where the cost is only a late one |
-| The same, for a folder in doubt | A confirmed retirement might be listed with no reason | **Looser, and taken out.** It had hidden [a bug](n-undoing-in-doubt-beats-a-retirement.md), so about 1 fresh seed in 2,000 fails |
+| The same, for a folder in doubt | A confirmed retirement might be listed with no reason | **Looser, and taken out.** It had hidden [a bug](n-undoing-in-doubt-beats-a-retirement.md), which failed about 1 fresh seed in 2,000 and now needs a wrong clock |
 | Silences of 9 s | A new plain test became at most 2 of 12, once other draws failed it | The bug was reopened, and the limits are the same. The ledger's test now hands in what the watcher gives |
 | Old disks on an island | 16 seeds, with a death, and marked only with a restart | Stricter |
 | A leaf's data at 5 minutes | It skips the first 15 minutes, and allows 1.2 MB for 1.6 | L5 leaves joins out, and the lab's checker counts whole runs. Fair |

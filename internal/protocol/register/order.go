@@ -134,13 +134,17 @@ func (r *Retirements) isLaterUnderEarlierRelease(lower, higher item) bool {
 func seemsLater(lower, higher Entry) bool {
 	first, known := momentOf(lower)
 	second, both := momentOf(higher)
+	d := Read(higher)
+	laterDate := d.Version < beyondDates && d.Date != 0 && DateOf(lower) > d.Date
 	switch {
+	case known && d.Kind == Unretired && d.Form == Unplaced: // An undoing from a folder in doubt has only its date.
+		return IsRetired(lower.Version) && laterDate
 	case !known || !both:
 		return false
 	case first.Timeline == second.Timeline:
-		return IsRetired(lower.Version) && first.Seconds > second.Seconds && !Read(higher).Unordered
+		return IsRetired(lower.Version) && first.Seconds > second.Seconds && !d.Unordered
 	}
-	return higher.Version < beyondDates && DateOf(higher) != 0 && DateOf(lower) > DateOf(higher)
+	return laterDate
 }
 
 func onOneTimeline(a, b Entry) bool {

@@ -2,7 +2,7 @@ package recorded_test
 
 import (
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -161,11 +161,23 @@ func TestAReturnThatAHungDiskHeldUpUndoesNoLaterRetirement(t *testing.T) {
 	}
 }
 
-// The cut-off center's backup is from before a new key, so its folder is in doubt until the heal.
 func TestAnUndoingFromAFolderInDoubtSetsNoLaterRetirementAsideInSilence(t *testing.T) {
 	t.Parallel()
+	if err := undoInDoubt(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNorDoesOneByAClockThatIsAhead(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "n-undoing-in-doubt-beats-a-retirement", undoInDoubt(t, time.Hour))
+}
+
+// undoInDoubt gives the cut-off center a backup from before a new key, so that its folder is in doubt until the heal.
+func undoInDoubt(t *testing.T, clockError time.Duration) error {
 	p := newPlay(t, 0)
 	near, far, g := p.centers[0], p.centers[1], p.targets[0]
+	far.ClockError = clockError
 	decide := func(center *recorded.Agent, undo bool) func() {
 		return func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id), Undo: undo}) }
 	}
@@ -177,9 +189,10 @@ func TestAnUndoingFromAFolderInDoubtSetsNoLaterRetirementAsideInSilence(t *testi
 		p.RunFor(time.Minute)
 	}
 	p.settle()
-	var shown error
-	if death, dark := p.has(near, ledger.Dark, g.id); dark && !death.Unordered {
-		shown = errors.New("it is listed again, with no reason")
+	for _, center := range p.centers {
+		if death, dark := p.has(center, ledger.Dark, g.id); dark && !death.Unordered {
+			return fmt.Errorf("%d lists it again, with no reason", center.Node.ID())
+		}
 	}
-	knownbug.Always(t, "n-undoing-in-doubt-beats-a-retirement", shown)
+	return nil
 }
