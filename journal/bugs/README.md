@@ -527,5 +527,6 @@ Some came from the fixes above, and were in no release.
 | [A stranger's refusals kept a gateway out for good](n-strangers-refusals-keep-a-gateway-out.md) | fixed |
 | [A leaf that is long dead gets `retry` in the first 5 s of a host's failure](n-dead-leaf-waits-for-a-failed-host.md) | open |
 | [An undoing from a folder in doubt sets a later retirement aside, and gives no reason](n-undoing-in-doubt-beats-a-retirement.md) | open |
+| [A storm casts doubt on a retirement that follows it within seconds](n-storm-casts-doubt-on-a-retirement.md) | open |
 | [A carrier that loses under half of the leaves gets them denied](n-carrier-loses-some-leaves.md) | limit |
 | [A leaf with a long keep-alive cannot be called until its next, once its hosts have restarted](n-slow-leaf-after-its-hosts-restart.md) | open |

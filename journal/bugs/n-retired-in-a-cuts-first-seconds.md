@@ -17,6 +17,7 @@ A site misses the fleet as soon as the fleet misses the site, and a suspicion co
 
 ## Cost
 Two more saves for each storm near a gateway, and at most two in 12 s.
+A witness that loses power between those two [undoes a good retirement](n-storm-casts-doubt-on-a-retirement.md).
 
 ## Tried in vain
 On paper: any center could say since when it has missed a gateway that it retires within seconds. But the site's last save may be hours old, so any unended sighting would have to count. If a feeder died and was retired at once, the first of it to return would then undo the rest.

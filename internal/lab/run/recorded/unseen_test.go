@@ -2,6 +2,7 @@ package recorded_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -141,4 +142,35 @@ func TestARunInASiteThatLosesPowerInACutsFirstSecondsIsListed(t *testing.T) {
 			t.Errorf("seed %d: it has run after its retirement %v into the cut, and stays retired", seed, after)
 		}
 	}
+}
+
+// There is no cut. A storm has a witness save that it may be cut off, and it loses power with the gateway before it can take that back.
+func TestARetirementSoonAfterAStormOutlastsItsWitnessesReturn(t *testing.T) {
+	t.Parallel()
+	const seeds, secondBlow, retiredAfter = 12, 5 * time.Second, 7 * time.Second
+	var shown []error
+	for seed := range uint64(seeds) {
+		p := newPlay(t, seed)
+		p.RunFor(10 * time.Minute)
+		center, g, witness := p.centers[0], p.targets[1], p.Agents[7]
+		for _, i := range []int{4, 5, 8} {
+			p.Agents[i].PowerCut()
+		}
+		p.RunFor(secondBlow)
+		g.agent.PowerCut()
+		witness.PowerCut()
+		p.RunFor(retiredAfter)
+		q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+		if !p.RunUntil(time.Minute, func() bool { return q.Done }) || q.Err != nil || q.Count != 1 {
+			t.Fatalf("seed %d: %d are retired, with %v", seed, q.Count, q.Err)
+		}
+		p.start(witness)
+		p.RunFor(settles)
+		if death, dark := p.has(center, ledger.Dark, g.id); dark && death.Unordered {
+			shown = append(shown, fmt.Errorf("seed %d: its confirmed retirement is undone", seed))
+		} else if dark {
+			t.Errorf("seed %d: it is listed again, with no reason", seed)
+		}
+	}
+	knownbug.Always(t, "n-storm-casts-doubt-on-a-retirement", errors.Join(shown...))
 }
