@@ -110,12 +110,23 @@ Fresh runs then found two more bugs of the product.
 | 820 from 72000 on | 1 | [A marked down left the list incomplete](bugs/n-marked-down-leaves-the-list-incomplete.md) |
 | 920 from 74000 on | 0 | |
 
+**The last 2,000 fresh runs of each search had 2 failures each.** Those with slow disks (seeds 320000 to 321999) had 9 listings excused. The plain ones (330000 to 331999) had 7, and 2 hidden outages.
+Each failure lists a gateway whose confirmed retirement should stand. None hides an outage, and none has been traced. All four also fail without the save at a cut's first sign.
+
+| Seed | Search | `order_unknown` | By its log |
+|---|---|---|---|
+| 321767 | Slow disks | Yes | Both centers retire it in a cut, between two blackouts of the far side |
+| 321835 | Slow disks | No | The far center retires it while it runs. Its own center does so later, between two blackouts, and by a clock that is 400 days behind |
+| 330343 | Plain | No | It is retired between two blackouts, after an unsaved undoing at the other center, which then loses its disk |
+| 331163 | Plain | Yes | It dies in a cut. The far center retires it 148 s later, after a restore |
+
 The search between two fleets [found a leak](bugs/n-record-saved-before-its-lineage.md) in 5 of its first 40 runs. After the fix, 200 fresh runs of it passed, as did 200 of the revocations (seeds 40000 to 40199).
 
 ## What is left
 
 - **Each row of `--gateways` still has a keeper and a record of its own.** [Its page](bugs/r145-each-api-of-a-site-keeps-a-record.md) says what stands in the way.
-- **Make 2,000 fresh runs** of the final code. The last sweep was stopped early.
+- **Trace the four seeds** of the last sweeps.
+- **[A storm casts doubt on a retirement](bugs/n-storm-casts-doubt-on-a-retirement.md)** that follows it within seconds. No search has a step for that.
 - **Two listings can lack `order_unknown`:** after a decision by a wrong clock in a folder in doubt, and at a center that has restarted since an undoing by a wrong clock.
 - **The doubt after two blackouts is wider than it need be.** It goes by the last save of the one gateway that began the timeline. A witness that saw that gateway later knows better.
 - **A return that only a center's list has seen waits for that center's disk.** If that hangs, the return gets a late date, and may undo a retirement from beyond a cut. Sharing it at each tick would end that.

@@ -29,12 +29,14 @@ The last needs about seven saves for two, and still undoes any retirement that i
 
 On paper: the retiring center could say since when it has missed the gateway. If that is clearly after the alarm, no cut that began with the alarm hid the gateway. Three things stand in the way.
 
-- **The center knows only when the verdict came.** That took 4 to 8 s after a cut, and 11 s after a storm of four with this second blow. But a verdict may wait 15 s or more on a poor link, so a late one does not show that the gateway was heard late.
+- **The center knows only when the verdict came.** That took 4 to 8 s after a cut, and 11 s after a storm with this second blow. But a verdict may wait 15 s or more on a poor link, so a late one does not show that the gateway was heard late.
 - **The margin is too wide.** Even the gateway's true last word is under 5 s after the alarm here, and two moments that close have no order.
 - **A second cut within the 12 s raises no second alarm.** The witness's disk and the center's word would be as in this story, with a gateway that ran past its retirement.
 
 ## What is left
 A safe fix needs a save at each further alarm, a mark on the disk that tells an alarm from a known cut, and the time of the last word from a witness on the center's side. By the margin, it would help only where the second blow comes some 8 s or more after the storm.
+
+With one more victim, half of the test's fleet is dark. The retirement is then undone on 11 seeds even with no save at the alarm. That was not traced: a survivor probably takes itself for cut off.
 
 ## Test
 `TestARetirementSoonAfterAStormOutlastsItsWitnessesReturn` in lab/run/recorded is marked.
