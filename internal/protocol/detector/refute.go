@@ -56,6 +56,9 @@ func (h *Helpers) retryAccused(heard wire.Pointer) {
 
 // answerAccusers vouches for a neighbor that has just echoed.
 func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
+	if h.pacer.Busy() {
+		h.accusations = h.accusations[max(len(h.accusations)-busyAccusations, 0):]
+	}
 	h.accusations = slices.DeleteFunc(h.accusations, func(a accusation) bool {
 		if a.suspect == n.ID {
 			n.Contradict(h.self.Now)

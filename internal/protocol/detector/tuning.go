@@ -25,7 +25,8 @@ const (
 	maxFalseAlarms          = 5
 	maxSuspects, maxSwamped = 24, 4
 	// maxAccusations has room for a storm. Those of the dead are never answered, and must not push out those of a living neighbor.
-	maxAccusations = 256
+	// A busy gateway answers only the last busyAccusations, or a bridge would fill its link with word of the living.
+	maxAccusations, busyAccusations = 256, 32
 
 	maxStrangers = 24
 
