@@ -33,6 +33,8 @@ Views cannot tell a district from a gateway that all its neighbors miss, since o
 | And a poll about the far one's hidden neighbors | 152 | 3 |
 | **A poll about the far one itself, and no views** | 178 | 0 |
 
+At first any crossing with a proof was polled. The answers renewed it, so a gateway that most of the fleet no longer trusted had its feeder refused now and then, in 11 of 30 shifts of its test against 1. Now that takes two crossings, or a tie. The table is from before that.
+
 Polling the hidden failed where one of them had just died, and was still in the blocked gateway's view.
 
 ## Denials among poor links
@@ -93,7 +95,7 @@ Ten fresh fleets in trouble (seeds 71 to 80) had 359 of 5,411 requests late. One
 
 ## What is left
 
-- **Two races that any change of luck can show.** A district that restarts behind a pair is acknowledged by a timer, which can end before two proofs of its tie have met: about 1 fleet in 80. Both proofs reach the way, which could second them. And `TestAVerdictLeavesTheOnlyWayTimeAfterAFade` denies in 1 storm of 100, with or without these changes. The way remembered 32 accusations, and those of the storm's dead pushed out most of the target's. With room for 256, 1 storm of 400 denies, against 3. That one is `storm=true/396` with `-block-runs 400`, and is not traced.
+- **Two races that any change of luck can show.** A district that restarts behind a pair is acknowledged by a timer, which can end before two proofs of its tie have met: about 1 fleet in 80. Both proofs reach the way, which could second them. And `TestAVerdictLeavesTheOnlyWayTimeAfterAFade` denies in 1 storm of 100, with or without these changes. The way remembered 32 accusations, and those of the storm's dead pushed out most of the target's. With room for 256, 1 storm of 400 denies, against 3. But a lone bridge then had 20 of about 86 early ranges late, against 13 (means of ten shifts). Keeping only 32 for neighbors that answer left that at 19. So a busy gateway answers only the last 32, which has 13 late and the same 1 denial. That one is `storm=true/396` with `-block-runs 400`, and is not traced.
 - **Holds still cost `storm-random` about 1,500 of its 5,200 give-ups.** One gateway's extension is kept within two hops, which is much of a fleet of 1,000. Keeping it only where a second has word of its own was not tried.
 - **A hold runs from each keeper's own first missed try,** up to 2.5 s after the death. An adopted verdict could date it earlier.
 - **A hold with no cap might replace holes and stranding,** about 250 lines. False extensions must be rarer first.
