@@ -33,7 +33,17 @@ Views cannot tell a district from a gateway that all its neighbors miss, since o
 | And a poll about the far one's hidden neighbors | 152 | 3 |
 | **A poll about the far one itself, and no views** | 178 | 0 |
 
-At first any crossing with a proof was polled. The answers renewed it, so a gateway that most of the fleet no longer trusted had its feeder refused now and then, in 11 of 30 shifts of its test against 1. Now that takes two crossings, or a tie. The table is from before that.
+A poll's helpers also tell the far one who is asking. A gateway that most of a fleet of 16 no longer trusted polled six of those every 10 s, and that word had its feeder refused now and then.
+
+| Who polls a crossing | Shifts of that test with a retry |
+|---|---|
+| Nobody, before polls | 1 of 30 |
+| Any gateway | 7 of 20 |
+| One with two crossings, or a tie | 6 of 20 |
+| One that needs few relays | 7 of 20 |
+| **One in a fleet that is not small** | 2 of 20 |
+
+That does not remove the cause, so a large fleet may show the same. A poll that names no asker would.
 
 Polling the hidden failed where one of them had just died, and was still in the blocked gateway's view.
 
