@@ -69,7 +69,7 @@ It now reads L1 to L5 as they stand, and its tests plant a lie just beyond each 
 ## What the searches found
 
 The searches made about 6,700 fresh runs, 4,000 of them with certificates, on ten builds as the mends came. The last build had 763, of which two failed.
-Four runs of the 6,700 are still open: 310372 below, and 303216, 304318 and 330067 at the end of this page. Five more were reported as hung while starved of CPU, and passed when replayed.
+Three runs of the 6,700 are still open: 310372 below, and 303216 and 304318 at the end of this page. Seed 330067 showed [a watch that missed a goodbye](bugs/n-watch-misses-a-leafs-goodbye.md). Five more were reported as hung while starved of CPU, and passed when replayed.
 
 | Seed | Found | Mended by |
 |---|---|---|
@@ -93,9 +93,7 @@ A watch's mark for unsure leaves now spares the ranges of an outage list that ha
 - Nothing at this size has had certificates, the storm's return, the 275 s in which marks must end after a carrier's outage, or a real processor. Whether one core can send 23,000 datagrams a second, and read as many, is not known.
 - While a carrier is out, members' requests draw 33 Tells each. Their questions to one host are not aligned in time.
 - After 42 minutes without a site, a leaf tries it only every 25 s again, so one lost try misses L4's 30 s.
-- A new watch is stale while a leaf that it has never had as up is silent and has a lease, which may be K + 220 s.
-- On real agents, a member that took a dead leaf's id kept a center's watch stale for 30 to 58 s. Not traced.
-- In clean seed 330067, with certificates, a watch had a leaf up for 45 s after its goodbye. Probably the host that a check asks first had a lease from the leaf's start, and was not its holder, so it had no goodbye. A check takes that word without asking the others.
+- A new watch is stale while a leaf that it has never had as up is silent and has a lease, which may be K + 220 s. Clean seed 420085 fails for that: a center restarts as the carrier goes. An `up` could be of a dead leaf, and leaving it out would deny one that may run, so a fix needs a new kind of event.
 - In garbage seeds 85000, 86156, 304318 and, with certificates, 303216, members of a fleet of 8 to 20 seem to have marked their own answers beside paused neighbors. The first two no longer show. None was traced, and none has a test.
 - An earlier build's seed 82156 had an origin deny a member unmarked after a mark. That may be the checker taking a leaf's mark for the origin's.
 - The checker calls a lookup late only after 3 s, so L3's 1 s after a goodbye rests on the tests of `sim`. No flaw was planted in the protocol to measure the search's reach.

@@ -22,7 +22,7 @@ It listed marks, refusals and late denials too, which were then judged by hand a
 | 4 | `revoke --fleet-key` counted every leaf as having no certificate, so a move from a key could not end without `--force`. | Fixed in 0a083144, and rechecked. |
 | 5 | For four minutes after the hosts' restart in such a move, one leaf that is off makes that command exit 3. It said that the agent was cut off. | It now gives the true reason. |
 | 6 | An id that was once a leaf still depended on the hosts as a member. | Fixed in 74fbeb0c. Not rechecked with the hosts off. |
-| 7 | If a leaf is killed and a member takes its id, the center's watch is `stale` and its outage list incomplete, for up to 58 s. | A known issue. |
+| 7 | If a leaf is killed and a member takes its id, the center's watch is `stale` and its outage list incomplete, for up to 58 s. | [Fixed](bugs/n-dead-leafs-lease-keeps-a-watch-stale.md). |
 | 8 | While no site is sure, a goodbye within seconds of a host's death shows 5 to 7 s late. The outage is dated at that time, as if witnessed. | A known issue. |
 | 9 | With an RSA chain of 5 KB, a restarted leaf needs up to 4 s to join, 13 s at 10% loss, and 96 s at 30%. With the built-in authority, that is 0.2, 2 and 10 s. | A known issue. |
 | 10 | While a site is down, a restarted leaf is found within 1.3 s, but counts as joined only after 15 s. | The manual now says so. |

@@ -530,3 +530,5 @@ Some came from the fixes above, and were in no release.
 | [A storm casts doubt on a retirement that follows it within seconds](n-storm-casts-doubt-on-a-retirement.md) | open |
 | [A carrier that loses under half of the leaves gets them denied](n-carrier-loses-some-leaves.md) | limit |
 | [A leaf with a long keep-alive cannot be called until its next, once its hosts have restarted](n-slow-leaf-after-its-hosts-restart.md) | open |
+| [A watch showed a leaf as up after its goodbye](n-watch-misses-a-leafs-goodbye.md) | fixed |
+| [A dead leaf's lease kept a watch stale, though a member had its id](n-dead-leafs-lease-keeps-a-watch-stale.md) | fixed |

@@ -28,12 +28,21 @@ type host struct {
 	// It has last answered from source, with this header.
 	source netip.AddrPort
 	last   wire.Header
+	// It may take the leaf for running until leasedUntil, though it is not the holder.
+	leasedUntil base.Time
 }
 
 // address prefers the one that has worked, as a seed's may where the listed one does not.
 func (h *host) address() netip.AddrPort { return cmp.Or(h.source, h.Address) }
 
 func (h *host) reach() wire.Pointer { return wire.Pointer{ID: h.ID, Address: h.address()} }
+
+// noteLease is for each sign that a host has a lease, or may get one. It takes nil for a seed.
+func (l *Leaf) noteLease(h *host) {
+	if h != nil {
+		h.leasedUntil = l.self.Now + l.config.Keepalive + safety.Grace + safety.LongestRoundTrip
+	}
+}
 
 func (all hosts) find(id skipplus.ID) *host {
 	for i := range all {

@@ -187,6 +187,7 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	l.config.Machine.Reached(source)
 	switch m := message.(type) {
 	case *wire.Held:
+		l.noteLease(from)
 		if m.Stamp != 0 {
 			l.port.post(from.reach(), &wire.Rung{Stamp: m.Stamp}, true)
 		}
@@ -271,7 +272,8 @@ func (l *Leaf) Leave(now base.Time) { l.leave(now, false) }
 // LastGasp is Leave for a leaf whose power is failing. If the power holds, the driver starts a new leaf.
 func (l *Leaf) LastGasp(now base.Time) { l.leave(now, true) }
 
-// leave tells each holder twice. Any one that arrives cancels this run's leases at all hosts.
+// leave tells each holder twice, and then any other host that may have a lease, since a new watch asks only one.
+// For a lookup, any one that arrives cancels this run's leases at all hosts.
 func (l *Leaf) leave(now base.Time, power bool) {
 	l.enter(now)
 	if l.leaving {
@@ -279,11 +281,17 @@ func (l *Leaf) leave(now base.Time, power bool) {
 	}
 	l.leaving, l.port.waiting = true, nil
 	l.endErrands()
+	goodbye := wire.Hold{Goodbye: true, Power: power}
 	for range 2 {
 		for _, s := range l.sites {
 			if holder := l.hosts.find(s.holder); holder != nil {
-				l.port.post(holder.reach(), &wire.Hold{Goodbye: true, Power: power}, false)
+				l.port.post(holder.reach(), &goodbye, false)
 			}
+		}
+	}
+	for _, h := range l.hosts {
+		if now < h.leasedUntil && h.ID != l.siteOf(h.ID).holder {
+			l.port.post(h.reach(), &goodbye, false)
 		}
 	}
 }

@@ -260,6 +260,7 @@ func (l *Leaf) postInFull(to wire.Pointer, hold wire.Hold, eagerness leafkey.Eag
 			hold.Located = l.signFor(hold.Terms.Address)
 		}
 	}
+	l.noteLease(l.hosts.find(to.ID))
 	l.port.post(to, &hold, false)
 }
 

@@ -32,6 +32,8 @@ type question struct {
 	verdict verdict
 	hosts   hostid.Ranking
 	words   words
+	// tellers are those of a check's Doubt.
+	tellers []skipplus.ID
 	// began is when a host was first asked, and unsureFrom since when the verdict has been that.
 	began, unsureFrom base.Time
 	// lease is the word that has found it, or has told of its goodbye.
@@ -62,7 +64,7 @@ func (ss *Searches) canvass(r *request) base.Time {
 		room--
 		hosts, widensAt := ss.whomToAsk(q)
 		next = min(next, widensAt)
-		for _, host := range hosts {
+		for _, host := range q.withTellers(hosts) {
 			at := ss.askAt(q, host)
 			if at <= ss.Self.Now {
 				due, at = append(due, asking{host, q}), ss.Self.Now+ss.patience()
@@ -95,6 +97,9 @@ func (ss *Searches) judge(r *request, q *question) base.Time {
 			next = min(next, at)
 		}
 		return at > now || q.words.of(host) == nil
+	}
+	if q.findAfterTellers(now, waitedFor) {
+		return next
 	}
 	before := q.verdict
 	q.verdict = q.words.judge(now, &q.hosts, waitedFor)
@@ -143,6 +148,15 @@ func (ss *Searches) whomToAsk(q *question) (hosts []skipplus.ID, widensAt base.T
 	return hosts[:1], q.began + patience
 }
 
+func (q *question) withTellers(hosts []skipplus.ID) []skipplus.ID {
+	for _, teller := range q.tellers {
+		if q.hosts.Has(teller) && !slices.Contains(hosts, teller) {
+			hosts = append(hosts, teller)
+		}
+	}
+	return hosts
+}
+
 // askAt returns when a host is next asked.
 func (ss *Searches) askAt(q *question, host skipplus.ID) base.Time {
 	w := q.words.of(host)
@@ -153,6 +167,8 @@ func (ss *Searches) askAt(q *question, host skipplus.ID) base.Time {
 		return w.askedAt + silentGap
 	case w.tries > 0:
 		return w.askedAt + min(ss.patience(), silentGap)
+	case w.running != nil:
+		return w.askedAt + absentGap
 	case w.state >= wire.Calling:
 		return w.againAt
 	case q.verdict == held:
@@ -220,12 +236,19 @@ func (ss *Searches) OnTell(from wire.Pointer, m *wire.Tell) {
 	}
 	for _, lease := range m.Leases {
 		q := r.find(lease.ID)
+		if lease.State == wire.Running {
+			lease.Sure = lease.Sure && sameHosts
+		}
 		usable := sameHosts || !lease.Sure
 		if q != nil && usable {
 			q.hear(now, from.ID, lease, askedAt)
 		}
 	}
 	ss.wake(r, now)
+}
+
+func (q *question) findBy(lease wire.Lease) {
+	q.verdict, q.lease, q.heard = found, lease, base.Time(lease.HeardMs)*time.Millisecond
 }
 
 func (q *question) hear(now base.Time, host skipplus.ID, lease wire.Lease, askedAt base.Time) {
@@ -235,14 +258,19 @@ func (q *question) hear(now base.Time, host skipplus.ID, lease wire.Lease, asked
 	}
 	heard := base.Time(lease.HeardMs) * time.Millisecond
 	switch {
-	case lease.State == wire.Running && !q.verdict.final():
-		q.verdict, q.lease, q.heard = found, lease, heard
+	case lease.State == wire.Running && !q.verdict.final() && len(q.tellers) == 0:
+		q.findBy(lease)
 	case askedAt >= w.saidAt:
 		w.tries, w.saidAt, w.againAt = 0, askedAt, now+base.Time(lease.AgainMs)*time.Millisecond
 		w.state, w.sure, w.boot = lease.State, lease.Sure, lease.Boot
 		w.justLeft = lease.State == wire.GaveUp && heard < safety.GoodbyeIsNews
-		if lease.State == wire.GaveUp {
+		w.running = nil
+		switch lease.State {
+		case wire.GaveUp:
 			q.lease = lease
+		case wire.Running:
+			w.running = new(lease)
+		default:
 		}
 		if heard > 0 {
 			q.heard = min(cmp.Or(q.heard, heard), heard)

@@ -13,9 +13,17 @@ import (
 // checkTimeout outlasts the wait for hosts that are silent.
 const checkTimeout = 10 * time.Second
 
+// Doubt is a leaf to check.
+type Doubt struct {
+	ID skipplus.ID
+	// Tellers are the hosts that have sent news of it. That may be of a goodbye which no other host has had,
+	// so it is not found before they have spoken.
+	Tellers []skipplus.ID
+}
+
 // Finding is what a check has found of one leaf.
 type Finding struct {
-	ID skipplus.ID
+	Doubt
 	// Up and Down are both false if the time ran out. Held then says that the leaf has a lease, and does not answer.
 	Up, Down, Held bool
 	// Marked, with Down, says that no site is sure.
@@ -31,15 +39,15 @@ type Finding struct {
 // Check asks about leaves for a watch. They must be in order.
 // It asks no member, and has no leaf called that keeps its lease on time.
 // Each leaf is reported once, from a later Advance. Report must not start another check.
-func (ss *Searches) Check(ids []skipplus.ID, report func(Finding)) {
+func (ss *Searches) Check(doubts []Doubt, report func(Finding)) {
 	r := &request{
 		asked: search.RangeRequest{Tag: TagBit, Timeout: checkTimeout, Detailed: true}, isRange: true, report: report,
 	}
-	r.fixed, r.questions = true, make([]question, len(ids))
-	for i, id := range ids {
-		r.questions[i] = question{id: id, began: base.Never}
+	r.fixed, r.questions = true, make([]question, len(doubts))
+	for i, d := range doubts {
+		r.questions[i] = question{id: d.ID, tellers: d.Tellers, began: base.Never}
 	}
-	ss.requests.questions += len(ids)
+	ss.requests.questions += len(doubts)
 	ss.open(r)
 	r.members = members{asked: true, answeredAt: r.began}
 }
@@ -56,8 +64,8 @@ func (ss *Searches) stepCheck(r *request) base.Time {
 			down := q.verdict == marked || q.verdict == absent
 			leased := q.verdict == held || q.verdict == metered
 			r.report(Finding{
-				ID: q.id, Up: q.verdict == found, Down: down, Held: leased, Marked: q.verdict == marked,
-				Unheard: q.unheard(ss.Self.Now), Lease: q.lease, Heard: q.heard,
+				Doubt: Doubt{q.id, q.tellers}, Up: q.verdict == found, Down: down, Held: leased,
+				Marked: q.verdict == marked, Unheard: q.unheard(ss.Self.Now), Lease: q.lease, Heard: q.heard,
 			})
 		default:
 			open = true
@@ -67,6 +75,19 @@ func (ss *Searches) stepCheck(r *request) base.Time {
 		return base.Never
 	}
 	return min(next, r.deadline)
+}
+
+// findAfterTellers finds a leaf by a word that no goodbye cancels, once no teller is waited for.
+func (q *question) findAfterTellers(now base.Time, waitedFor func(host skipplus.ID) bool) bool {
+	i := slices.IndexFunc(q.words, func(w word) bool { return w.running != nil && w.stands(now) && q.words.leased(&w) })
+	awaited := func(host skipplus.ID) bool {
+		return q.hosts.Has(host) && !q.words.of(host).stands(now) && waitedFor(host)
+	}
+	if i < 0 || slices.ContainsFunc(q.tellers, awaited) {
+		return false
+	}
+	q.findBy(*q.words[i].running)
+	return true
 }
 
 func (q *question) unheard(now base.Time) []skipplus.ID {

@@ -42,6 +42,8 @@ type word struct {
 	boot            uint64
 	// justLeft: it had the goodbye so lately that no later run can have joined without this site.
 	justLeft bool
+	// running is all of the word, if it would have found the leaf but for its tellers.
+	running *wire.Lease
 }
 
 // stands takes nil for a host that has not been asked.

@@ -59,7 +59,7 @@ func (cs *Clients) fromMembers(c *client, event watch.Event) {
 		c.review(cs.follower)
 	default:
 		// A member that has gone may be back as a leaf.
-		if event.Kind == watch.Up || !cs.follower.isUp(event.Gateway.ID) {
+		if event.Kind == watch.Up || !cs.follower.isUpFor(c, event.Gateway.ID) {
 			c.emit(event)
 		}
 	}

@@ -144,7 +144,9 @@ func (f *Follower) OnNews(from wire.Pointer, m *wire.News) {
 	d.heardAt, d.askedFrom, d.silent = now, base.Never, false
 	for _, id := range m.IDs {
 		if f.leaves.watched.Contains(id) {
-			f.leaves.enter(id).doubt(now)
+			l := f.leaves.enter(id)
+			l.doubt(now)
+			l.noteTellers(from.ID)
 		}
 	}
 	if len(m.IDs) > 0 {

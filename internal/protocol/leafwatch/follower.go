@@ -65,12 +65,13 @@ func (f *Follower) noteClients() {
 	}
 }
 
-func (f *Follower) isUp(id skipplus.ID) bool {
+// isUpFor reports whether a client has been told that a leaf is up.
+func (f *Follower) isUpFor(c *client, id skipplus.ID) bool {
 	if f == nil {
 		return false
 	}
 	l := f.leaves.find(id)
-	return l != nil && l.up
+	return l != nil && l.up && c.since <= l.checkedAt
 }
 
 func (f *Follower) wake() { f.dueAt = min(f.dueAt, f.Self.Now) }
@@ -118,7 +119,7 @@ func (f *Follower) listIsWhole() bool {
 
 // vouch works out what each client is to be told of its list.
 func (f *Follower) vouch(followed bool) {
-	now, seen := f.Self.Now, f.leaves.survey(f.Self.Now)
+	now, seen := f.Self.Now, f.leaves.survey(f.Self.Now, f.IsMember)
 	listLate := now-max(f.vouchedAt, f.leaves.openedAt) >= overdueAfter+renewEvery
 	for _, c := range f.clients.all {
 		c.whole = followed && f.vouchedAt == now && !c.has(seen.doubted)

@@ -46,6 +46,8 @@ type leaf struct {
 	// checking: a check is under way. checkedAt is when the last that has decided anything began.
 	checking  bool
 	checkedAt base.Time
+	// tellers are the hosts that have sent news of it since the last check that found it up began.
+	tellers []skipplus.ID
 	// told is its last Up. The run in that was last heard at heardAt.
 	told    watch.Event
 	heardAt base.Time
@@ -55,6 +57,14 @@ type leaf struct {
 
 func (l *leaf) doubt(now base.Time) {
 	l.doubtedAt, l.checkAt = min(l.doubtedAt, now), min(l.checkAt, now)
+}
+
+func (l *leaf) noteTellers(hosts ...skipplus.ID) {
+	for _, host := range hosts {
+		if !slices.Contains(l.tellers, host) && len(l.tellers) < leaflist.MaxHosts {
+			l.tellers = append(l.tellers, host)
+		}
+	}
 }
 
 func (ls *leaves) search(id skipplus.ID) (int, bool) {
@@ -138,19 +148,20 @@ func (f *Follower) recount() {
 
 func (f *Follower) startChecks() {
 	ls, now := &f.leaves, f.Self.Now
-	var due []skipplus.ID
+	var due []leafsearch.Doubt
 	for _, l := range ls.all {
 		switch {
 		case l.checking:
 		case l.checkAt > now:
 			f.dueAt = min(f.dueAt, l.checkAt)
 		case ls.checking < mostChecked && !f.Pacer.Busy():
-			l.checking, l.checkAt, due = true, base.Never, append(due, l.id)
+			due = append(due, leafsearch.Doubt{ID: l.id, Tellers: l.tellers})
+			l.checking, l.checkAt, l.tellers = true, base.Never, nil
 			ls.checking++
 		}
 	}
-	for ids := range slices.Chunk(due, checkSize) {
-		f.Searches.Check(ids, func(found leafsearch.Finding) { f.take(found, now) })
+	for doubts := range slices.Chunk(due, checkSize) {
+		f.Searches.Check(doubts, func(found leafsearch.Finding) { f.take(found, now) })
 	}
 }
 
@@ -163,6 +174,9 @@ func (f *Follower) take(found leafsearch.Finding, began base.Time) {
 		return
 	}
 	l.checking = false
+	if !found.Up { // A lease that a goodbye has cancelled must not bring it up at the next check.
+		l.noteTellers(found.Tellers...)
+	}
 	// Hosts also seem silent to a gateway that hears nobody.
 	inTouch := f.outAt < began && f.InTouch()
 	believed := !found.Marked || inTouch
@@ -172,7 +186,7 @@ func (f *Follower) take(found leafsearch.Finding, began base.Time) {
 	case found.Down && believed:
 		f.tellDown(l, found)
 		l.checkedAt = began
-	case found.Held && l.up && l.checkedAt >= f.leaves.openedAt:
+	case found.Held && l.up && f.allKnowOf(l):
 		f.tellSuspect(l)
 		l.checkAt, l.doubtedAt = min(l.checkAt, now+recheckAfter), base.Never
 		return
@@ -189,6 +203,12 @@ func (f *Follower) take(found leafsearch.Finding, began base.Time) {
 	if slices.ContainsFunc(found.Unheard, f.feeds.goesOn) {
 		l.checkAt = min(l.checkAt, now+recheckAfter)
 	}
+}
+
+// allKnowOf reports whether each client that watches a leaf has been told of it.
+func (f *Follower) allKnowOf(l *leaf) bool {
+	isNew := func(c *client) bool { return c.since > l.checkedAt && c.ranges.Contains(l.id) }
+	return !slices.ContainsFunc(f.clients.all, isNew)
 }
 
 // tell passes an event to the clients that have been told of a leaf.
@@ -258,12 +278,14 @@ func (f *Follower) tellSuspect(l *leaf) {
 // survey has, in order, the leaves that are in doubt, those that have long been, and those whose denial is marked.
 type survey struct{ doubted, overdue, marked []skipplus.ID }
 
-func (ls *leaves) survey(now base.Time) (s survey) {
+func (ls *leaves) survey(now base.Time, isMember func(skipplus.ID) bool) (s survey) {
 	for _, l := range ls.all {
-		if l.doubtedAt != base.Never {
+		// An id that a member has is up, whatever has become of the leaf.
+		doubted := l.doubtedAt != base.Never && !isMember(l.id)
+		if doubted {
 			s.doubted = append(s.doubted, l.id)
 		}
-		if now-l.doubtedAt >= overdueAfter {
+		if doubted && now-l.doubtedAt >= overdueAfter {
 			s.overdue = append(s.overdue, l.id)
 		}
 		if l.marked {

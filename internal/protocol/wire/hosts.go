@@ -140,7 +140,7 @@ const (
 type Lease struct {
 	ID    skipplus.ID
 	State LeaseState
-	// Sure, unless it is Running, says that any run of the leaf would have a lease in this site.
+	// Sure, unless it is Running and no watch has asked, says that any run of the leaf would have a lease in this site.
 	Sure bool
 	// Power, with GaveUp, says that that was for lack of power.
 	// Senior, with Running, says that the run began long ago.

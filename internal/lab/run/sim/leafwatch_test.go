@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
@@ -235,4 +236,68 @@ func TestKeepalivesThatLayInAHostsSocketBringNoDeadLeafUp(t *testing.T) {
 	if slices.Contains(log.words, "up 0") {
 		t.Errorf("the watch was told %q", log.words)
 	}
+}
+
+func TestAWatchHeedsAGoodbyeThatReachesOnlyOneSite(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	log := f.watchAt(f.members[0], firstThreeLeaves)
+	log.expect(5*time.Second, "up 0", "up 2", "up 4", "synced")
+	f.Block(f.leaves[:1], f.site(hostid.FirstSite(f.leaves[0].ID())))
+	f.leaves[0].Stop()
+	log.expect(time.Second, "down 0 left")
+	// The other site's lease lives on, and must not bring it up at the next check.
+	f.watchAt(f.members[0], firstThreeLeaves).expect(2*time.Second, "up 2", "up 4", "synced")
+	log.expect(leaseLasts)
+}
+
+// The best host's answers are lost, so the leaf moves to another, and has a lease at both.
+func TestAGoodbyeEndsTheLeaseAtAHostThatIsNotTheHolder(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 2, leaves: 30})
+	n := f.leaves[0]
+	site := f.site(hostid.FirstSite(n.ID()))
+	ranking := hostid.Rank(n.ID(), []skipplus.ID{site[0].ID(), site[1].ID()})
+	best := slices.DeleteFunc(site, func(host *Node) bool { return !ranking.First(host.ID()) })
+	f.Block(best, f.leaves[:1])
+	f.RunFor(keepalive + 5*time.Second)
+	log := f.watchAt(f.members[0], firstThreeLeaves)
+	log.expect(2*time.Second, "up 0", "up 2", "up 4", "synced")
+	n.Stop()
+	log.expect(time.Second, "down 0 left")
+	log.expect(3 * time.Second) // so that no news is left for the next watch
+	f.watchAt(f.members[1], firstThreeLeaves).expect(2*time.Second, "up 2", "up 4", "synced")
+}
+
+func TestAMemberWithADeadLeafsIDKeepsNoWatchStale(t *testing.T) {
+	f, log := watchedLeafFallsSilent(t)
+	member := f.Add(f.leaves[0].ID(), FieldLink)
+	f.start(member)
+	log.expect(10*time.Second, "up 0")
+	second := f.watchAt(f.members[0], firstThreeLeaves)
+	second.expect(5*time.Second, "up 0", "up 2", "up 4", "synced")
+	log.expect(30 * time.Second)
+	// The second has never been told of the leaf, so it must hear of the member's end.
+	member.Stop()
+	second.RunFor(2 * time.Second)
+	if !slices.Contains(second.words, "down 0 left") {
+		t.Errorf("the second watch was told %q", second.words)
+	}
+}
+
+func TestASilentLeafMakesNoWatchStaleThoughOthersHaveComeAndGone(t *testing.T) {
+	f, log := watchedLeafFallsSilent(t)
+	f.watchAt(f.members[0], allMembers)
+	f.start(f.hosts[hostid.FirstSite(f.leaves[0].ID())]) // so that it checks
+	log.expect(30 * time.Second)
+}
+
+// watchedLeafFallsSilent returns once the first leaf is dead and overdue, with over a minute left of its lease.
+func watchedLeafFallsSilent(t *testing.T) (*leafFleet, *leafLog) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	log := f.watchAt(f.members[0], firstThreeLeaves)
+	log.expect(5*time.Second, "up 0", "up 2", "up 4", "synced")
+	f.Block(f.hosts, f.leaves[:1]) // It then asks for the slow lease.
+	f.RunFor(leaseLasts + 5*time.Second)
+	f.leaves[0].PowerCut()
+	log.expect(leaseLasts)
+	return f, log
 }
