@@ -532,3 +532,4 @@ Some came from the fixes above, and were in no release.
 | [A leaf with a long keep-alive cannot be called until its next, once its hosts have restarted](n-slow-leaf-after-its-hosts-restart.md) | open |
 | [A watch showed a leaf as up after its goodbye](n-watch-misses-a-leafs-goodbye.md) | fixed |
 | [A dead leaf's lease kept a watch stale, though a member had its id](n-dead-leafs-lease-keeps-a-watch-stale.md) | fixed |
+| [A watch kept a dead leaf's address for the member that had its id](n-watch-keeps-a-dead-leafs-address.md) | fixed |

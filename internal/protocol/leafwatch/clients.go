@@ -34,6 +34,14 @@ type client struct {
 	doubt         string
 	// listed is the sum of the list in told.
 	listed uint32
+	// namesakes are the members that it has as up, and whose ids are listed as leaves.
+	namesakes map[skipplus.ID]*namesake
+}
+
+type namesake struct {
+	up watch.Event
+	// hidden: the client has since been told that the leaf is up.
+	hidden bool
 }
 
 // Open adds a watch, and returns the request for the members' watcher. If that refuses it, the caller must Close it.
@@ -58,10 +66,39 @@ func (cs *Clients) fromMembers(c *client, event watch.Event) {
 		c.members = event
 		c.review(cs.follower)
 	default:
+		c.noteNamesake(cs.follower, event)
 		// A member that has gone may be back as a leaf.
 		if event.Kind == watch.Up || !cs.follower.isUpFor(c, event.Gateway.ID) {
 			c.emit(event)
 		}
+	}
+}
+
+func (c *client) noteNamesake(f *Follower, event watch.Event) {
+	switch id := event.Gateway.ID; {
+	case f == nil:
+	case event.Kind == watch.Up && f.List.Saved().Has(id):
+		if c.namesakes == nil {
+			c.namesakes = map[skipplus.ID]*namesake{}
+		}
+		c.namesakes[id] = &namesake{up: event}
+	default:
+		delete(c.namesakes, id)
+	}
+}
+
+func (c *client) tellLeafUp(up watch.Event) {
+	if member := c.namesakes[up.Gateway.ID]; member != nil {
+		member.hidden = true
+	}
+	c.emit(up)
+}
+
+// retellMember takes the place of a leaf's Down, so that the client does not keep that leaf's address.
+func (c *client) retellMember(id skipplus.ID) {
+	if member := c.namesakes[id]; member != nil && member.hidden {
+		member.hidden = false
+		c.emit(member.up)
 	}
 }
 

@@ -238,7 +238,7 @@ func (f *Follower) tellUp(l *leaf, lease *wire.Lease, began base.Time) {
 		isNew := c.since > l.checkedAt
 		news := changed || isNew
 		if c.since <= began && c.ranges.Contains(l.id) && news {
-			c.emit(up)
+			c.tellLeafUp(up)
 		}
 	}
 	l.told, l.heardAt, l.checkedAt = up, heardAt, began
@@ -262,6 +262,11 @@ func (f *Follower) tellDown(l *leaf, found leafsearch.Finding) {
 	isMember := f.IsMember(l.id)
 	if l.up && !isMember {
 		f.tell(l, down)
+	}
+	if isMember {
+		for _, c := range f.clients.all {
+			c.retellMember(l.id)
+		}
 	}
 	l.up, l.suspect, l.marked = false, false, found.Marked && !isMember
 }

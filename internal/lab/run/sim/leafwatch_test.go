@@ -301,3 +301,25 @@ func watchedLeafFallsSilent(t *testing.T) (*leafFleet, *leafLog) {
 	log.expect(leaseLasts)
 	return f, log
 }
+
+// The new watch hears of the member first, and then of the leaf, whose keep-alive is not yet overdue.
+func TestAWatchEndsWithTheAddressOfAMemberThatHasADeadLeafsID(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	f.leaves[0].PowerCut()
+	member := f.Add(f.leaves[0].ID(), FieldLink)
+	f.start(member)
+	f.RunFor(3 * time.Second)
+	mend := f.Block(f.hosts, f.members[:1])
+	var last watch.Event
+	f.members[0].Watch(Watch{Ranges: []skipplus.Range{firstThreeLeaves}, Told: func(_ time.Duration, e watch.Event) {
+		if e.Gateway.ID == member.ID() {
+			last = e
+		}
+	}})
+	f.RunFor(2 * time.Second)
+	mend()
+	f.RunFor(leaseLasts)
+	if last.Kind != watch.Up || last.Gateway != member.Pointer() {
+		t.Errorf("its last event is %+v", last)
+	}
+}
