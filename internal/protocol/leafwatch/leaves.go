@@ -174,7 +174,7 @@ func (f *Follower) take(found leafsearch.Finding, began base.Time) {
 		return
 	}
 	l.checking = false
-	if !found.Up { // A lease that a goodbye has cancelled must not bring it up at the next check.
+	if !found.Up { // A lease that a goodbye has canceled must not bring it up at the next check.
 		l.noteTellers(found.Tellers...)
 	}
 	// Hosts also seem silent to a gateway that hears nobody.
