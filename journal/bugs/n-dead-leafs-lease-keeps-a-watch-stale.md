@@ -1,6 +1,6 @@
 # A dead leaf's lease kept a watch stale, though a member had its id
 
-Status: fixed. A new watch still waits for a silent leaf whose id no member has, which is a known issue.
+Status: fixed.
 
 ## Found by
 [The second trial of leaves](../leaves-second-trial.md#finds), on real agents.
@@ -15,6 +15,8 @@ That took no account of a member with its id. And clients counted as having it o
 ## Fix
 An id that a member has is in no doubt. A silent leaf keeps watches stale only if some client that watches it has not been told of it.
 Such a client is now told when that member goes down, which the leaf's `up` for older clients used to hide.
+A new watch still waits for a silent leaf whose id no member has, which is a known issue.
 
 ## Test
 `TestAMemberWithADeadLeafsIDKeepsNoWatchStale` and `TestASilentLeafMakesNoWatchStaleThoughOthersHaveComeAndGone` in lab/run/sim.
+The trial's own case was not traced. In a shorter repeat of it on real agents, no watch was stale, with the fix or without it.
