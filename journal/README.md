@@ -178,6 +178,7 @@ All of these stand. Their runs on earlier cores are kept as they were.
 | [independent-check-0.6](independent-check-0.6.md) | Records of real agents, checked by one who wrote none of 0.6.0 |
 | [independent-check-features](independent-check-features.md) | Streams, the history and certificates, checked from outside |
 | [check-0.7-first](check-0.7-first.md) | Real agents of 0.7.0 under faults, checked by one who wrote none of it |
+| [check-0.7-second](check-0.7-second.md) | The same after the keeper, with rolls to 0.6.1 and back |
 | [identity-review](identity-review.md) | A review of the design of certificates |
 | [process-fleet](process-fleet.md) | Scenarios on real sockets |
 | [loops](loops.md) | 60,000 gateways on one machine |
