@@ -3,7 +3,7 @@
 A model that wrote none of this release tested real agents after [the keeper](recorder.md#the-keeper) took over all storing. It used b156539a, and at the end 274b35fc, beside 0.6.1 (b19cef47). "The earlier build" is one from before the keeper.
 It had three cores of a very busy machine for 40 minutes. Fleets had 12 to 36 agents, but for some of the customer's scripts. Leaves were [tried apart](leaves-first-trial.md).
 
-It found one regression, and no wrong lookup or range. Nothing was fixed here.
+It found two regressions, and no wrong lookup or range. Nothing was fixed here.
 
 ## A storm undoes a confirmed retirement
 
@@ -22,6 +22,19 @@ Trial A listed a retired gateway again, with `order_unknown`. Its center had bee
 | 274b35fc | 1 of 1 |
 
 It stood in one run each with no storm, with a storm of four and last gasps, and with a retirement 20 s after a storm of four. [Its page](bugs/n-storm-casts-doubt-on-a-retirement.md) has the cause.
+
+## A crowd joins a fleet with revocations too slowly
+
+The customer's `crowd-cannot-join-a-fleet-with-revocations` starts 300 gateways at once, in a fleet that has revoked 1,000 certificates. These runs had three cores.
+
+| Build | Joined | After | Processor time |
+|---|---|---|---|
+| The earlier build | 300 | 49 s | 80 s |
+| 274b35fc, beside other scripts | 116 | 128 s | 177 s |
+| 274b35fc | 116 | 111 s | 178 s |
+
+Those that were left out warned `isolated` and `short_of_cpu`, though most that were looked at had all revocations. b156539a failed too, on a crowded core.
+The first guess was a starved machine. But the earlier build let all in for under half of the processor time. It ran only once, and nothing was bisected or profiled.
 
 ## Records under faults and load
 
@@ -73,14 +86,15 @@ All 186 ran on b156539a, up to a dozen on a core. 166 passed at once. Many of th
 | `dns-refusals-are-in-no-metric` | 2 | It could not overload the agent, nor one of the earlier build. |
 | `pause-beside-storm-holds-feeder` | 1 | It failed twice on crowded cores, with 20 of 25 and 56 of 139 ranges refused. With more room it passed on 274b35fc and on the earlier build. b156539a was not tried so. |
 | `crowded-far-feeder-refused` | 1 | 37 of 2,500 were refused on a crowded core. With more room none was, on 274b35fc. |
-| `crowd-cannot-join-a-fleet-with-revocations` | 1 | No verdict. On 274b35fc 116 of 300 joined in 128 s, beside other scripts, and warned `short_of_cpu`. |
-| `crowd-with-own-ca-never-gets-the-key` | 1 | No verdict. 501 of 600 joined in 133 s on a crowded core, and it was not repeated. |
+| `crowd-cannot-join-a-fleet-with-revocations` | 1 | [A regression](#a-crowd-joins-a-fleet-with-revocations-too-slowly). |
+| `crowd-with-own-ca-never-gets-the-key` | 1 | No verdict. 501 of 600 joined in 133 s on a crowded core, and it was not repeated. It may have the same cause. |
 | `packages-differ-by-temp-file-system` | None | Stopped after 500 s on a crowded core, and not repeated. |
 
 13 scripts about districts, bridges, blocks and marks ran again on 274b35fc, and all passed.
 
 ## What is left
 
+- Bisect and profile the crowd's join.
 - Run the scripts that have no verdict above on a free machine.
 - By reading: a purge of the package leaves the file `hosting` in a data folder that is a link, since `packaging/common.sh` does not name it.
 - Not tried: steps of the clock, writes that a power cut tears, rounds of many minutes, and a change of authority beyond the customer's scripts. A power cut here was a killed process.
