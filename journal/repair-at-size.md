@@ -51,6 +51,7 @@ These are single simulated runs, with attempts of 3 s. The simulator charges not
 | Damaged p99, s | 7.50 | **5.31** | 5 | The same run |
 | A death; a return, kB | 141; 213 | 110; 122 | 115; 190 | The same run |
 | Offered to a seed, share of its link | 354% | **79%** | 70% | The same run |
+| `rejoin`: storm p99, s | 0.75 | 0.74 | | 54959e1c, 7203. It kept every promise, and no request gave up |
 | A line is exact, s, beside 1,000 | 11.4; 2.7 | 4.6; 2.2 | 2.5 times | b156539a, 7201 |
 | The same | | 4.3; 2.5 | | 54959e1c, 1 |
 | A center's watch is synced, s | About 310 | 8.4 | 10 | b156539a, 7202. It had looked all up before |

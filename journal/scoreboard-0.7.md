@@ -34,3 +34,40 @@ No storm has a false denial, and no search denies in more runs than before.
 - The saved case `bridge-with-a-small-budget` now has a refusal in 3 of 4 replays.
 
 [The marks and some give-ups](late-verdicts.md) have since been traced.
+
+## After longer holds and holding back
+
+This is the same run on c1b7beb4, which has [the holds among poor links](poor-links.md), [holding back](holding-back.md) and [the mended marks](late-verdicts.md). Five saved cases are new.
+
+                storm    gave-up  false-denials  excused     marked  violations     storm      dead  damaged       join     repair       MB
+                fades      82>30              0        0          0           0  10.0>7.8   6.4>7.5     10.0    4.2>4.3  17.6>17.7  374>369
+                sites      81>25              0  580>480    612>381           0  10.0>7.7  10.0>6.6     10.0        4.2    3.5>5.3  427>408
+                 cuts      13>30              0      4>9  1406>1474           0   5.7>7.4   7.6>8.6     10.0        4.1    3.7>3.8  431>446
+        storm-weather    131>231              0        0       0>12           0      10.0      10.0     10.0        4.1    0.7>2.8  558>570
+          mixed-storm      60>91              0        0       11>0         0>2   8.8>9.8      10.0     10.0  16.3>15.1    1.3>2.6  353>355
+         storm-random  4238>4852              0        0      815>7     412>273      10.0      10.0     10.0  24.2>26.4    6.5>5.9  689>757
+            reclosers          0              0        0          0           0   3.6>2.9   3.9>2.9  5.6>4.6    4.8>5.1    3.1>3.3  225>223
+          black-start          0              0        0  8722>8750           0   2.5>2.6       2.1  2.6>5.1    5.7>5.5        1.1  212>210
+            partition          0              0    18>25       2394           0       3.5   4.7>4.8  6.8>6.9        0.5    3.9>3.7    80>82
+      storm-scattered          0              0        0          0           0       2.7       2.8      3.3        4.1    3.5>3.4    83>82
+                storm          0              0        0          0           0   2.5>2.4       2.8  3.5>3.7    4.7>4.6        3.6    60>59
+
+         search  runs  wrong-answer  forbidden-denial  breakage  broken-repair  stale-watch  refusal
+        bridges    60             0                 0         0              0            0        5
+           ties    30             0                 1         0              0            0        7
+          walls   200             0                 0         0              0            0       32
+      lifelines    80             0                 0         0              0            0        0
+         merges   100             0                 7         0              0            0        0
+           wide   100             0                 1         0              0          0>1      1>2
+          cases   384             0             36>13       2>0            3>6            2       14
+
+No storm has a false denial, and no search denies in more runs than on 0.6.1. Two small changes before this run, `cuts` gave up 18, `storm-weather` 193 and `storm-random` 5,161, which shows what luck alone can do.
+
+### What is worse than 0.6.1
+- `cuts`, `storm-weather`, `mixed-storm` and `storm-random` give up more, and `mixed-storm` has two violations. The longer holds are the suspect. That is not traced.
+- `cuts` marks 5% more, and `storm-weather` 12 answers in place of none.
+- The slowest damaged feeders of `black-start` take twice as long. Repair takes longer in `sites`, `storm-weather` and `mixed-storm`.
+- The case `garbage-on-small-budgets` misses its repair in 4 replays of 4, and `wide` has one more stale watch and one more refusal.
+
+### The checker misread 0.6.1
+Between the two runs, the scoreboard gave 0.6.1 up to 3,191 violations a storm. Its records have one value both for a silent gateway with no address and for an address that is nobody's, and the checker had begun to take that for the second. Scores that were kept from before had hidden this.
