@@ -34,7 +34,17 @@ The customer's `crowd-cannot-join-a-fleet-with-revocations` starts 300 gateways 
 | 274b35fc | 116 | 111 s | 178 s |
 
 Those that were left out warned `isolated` and `short_of_cpu`, though most that were looked at had all revocations. b156539a failed too, on a crowded core.
-The first guess was a starved machine. But the earlier build let all in for under half of the processor time. It ran only once, and nothing was bisected or profiled.
+The first guess was a starved machine. But the earlier build let all in for under half of the processor time. It ran only once.
+
+A later bisection, also on three cores, found the likely cause. Every revoked id now takes three signed entries, where a bulk took one, and each joiner fetches and checks them all.
+
+| Build | Revoked ids | All 300 had joined after |
+|---|---|---|
+| 5082ba57 and cf95774c, with one entry an id | 1,000 | 37 s each |
+| b2cc21b2, with three | 1,000 | 98 s |
+| c1b7beb4, with three | 333 | 47 s |
+
+So that is the price of letting any copy of the authority revoke. One signature for an id's three entries should take most of it back.
 
 ## Records under faults and load
 
@@ -77,7 +87,7 @@ All 186 ran on b156539a, up to a dozen on a core. 166 passed at once. Many of th
 
 | Scripts | Exit | Verdict |
 |---|---|---|
-| `package-scripts-trip` | 1 | New with b2962afc. `postinst` copies a template from `/usr/share`, which the package has and the script's scratch root lacks. A copy that adds it passes. |
+| `package-scripts-trip` | 1 | New with b2962afc. `postinst` copies a template from `/usr/share`, which the package has and the script's scratch root lacks. A copy that adds it passes. `postinst` has since learned to do without, and the script passes. |
 | `upgrade-brings-an-ended-retirement-back` | 2 | Its one upgraded center has only neighbors of 0.6.1, which [confirm no decision](confirming.md). So `--retire` exits 3 as taken, as on the earlier build. A copy that accepts that passes. |
 | `heal-after-a-missed-key-takes-minutes` | 2 | Rows of one agent confirm no revocation, as in [the first check](check-0.7-first.md#the-customers-scripts). |
 | The three `rollback-*` | 1 | As in the first check. They were written for 0.5.0. |
@@ -94,7 +104,6 @@ All 186 ran on b156539a, up to a dozen on a core. 166 passed at once. Many of th
 
 ## What is left
 
-- Bisect and profile the crowd's join.
+- Make a revocation cheap again for a crowd that joins.
 - Run the scripts that have no verdict above on a free machine.
-- By reading: a purge of the package leaves the file `hosting` in a data folder that is a link, since `packaging/common.sh` does not name it.
 - Not tried: steps of the clock, writes that a power cut tears, rounds of many minutes, and a change of authority beyond the customer's scripts. A power cut here was a killed process.
