@@ -67,3 +67,10 @@ Behind the kernel's NAT, a member with a key was named as kept out within 90 s, 
 - A member that is not asked about leaves does not warn `no_host`.
 - `verify` does not check a host's budget, a leaf's status, DNS or the forwarder with leaves.
 - The lab has no quick test of a whole scenario with leaves, since its hosts take four minutes to be sure.
+
+## On quiet cores
+
+`bin/verify --gateways 30 --leaves 200 --seed 7301 --only "leaf storm,nat,site off"` ran once on 29a0fbf7, on 26 cores that were never full. For its first minutes, a rollout ran on six others.
+
+It failed, with 12 violations in 100,276 attempts. All were commands with two agents that listed a feeder of leaves, and ended after 10.5 to 13.2 s. That is not traced. No answer was wrong, and L1 to L5 had no violation.
+553 of 7,804 patient requests gave up, and the check excused them. A silent leaf was denied within 39.3 s, and one that said goodbye within 0.6 s. A damaged feeder's survivors were all streamed within 1.7 s.
