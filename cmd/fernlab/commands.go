@@ -14,6 +14,7 @@ func commands() []*cobra.Command {
 		newHistoryCommand(),
 		newBenchCommand(),
 		newCostCommand(),
+		newCenterCommand(),
 		newWaitsCommand(),
 		newRolloutCommand(),
 		newFailoverCommand(),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,13 +20,9 @@ func newCostCommand() *cobra.Command {
 		Use:     "cost [PROGRAM]...",
 		Short:   "Measure an agent's CPU time when calm, in a storm and for each lookup, for any builds side by side",
 		Example: "  fernlab cost old/fernmoor bin/fernmoor",
-		RunE: func(command *cobra.Command, programs []string) error {
-			if plan.Programs = programs; len(programs) == 0 {
-				program, err := instance.FindAgent()
-				if err != nil {
-					return err
-				}
-				plan.Programs = []string{program}
+		RunE: func(command *cobra.Command, programs []string) (err error) {
+			if plan.Programs, err = orOwnAgent(programs); err != nil {
+				return err
 			}
 			plan.Progress = func(program, measurement string, w cost.Window) {
 				fmt.Fprintf(command.ErrOrStderr(), "%s, %s: %.0f µs of CPU, %.1f wake-ups, %.1f datagrams and %.1f answers a second\n", program, measurement,
@@ -41,6 +38,24 @@ func newCostCommand() *cobra.Command {
 	command.Flags().BoolVar(&plan.Center, "center", false, "measure one agent that is kept busy with lookups through HTTP, batches and DNS")
 	registerCertificates(command, &plan.Certificates)
 	return command
+}
+
+// orOwnAgent returns the fernmoor program that goes with this one, if no other is named.
+func orOwnAgent(programs []string) ([]string, error) {
+	if len(programs) > 0 {
+		return programs, nil
+	}
+	program, err := instance.FindAgent()
+	return []string{program}, err
+}
+
+// brokenIfWrong gives a wrong answer the exit code of a broken promise.
+func brokenIfWrong(command *cobra.Command, err error) error {
+	if errors.Is(err, cost.ErrWrong) {
+		fmt.Fprintln(command.ErrOrStderr(), err)
+		return errBroken
+	}
+	return err
 }
 
 func measureCost(command *cobra.Command, plan cost.Plan, floorsPath string) error {

@@ -1,9 +1,6 @@
 package main
 
 import (
-	"errors"
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"fernmoor.example/fernmoor/internal/lab/measure/cost"
@@ -27,12 +24,7 @@ func newWaitsCommand() *cobra.Command {
 			if !bare {
 				plan.Link = scenario.FieldLink()
 			}
-			err = cost.Waits(command.Context(), plan, command.OutOrStdout())
-			if errors.Is(err, cost.ErrWrong) {
-				fmt.Fprintln(command.ErrOrStderr(), err)
-				return errBroken
-			}
-			return err
+			return brokenIfWrong(command, cost.Waits(command.Context(), plan, command.OutOrStdout()))
 		},
 	}
 	registerFleet(command, &plan.Gateways, &plan.Seed, defaultGateways)

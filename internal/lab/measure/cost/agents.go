@@ -1,7 +1,6 @@
 package cost
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,12 +34,13 @@ type agents struct {
 	places    *layout.Layout
 	spawner   instance.Spawner
 	embedder  instance.Embedder
-	// These may be set before the start. The budget is otherwise the scenario's.
-	// With onlyProcess, all the others run inside the lab.
+	// These may be set before the start. With onlyProcess, all the others run inside the lab.
 	servesDNS, certificates bool
-	budget                  scenario.Budget
 	onlyProcess             *skipplus.ID
 
+	budget scenario.Budget
+	// conditions are for those that start inside the lab.
+	conditions   instance.Conditions
 	joinedInside sync.Map
 	dir          string
 	resources    []io.Closer
@@ -74,15 +74,19 @@ func (a *agents) start(ctx context.Context, program string, s *scenario.Scenario
 	return starting.CPU / time.Duration(len(s.Fleet)), nil
 }
 
-// launch follows no process's events, since a stream of them would add to its cost.
-func (a *agents) launch(ctx context.Context, id, seed skipplus.ID) error {
-	spec := instance.Spec{
+func (a *agents) specOf(id, seed skipplus.ID) instance.Spec {
+	return instance.Spec{
 		ID: id, Address: a.addresses[id], API: a.places.API(id), Seeds: []netip.AddrPort{a.addresses[seed]},
 		DataDir: filepath.Join(a.dir, id.String()), Budget: a.budget, DNS: a.dns(id),
 	}
+}
+
+// launch follows no process's events, since a stream of them would add to its cost.
+func (a *agents) launch(ctx context.Context, id, seed skipplus.ID) error {
+	spec := a.specOf(id, seed)
 	var launcher instance.Launcher = a.spawner
 	if !a.isProcess(id) {
-		launcher = a.embedder
+		launcher, spec.Conditions = a.embedder, a.conditions
 		spec.Observe = func(o node.Observation) {
 			if o.Kind == node.Joined {
 				a.joinedInside.Store(id, true)
@@ -135,15 +139,16 @@ func (a *agents) dns(id skipplus.ID) netip.AddrPort {
 }
 
 func (a *agents) setLinks(ctx context.Context, link scenario.Link) (err error) {
+	a.conditions = instance.Conditions{Link: link.Profile()}
 	for _, agent := range a.running {
-		err = errors.Join(err, agent.SetConditions(ctx, instance.Conditions{Link: link.Profile()}))
+		err = errors.Join(err, agent.SetConditions(ctx, a.conditions))
 	}
 	return err
 }
 
 func (a *agents) prepare(program string, s *scenario.Scenario) error {
 	a.running, a.addresses = map[skipplus.ID]instance.Instance{}, map[skipplus.ID]netip.AddrPort{}
-	a.budget = cmp.Or(a.budget, s.Budget())
+	a.budget = s.Budget()
 	site, claim, err := layout.ClaimLoopback()
 	if err != nil {
 		return err

@@ -1,168 +1,240 @@
 package cost
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"math"
-	"math/rand/v2"
 	"net/netip"
-	"sync/atomic"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
 	"time"
 
-	"github.com/miekg/dns"
-	"golang.org/x/sync/errgroup"
-
-	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/lab/run/fleet"
+	"fernmoor.example/fernmoor/internal/lab/run/generate"
 	"fernmoor.example/fernmoor/internal/lab/run/instance"
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 const (
-	// centerBudget is given to the whole fleet, so that only the center's core holds it back.
+	// centerBudget is for a build that has no --center.
 	centerBudget = 4096
-	// centerClients each have one lookup under way, on a connection of their own.
-	centerClients = 128
-	// Or else so many connections each have that many.
-	pipelines, pipelined = 16, 32
-	// centerBatches are under way at once, each of the whole fleet, since a batch asks for an id only once.
-	centerBatches = 16
+	tlsPort      = 7472
+	// centerRest lets a center finish with one load before the next.
+	centerRest = time.Second
 )
 
-// Center is one agent's own cost while clients ask it as fast as it answers. It has one core.
-// All ids are as likely, except for Uneven, which is HTTP with a few ids far busier than the rest.
-type Center struct{ HTTP, Uneven, Pipelined, Batch, DNS Window }
-
-// center is an agent that is kept busy.
-type center struct {
-	*agents
-
-	id  skipplus.ID
-	ids []skipplus.ID
-	// until is when the clients stop.
-	until             time.Time
-	answered, refused atomic.Int64
+// CenterPlan says how to load a control center. The programs take turns at being the center of one fleet, on one data folder.
+type CenterPlan struct {
+	Programs     []string
+	Gateways     int
+	Seed         uint64
+	Certificates bool
+	// Link is that of the other gateways. Its zero value is bare loopback.
+	Link scenario.Link
+	// Cores are the center's own. The fleet and the clients have the rest.
+	Cores int
+	// Loads are names from [CenterLoads]. Each lasts for Window, and a steady one is played at each of the Rates.
+	Loads  []string
+	Rates  []int
+	Window time.Duration
+	// Connections, unless zero, is how many the clients may open.
+	Connections int
+	Repeats     int
+	// Told is given each result as it comes.
+	Told func(CenterResult)
 }
 
-func (p Plan) measureCenter(ctx context.Context, s *scenario.Scenario, f *Figures) (err error) {
-	// A send on loopback also pays for waking its receiver. Gateways that share the lab's loops are mostly awake.
-	ids := s.Members(scenario.GroupAll)
-	id := ids[len(ids)/2]
-	a := &agents{servesDNS: true, budget: scenario.Budget{Round: gateway.DefaultRound, Datagrams: centerBudget}, onlyProcess: &id, certificates: p.Certificates}
-	defer func() { err = a.stop(err) }()
-	if _, err := a.start(ctx, f.Program, s); err != nil {
-		return err
-	}
-	restore, err := setApart(a.running[id].PID())
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, restore()) }()
-	if err := fleet.Sleep(ctx, min(settle, p.Window)/3); err != nil {
-		return err
-	}
-	c := &center{agents: a, id: id, ids: ids}
-	for _, way := range []struct {
-		name    string
-		into    *Window
-		clients int
-		ask     func(context.Context) error
-	}{
-		{"center, HTTP", &f.Center.HTTP, centerClients, c.askByHTTP(1, c.anyID)},
-		{"center, HTTP, uneven ids", &f.Center.Uneven, centerClients, c.askByHTTP(1, c.unevenID)},
-		{"center, HTTP, pipelined", &f.Center.Pipelined, pipelines, c.askByHTTP(pipelined, c.anyID)},
-		{"center, batch", &f.Center.Batch, centerBatches, c.askInBatches},
-		{"center, DNS", &f.Center.DNS, centerClients, c.askByDNS},
-	} {
-		if *way.into, err = c.keepBusy(ctx, p.Window/3, way.clients, way.ask); err != nil {
-			return err
+// CenterResult is how a center has borne one load.
+type CenterResult struct {
+	Program, Load string
+	// Rate is zero for clients that ask as fast as they are answered.
+	Rate int
+	Window
+	// Median and P99 are the waits for definite answers. In a steady load they count from when a request was due.
+	Median, P99 time.Duration
+	// Troubled is how far into the load a request was last refused, or waited for over half a second.
+	Troubled time.Duration
+}
+
+// center is an agent that is kept busy, and the fleet around it.
+type center struct {
+	*agents
+	*tally
+
+	plan CenterPlan
+	id   skipplus.ID
+	// rate is that of the present load, and until is when its clients stop.
+	rate   int
+	until  time.Time
+	demand *demand
+	// certificate is the API's, as PEM.
+	certificate []byte
+	cores       cores
+}
+
+// MeasureCenters checks every answer. Those that are wrong end it with [ErrWrong].
+func MeasureCenters(ctx context.Context, plan CenterPlan) (err error) {
+	for _, name := range plan.Loads {
+		if _, known := loadNamed(name); !known {
+			return invalid.Errorf("load %.40q is none of %v", name, CenterLoads())
 		}
-		p.Progress(f.Program, way.name, *way.into)
+	}
+	if plan.Window <= 0 || plan.Cores < 1 || plan.Connections < 0 || slices.ContainsFunc(plan.Rates, func(rate int) bool { return rate < 1 }) {
+		return invalid.Errorf("the window, the cores and the rates must be above 0")
+	}
+	s, err := generate.New("faultless", plan.Gateways, plan.Seed)
+	if err != nil {
+		return invalid.Mark(err)
+	}
+	c := &center{plan: plan, demand: newDemand(s, plan.Seed)}
+	c.id = c.demand.ids[len(c.demand.ids)/2]
+	// A send on loopback also pays for waking its receiver. Gateways that share the lab's loops are mostly awake.
+	c.agents = &agents{servesDNS: true, onlyProcess: &c.id, certificates: plan.Certificates}
+	defer func() { err = c.stop(err) }()
+	if err := c.startFleet(ctx, s); err != nil {
+		return err
+	}
+	if c.cores, err = divideCores(plan.Cores); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.cores.restore()) }()
+	for range max(plan.Repeats, 1) {
+		for _, program := range plan.Programs {
+			if err := c.measure(ctx, program); err != nil {
+				return (&Figures{Program: program}).blame(err)
+			}
+		}
 	}
 	return nil
 }
 
-func (c *center) keepBusy(ctx context.Context, length time.Duration, clients int, ask func(context.Context) error) (Window, error) {
-	alone := &agents{running: map[skipplus.ID]instance.Instance{c.id: c.running[c.id]}}
-	return alone.window(ctx, func(w *Window) error {
-		began := time.Now()
-		c.until = began.Add(length)
-		group, ctx := errgroup.WithContext(ctx)
-		for range clients {
-			group.Go(func() error { return ask(ctx) })
-		}
-		err := group.Wait()
-		w.AgentSeconds, w.Answered, w.Refused = time.Since(began).Seconds(), int(c.answered.Swap(0)), int(c.refused.Swap(0))
+func (c *center) startFleet(ctx context.Context, s *scenario.Scenario) error {
+	if _, err := c.start(ctx, c.plan.Programs[0], s); err != nil {
 		return err
-	})
+	}
+	if err := c.setLinks(ctx, c.plan.Link); err != nil {
+		return err
+	}
+	certificate, key, err := instance.SelfSigned(c.addresses[c.id].Addr())
+	c.certificate = certificate
+	return errors.Join(err, os.WriteFile(c.file("api.crt"), certificate, 0o600), os.WriteFile(c.file("api.key"), key, 0o600),
+		fleet.Sleep(ctx, min(settle, c.plan.Window)))
+}
+
+func (c *center) file(name string) string { return filepath.Join(c.dir, name) }
+
+func (c *center) tlsAddress() netip.AddrPort {
+	return netip.AddrPortFrom(c.addresses[c.id].Addr(), tlsPort)
+}
+
+// measure has one program bear all the loads.
+func (c *center) measure(ctx context.Context, program string) error {
+	help, err := exec.CommandContext(ctx, program, "agent", "--help").Output()
+	if err != nil {
+		return err
+	}
+	role := []string{"--center"}
+	if !bytes.Contains(help, []byte(role[0])) {
+		role = []string{"--budget", strconv.Itoa(centerBudget), "--picture", "0/0"}
+	}
+	c.spawner.Program, c.spawner.Threads = program, c.plan.Cores
+	c.spawner.Flags = append(role, "--api", "https://"+c.tlsAddress().String(), "--tls-cert", c.file("api.crt"), "--tls-key", c.file("api.key"))
+	if err := cmp.Or(c.running[c.id].Stop(true), c.launchCenter(ctx)); err != nil {
+		return err
+	}
+	if err := c.warmUp(ctx); err != nil {
+		return err
+	}
+	for _, name := range c.plan.Loads {
+		l, _ := loadNamed(name)
+		rates := []int{0}
+		if l.steady {
+			rates = c.plan.Rates
+		}
+		for _, c.rate = range rates {
+			result, err := c.bear(ctx, l)
+			if err != nil {
+				return err
+			}
+			result.Program = program
+			c.plan.Told(result)
+		}
+	}
+	return nil
+}
+
+// launchCenter leaves the budget to the program.
+func (c *center) launchCenter(ctx context.Context) error {
+	spec := c.specOf(c.id, c.demand.ids[0])
+	spec.Budget.Datagrams = 0
+	delete(c.running, c.id)
+	started, err := c.spawner.Launch(ctx, spec)
+	if err != nil {
+		return err
+	}
+	c.running[c.id] = started
+	return c.cores.give(started.PID())
+}
+
+// warmUp has the center look up every gateway once.
+func (c *center) warmUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, joinLimit)
+	defer cancel()
+	if err := c.awaitJoin(ctx, c.id); err != nil {
+		return err
+	}
+	c.tally = newTally(c.demand.ids, c.addresses)
+	return c.askInBatch(ctx)
+}
+
+func (c *center) bear(ctx context.Context, l centerLoad) (result CenterResult, err error) {
+	if err := fleet.Sleep(ctx, min(centerRest, c.plan.Window)); err != nil {
+		return result, err
+	}
+	work := func(w *Window) error {
+		c.tally = newTally(c.demand.ids, c.addresses)
+		c.until = c.began.Add(c.plan.Window)
+		err := l.play(c, ctx)
+		w.AgentSeconds = time.Since(c.began).Seconds()
+		return err
+	}
+	if l.restarts {
+		result.Window, err = c.fromStop(ctx, work)
+	} else {
+		result.Window, err = c.alone().window(ctx, work)
+	}
+	result.Load, result.Rate = l.name, c.rate
+	if err == nil {
+		err = c.report(&result)
+	}
+	return result, err
+}
+
+// fromStop is like window, for work that starts the center.
+func (c *center) fromStop(ctx context.Context, work func(*Window) error) (w Window, err error) {
+	if err := c.running[c.id].Stop(true); err != nil {
+		return w, err
+	}
+	if err := work(&w); err != nil {
+		return w, err
+	}
+	if w.Usage, err = c.alone().usage(); err == nil {
+		w.Datagrams, err = c.alone().datagrams(ctx)
+	}
+	return w, err
+}
+
+// alone leaves out the fleet.
+func (c *center) alone() *agents {
+	return &agents{running: map[skipplus.ID]instance.Instance{c.id: c.running[c.id]}}
 }
 
 func (c *center) goesOn(ctx context.Context) bool {
 	return ctx.Err() == nil && time.Now().Before(c.until)
-}
-
-func (c *center) anyID() skipplus.ID { return c.ids[rand.IntN(len(c.ids))] }
-
-// unevenID follows Zipf's law: each tenfold of rank is as likely as the next.
-func (c *center) unevenID() skipplus.ID {
-	return c.ids[int(math.Pow(float64(len(c.ids)), rand.Float64()))-1]
-}
-
-// note counts a lookup, and checks its answer unless it was refused.
-func (c *center) note(id skipplus.ID, found netip.Addr, refused bool) error {
-	switch {
-	case refused:
-		c.refused.Add(1)
-	case found == c.addresses[id].Addr():
-		c.answered.Add(1)
-	default:
-		return fmt.Errorf("%w: %s is not at %s", ErrWrong, id, found)
-	}
-	return nil
-}
-
-// noteResult is note for what the Go client returns.
-func (c *center) noteResult(id skipplus.ID, found fernmoor.Record, err error) error {
-	return c.note(id, found.Address.Addr(), err != nil && !errors.Is(err, fernmoor.ErrNotFound))
-}
-
-func (c *center) askInBatches(ctx context.Context) error {
-	agent, err := c.client(c.id)
-	if err != nil {
-		return err
-	}
-	defer agent.Close()
-	for c.goesOn(ctx) {
-		for result, err := range agent.Lookups(ctx, fernmoor.Batch{IDs: c.ids}) {
-			if err == nil {
-				err = c.noteResult(result.ID, result.Gateway, result.Err)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (c *center) askByDNS(ctx context.Context) error {
-	resolver := dns.Client{Timeout: gateway.DefaultTimeout}
-	conn, err := resolver.DialContext(ctx, c.dns(c.id).String())
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	for err == nil && c.goesOn(ctx) {
-		id := c.anyID()
-		reply, _, failure := resolver.ExchangeWithConnContext(ctx, dnsQuery(id.String()), conn)
-		var found netip.Addr
-		if failure == nil && len(reply.Answer) > 0 {
-			found = addressIn(reply.Answer[0])
-		}
-		err = c.note(id, found, failure != nil || !definite(reply))
-	}
-	return err
 }

@@ -8,24 +8,29 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// setApart gives a process the first of the lab's cores, and the lab the rest until restore. With one core they share it.
-func setApart(pid int) (restore func() error, err error) {
-	var all, first unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &all); err != nil {
-		return nil, err
+// cores are all that the lab may use, and those of them that are the center's.
+type cores struct{ all, center unix.CPUSet }
+
+// divideCores confines the lab to all but so many of its cores, until restore. If that would leave it none, it shares them.
+func divideCores(count int) (c cores, err error) {
+	if err := unix.SchedGetaffinity(0, &c.all); err != nil {
+		return c, err
 	}
-	restore = func() error { return confine(os.Getpid(), &all) }
-	if all.Count() == 1 {
-		return restore, nil
+	rest := c.all
+	for core := 0; c.center.Count() < count && rest.Count() > 0; core++ {
+		if rest.IsSet(core) {
+			c.center.Set(core)
+			rest.Clear(core)
+		}
 	}
-	core, rest := 0, all
-	for !all.IsSet(core) {
-		core++
+	if rest.Count() == 0 {
+		return c, nil
 	}
-	first.Set(core)
-	rest.Clear(core)
-	return restore, errors.Join(confine(pid, &first), confine(os.Getpid(), &rest))
+	return c, confine(os.Getpid(), &rest)
 }
+
+func (c *cores) give(pid int) error { return confine(pid, &c.center) }
+func (c *cores) restore() error     { return confine(os.Getpid(), &c.all) }
 
 func confine(pid int, cores *unix.CPUSet) error {
 	threads, err := procfs.AllThreads(pid)

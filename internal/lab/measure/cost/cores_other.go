@@ -2,6 +2,9 @@
 
 package cost
 
-import "errors"
+// cores are not divided here.
+type cores struct{}
 
-func setApart(int) (restore func() error, err error) { return nil, errors.ErrUnsupported }
+func divideCores(int) (cores, error) { return cores{}, nil }
+func (*cores) give(int) error        { return nil }
+func (*cores) restore() error        { return nil }

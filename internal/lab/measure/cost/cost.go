@@ -49,7 +49,8 @@ type Figures struct {
 	Plain, Storm, Field Window
 	// Lookups is on bare loopback, from uniform origins to uniform targets.
 	Lookups Window
-	Center  Center
+	// Center has the figures of a control center with one core, by the names of costLoads.
+	Center map[string]Window
 }
 
 // Measure runs a fleet of each program, all at the same time, so that they suffer the same noise.
@@ -74,16 +75,30 @@ func Measure(ctx context.Context, plan Plan) ([]Figures, error) {
 	all := make([]Figures, len(plan.Programs))
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i, program := range plan.Programs {
-		all[i].Program = program
+		all[i] = Figures{Program: program, Center: map[string]Window{}}
 		if plan.Fleet {
 			group.Go(func() error { return all[i].blame(plan.measureFleet(groupCtx, s, field, &all[i])) })
 		}
 	}
-	err = group.Wait()
-	for i := 0; i < len(all) && plan.Center && err == nil; i++ {
-		err = all[i].blame(plan.measureCenter(ctx, s, &all[i]))
+	if err := group.Wait(); err != nil || !plan.Center {
+		return all, err
 	}
-	return all, err
+	return all, plan.measureCenters(ctx, all)
+}
+
+// costLoads are those of [CenterLoads] that have floors.
+var costLoads = []string{"http", "uneven", "pipelined", "batch", "dns"}
+
+func (p Plan) measureCenters(ctx context.Context, all []Figures) error {
+	results := 0
+	return MeasureCenters(ctx, CenterPlan{
+		Programs: p.Programs, Gateways: p.Gateways, Seed: p.Seed, Certificates: p.Certificates, Cores: 1, Loads: costLoads, Window: p.Window / 3,
+		Told: func(r CenterResult) {
+			all[results/len(costLoads)].Center[r.Load] = r.Window
+			results++
+			p.Progress(r.Program, "center, "+r.Load, r.Window)
+		},
+	})
 }
 
 func (f *Figures) blame(err error) error {

@@ -59,9 +59,9 @@ func (f Floors) Print(out io.Writer, all []Figures) error {
 		calm, storm, center, lookup := figures.Plain, figures.Storm, figures.Center, f.Datagram+f.Seal
 		row("a calm agent, a second", calm, f.ofFleet(calm, f.RareWakeUp), calm.MicrosPerSecond())
 		row("in a storm, a second", storm, f.ofFleet(storm, f.FrequentWakeUp), storm.MicrosPerSecond())
-		row("a center's lookup: HTTP", center.HTTP, lookup+f.Request, center.HTTP.MicrosPerAnswer())
-		row("in a batch", center.Batch, lookup, center.Batch.MicrosPerAnswer())
-		row("DNS", center.DNS, lookup+f.Datagram, center.DNS.MicrosPerAnswer())
+		row("a center's lookup: HTTP", center["http"], lookup+f.Request, center["http"].MicrosPerAnswer())
+		row("in a batch", center["batch"], lookup, center["batch"].MicrosPerAnswer())
+		row("DNS", center["dns"], lookup+f.Datagram, center["dns"].MicrosPerAnswer())
 	}
 	return table.Flush()
 }

@@ -32,17 +32,19 @@ func Print(out io.Writer, all []Figures) error {
 		row("storm_plain_cpu_us_per_s", "%.0f", func(f Figures) any { return f.Storm.MicrosPerSecond() })
 		row("http_lookups_per_cpu_s", "%.0f", func(f Figures) any { return float64(f.Lookups.Answered) / f.Lookups.CPU.Seconds() })
 	}
-	if all[0].Center.HTTP.AgentSeconds > 0 {
-		center := func(way string, of func(Center) Window) {
-			row("center_"+way+"_per_s", "%.0f", func(f Figures) any { return of(f.Center).PerSecond(float64(of(f.Center).Answered)) })
-			row("center_"+way+"_cpu_us", "%.1f", func(f Figures) any { return of(f.Center).MicrosPerAnswer() })
-			row("center_"+way+"_refused", "%d", func(f Figures) any { return of(f.Center).Refused })
-		}
-		center("http", func(c Center) Window { return c.HTTP })
-		center("uneven", func(c Center) Window { return c.Uneven })
-		center("pipelined", func(c Center) Window { return c.Pipelined })
-		center("batch", func(c Center) Window { return c.Batch })
-		center("dns", func(c Center) Window { return c.DNS })
+	for _, load := range costLoads[:len(all[0].Center)] {
+		row("center_"+load+"_per_s", "%.0f", func(f Figures) any { return f.Center[load].PerSecond(float64(f.Center[load].Answered)) })
+		row("center_"+load+"_cpu_us", "%.1f", func(f Figures) any { return f.Center[load].MicrosPerAnswer() })
+		row("center_"+load+"_refused", "%d", func(f Figures) any { return f.Center[load].Refused })
 	}
 	return table.Flush()
+}
+
+// CenterHeading names the columns of [CenterResult.String].
+const CenterHeading = "load      offered/s answers/s  refused  cpu_us cores  sent/s  p50_ms  p99_ms troubled_s  mib  program"
+
+func (r CenterResult) String() string {
+	return fmt.Sprintf("%-9s %9d %9.0f %8d %7.1f %5.2f %7.0f %7.1f %7.1f %10.2f %4d  %s",
+		r.Load, r.Rate, r.PerSecond(float64(r.Answered)), r.Refused, r.MicrosPerAnswer(), r.PerSecond(r.CPU.Seconds()), r.PerSecond(float64(r.Datagrams)),
+		scenario.Millis(r.Median), scenario.Millis(r.P99), r.Troubled.Seconds(), r.MostResidentBytes>>20, r.Program)
 }

@@ -61,6 +61,9 @@ type Spawner struct {
 	Credentials string
 	// Log takes the warnings and errors of all agents.
 	Log *os.File
+	// Flags are added to each command. Threads, unless zero, is each agent's GOMAXPROCS.
+	Flags   []string
+	Threads int
 }
 
 // Launch implements Launcher.
@@ -75,8 +78,11 @@ func (s Spawner) Launch(ctx context.Context, spec Spec) (Instance, error) {
 	}
 	command := exec.Command(s.Program, "agent", "--id", spec.ID.String(),
 		"--listen", spec.Address.String(), "--api", spec.API.String(), "--data", spec.DataDir,
-		"--round", spec.Budget.Round.String(), "--budget", strconv.Itoa(spec.Budget.Datagrams),
+		"--round", spec.Budget.Round.String(),
 		"--allow-faults", "--faults", faultsFile, "--log-level", "warn")
+	if command.Args = append(command.Args, s.Flags...); spec.Budget.Datagrams != 0 {
+		command.Args = append(command.Args, "--budget", strconv.Itoa(spec.Budget.Datagrams))
+	}
 	if s.Credentials == "" {
 		command.Args = append(command.Args, "--key-file", s.KeyFile)
 	} else {
@@ -95,6 +101,9 @@ func (s Spawner) Launch(ctx context.Context, spec Spec) (Instance, error) {
 		command.Args = append(command.Args, "--dns", spec.DNS.String())
 	}
 	command.Env, command.Stderr = AgentEnvironment(), s.Log
+	if s.Threads != 0 {
+		command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(s.Threads))
+	}
 	started, err := child.Start(command)
 	if err != nil {
 		return nil, err
