@@ -38,8 +38,8 @@ const (
 	DefaultStallTimeout = 20 * time.Second
 )
 
-// maxConnections is more than an agent has room for requests. It bounds those that pile up at a frozen one.
-const maxConnections, maxIdleConnections = 1024, 64
+// maxConnections bounds those that pile up at a frozen agent. All may stay open, or a busy caller would shake hands for most requests.
+const maxConnections = 1024
 
 // dialer's timeout ends the attempts on a frozen agent, which net/http lets outlast their requests.
 var dialer = &net.Dialer{Timeout: 2 * DefaultTimeout}
@@ -93,7 +93,7 @@ func New(config Config) (*Client, error) {
 			DialContext:           dialPlain,
 			DialTLSContext:        dialTLS(config),
 			MaxConnsPerHost:       maxConnections,
-			MaxIdleConnsPerHost:   maxIdleConnections,
+			MaxIdleConnsPerHost:   maxConnections,
 			IdleConnTimeout:       30 * time.Second,
 			ExpectContinueTimeout: directory.MaxTimeout,
 			DisableCompression:    true,

@@ -37,7 +37,7 @@ The machine's load average was 60 to 100, and one build varied by a third. `fern
 
 - **The collector** runs a quarter as often with a raised budget. That gained 6 to 23%, for 12 MiB.
 - **Rounds.** Lookups of one id waited 25 ms for each other on a local network. With uneven ids that held 128 clients to 10,000 a second, at two thirds of the core. It is now 10 ms or a round trip, for a gateway that welcomes calls.
-- **The express lane** ([patch](patches/busy-agent-express-lane.patch)) skips parsing, routing and the waiting goroutine when a connection repeats its headers, and joins pipelined answers in one write.
+- **The express lane** ([since merged](center-speed.md)) skips parsing, routing and the waiting goroutine when a connection repeats its headers, and joins pipelined answers in one write.
   With a load average of 10 it gave 21,000 to 29,000 on 128 connections, where the build before gave 13,000 to 17,000. It is left out because it adds 190 lines to `door`, which is frozen.
 - **Gathering** was meant to wake fewer receivers. No form of it showed a gain by itself, so it is only in that patch.
 

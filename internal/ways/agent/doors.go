@@ -61,7 +61,7 @@ type opening func() (opened, error)
 func (a *agent) openDoors(dnsConfig dns.Config, settings *config.Settings) error {
 	var openings []opening
 	if dnsConfig.Address != "" {
-		a.doors.keptForDNS = dns.MostHeld
+		a.doors.keptForDNS = dns.MostHeld(a.scale)
 	}
 	remembers, process := false, new(api.Process)
 	for _, m := range a.members {
@@ -183,6 +183,7 @@ func (a *agent) serveAPI(m *member, place int, wanted config.Listener, served do
 func (a *agent) serveDNS(m *member, settings dns.Config) (opened, error) {
 	settings.Directory, settings.Gateway, settings.Tally, settings.Logger = m.gateway(), m.turnstile, &m.tally, m.log
 	settings.Overloaded, settings.Expected, settings.Held = m.node.Overloaded, m.node.Expected, &a.doors.heldByDNS
+	settings.Scale = a.scale
 	server, err := dns.Listen(settings)
 	if err != nil {
 		return opened{}, err

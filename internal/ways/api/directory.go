@@ -31,27 +31,43 @@ func isPlainLookup(r *http.Request) bool {
 	return under && r.Method == http.MethodGet && r.URL.RawPath == "" && !strings.ContainsAny(id, "/.")
 }
 
-func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
+// lookupRequest is a lookup's parameters. Only context has its max_age.
+type lookupRequest struct {
+	context context.Context
+	typed   string
+	id      fernmoor.ID
+	timeout time.Duration
+	trace   bool
+}
+
+func parseLookup(r *http.Request) (l lookupRequest, err error) {
+	var idErr, timeoutErr, traceErr error
 	q, queryErr := parseQuery(r, "timeout", "trace", "max_age")
-	typed := strings.TrimPrefix(r.URL.Path, lookupPath)
-	id, idErr := fernmoor.ParseID(typed)
-	timeout, timeoutErr := q.timeout()
-	trace, traceErr := q.flag("trace")
+	l.typed = strings.TrimPrefix(r.URL.Path, lookupPath)
+	l.id, idErr = fernmoor.ParseID(l.typed)
+	l.timeout, timeoutErr = q.timeout()
+	l.trace, traceErr = q.flag("trace")
 	r, ageErr := q.withMaxAge(r)
-	if err := cmp.Or(idErr, queryErr, timeoutErr, traceErr, ageErr); err != nil {
+	l.context = r.Context()
+	return l, cmp.Or(idErr, queryErr, timeoutErr, traceErr, ageErr)
+}
+
+func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
+	l, err := parseLookup(r)
+	if err != nil {
 		fail(w, err)
 		return
 	}
 	find := h.Directory.Lookup
-	if trace {
+	if l.trace {
 		find = h.tracerFor(r)
 	}
 	var found fernmoor.Found
-	err := h.ask(r.Context(), timeout, h.metrics.lookups, func(ctx context.Context) (err error) {
-		found, err = find(ctx, id)
+	err = h.ask(l.context, l.timeout, h.metrics.lookups, func(ctx context.Context) (err error) {
+		found, err = find(ctx, l.id)
 		return err
 	})
-	conclude(w, err, answer.Lookup(typed, found, err))
+	conclude(w, err, answer.Lookup(l.typed, found, err))
 }
 
 // tracerFor leaves out of a path what lies beyond the caller's prefix.

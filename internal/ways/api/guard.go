@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/loopback"
 	"fernmoor.example/fernmoor/internal/base/permit"
 	"fernmoor.example/fernmoor/internal/ways/access"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 // guard lets in only the token's holders or, if there is no token, this
@@ -22,24 +23,46 @@ import (
 func (h *handler) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller, good := h.callerOf(r)
-		if good && caller.Within != nil {
-			w.Header().Set(permit.PrefixHeader, tokenPrefix(caller))
-		}
-		switch beyond := h.beyondRights(r); {
-		case fromOtherOrigin(r):
-			h.deny(w, r, http.StatusForbidden, "a web page from another origin may not use this API")
-		case !h.needsToken(r) && !loopback.IsHost((&url.URL{Host: r.Host}).Hostname()):
-			// A site whose name was rebound to 127.0.0.1 passes for the same origin, but sends its own name.
-			h.deny(w, r, http.StatusForbidden, fmt.Sprintf("host %.80q is not loopback: without a token, call this API as localhost or by its IP address", r.Host))
-		case beyond != "":
-			w.Header().Set("WWW-Authenticate", challenge+`, error="insufficient_scope"`)
-			h.deny(w, r, http.StatusForbidden, beyond)
-		case !h.admits(r):
-			h.deny(w, r, http.StatusUnauthorized, "the token is missing or wrong, or has expired: send the header Authorization: Bearer TOKEN")
-		default:
+		tellPrefix(w, caller, good)
+		switch o := h.objectionTo(r); {
+		case o == objection{}:
 			next.ServeHTTP(w, r)
+		case o.beyondRights:
+			w.Header().Set("WWW-Authenticate", challenge+`, error="insufficient_scope"`)
+			fallthrough
+		default:
+			h.deny(w, r, o.code, o.reason)
 		}
 	})
+}
+
+func tellPrefix(w http.ResponseWriter, caller access.Caller, good bool) {
+	if good && caller.Within != nil {
+		w.Header().Set(permit.PrefixHeader, tokenPrefix(caller))
+	}
+}
+
+// objection is why the guard keeps a request out. Its zero value lets it in.
+type objection struct {
+	code         int
+	reason       string
+	beyondRights bool
+}
+
+func (h *handler) objectionTo(r *http.Request) objection {
+	switch beyond := h.beyondRights(r); {
+	case fromOtherOrigin(r):
+		return objection{code: http.StatusForbidden, reason: "a web page from another origin may not use this API"}
+	case !h.needsToken(r) && !loopback.IsHost((&url.URL{Host: r.Host}).Hostname()):
+		// A site whose name was rebound to 127.0.0.1 passes for the same origin, but sends its own name.
+		reason := fmt.Sprintf("host %.80q is not loopback: without a token, call this API as localhost or by its IP address", r.Host)
+		return objection{code: http.StatusForbidden, reason: reason}
+	case beyond != "":
+		return objection{code: http.StatusForbidden, reason: beyond, beyondRights: true}
+	case !h.admits(r):
+		return objection{code: http.StatusUnauthorized, reason: "the token is missing or wrong, or has expired: send the header Authorization: Bearer TOKEN"}
+	}
+	return objection{}
 }
 
 // diskAnswersWithin is far more than a slow card takes. A client may give up sooner.
@@ -95,10 +118,21 @@ func (h *handler) admits(r *http.Request) bool {
 type tokenWaived struct{}
 
 // WithoutToken returns a [Handler] as it would be with no token, for a loopback listener beside one that needs it.
-func WithoutToken(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), tokenWaived{}, true)))
-	})
+func WithoutToken(handler http.Handler) http.Handler { return tokenless{handler} }
+
+type tokenless struct{ next http.Handler }
+
+func (t tokenless) ServeHTTP(w http.ResponseWriter, r *http.Request) { t.next.ServeHTTP(w, waived(r)) }
+
+func (t tokenless) ErrandFor(r *http.Request, waited time.Duration) door.Errand {
+	if errands, has := t.next.(door.Errands); has {
+		return errands.ErrandFor(waived(r), waited)
+	}
+	return nil
+}
+
+func waived(r *http.Request) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), tokenWaived{}, true))
 }
 
 // fromOtherOrigin covers GET too, unlike http.CrossOriginProtection: even an unread lookup spends the budget.

@@ -67,7 +67,7 @@ func (h *handler) count(kind requestKind, err error) {
 		kind.successes.Add(1)
 	case errors.Is(err, fernmoor.ErrNotFound):
 		h.Tally.NotFound.Add(1)
-	case errors.As(err, new(*fernmoor.RetryError)) && !errors.Is(err, errTooMany):
+	case errors.As(err, new(*fernmoor.RetryError)) && !errors.Is(err, errTooMany) && !errors.Is(err, errCanceled):
 		h.Tally.Retry.Add(1)
 	}
 }

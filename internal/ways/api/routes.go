@@ -79,9 +79,11 @@ type handler struct {
 	Config
 	metrics *requestMetrics
 	disk    store.Probe
+	// routes has all paths, and guardedLookup spares the commonest its search.
+	routes, guardedLookup http.Handler
 }
 
-// Handler returns the whole API.
+// Handler returns the whole API. It is also [door.Errands].
 func Handler(config Config) http.Handler {
 	config.Tally, config.Process = cmp.Or(config.Tally, new(door.Tally)), cmp.Or(config.Process, new(Process))
 	h := &handler{Config: config, metrics: newRequestMetrics(config.Tally)}
@@ -119,14 +121,16 @@ func Handler(config Config) http.Handler {
 	statuspage.Register(public)
 	openapi.Register(public)
 	public.Handle("/", h.guard(guarded))
-	lookup := h.guard(http.HandlerFunc(h.lookup))
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if isPlainLookup(r) {
-			lookup.ServeHTTP(w, r)
-		} else {
-			public.ServeHTTP(w, r)
-		}
-	})
+	h.routes, h.guardedLookup = public, h.guard(http.HandlerFunc(h.lookup))
+	return h
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if isPlainLookup(r) {
+		h.guardedLookup.ServeHTTP(w, r)
+	} else {
+		h.routes.ServeHTTP(w, r)
+	}
 }
 
 // route is mux.HandleFunc, with JSON for a wrong method too.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/crew"
 	"fernmoor.example/fernmoor/internal/base/deadline"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/ways/door"
@@ -32,11 +33,14 @@ const (
 	feederSlots = 4
 	// What a slot and a connection may hold: a stack each, and a reply or buffers.
 	slotBytes, connectionBytes = 10 << 10, 14 << 10
-	// MostHeld is all the memory that a server's clients can hold.
-	MostHeld = MaxQueries*slotBytes + MaxConnections*connectionBytes
 	// busyPause is about how long a query over TCP waits before it asks a busy gateway again.
 	busyPause = 100 * time.Millisecond
 )
+
+// MostHeld is all the memory that the clients of a server with a [Config.Scale] can hold.
+func MostHeld(scale int) int64 {
+	return int64(scale)*MaxQueries*slotBytes + MaxConnections*connectionBytes
+}
 
 var (
 	errTooMany = errors.New("this gateway is overloaded, and too many queries are already waiting: ask less")
@@ -52,7 +56,7 @@ type handler struct {
 	slots     *semaphore.Weighted
 	tally     *door.Tally
 	held      *atomic.Int64
-	crew      crew
+	crew      crew.Crew
 	resolver  resolver
 	oversized oversized
 	// These may be nil.
@@ -101,7 +105,7 @@ func (h *handler) start(q *query) error {
 		return errTooMany
 	}
 	h.held.Add(slots * slotBytes)
-	h.crew.start(func() {
+	h.crew.Start(func() {
 		defer h.slots.Release(slots)
 		defer h.held.Add(-slots * slotBytes)
 		found, err := h.resolve(q)

@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/crew"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
@@ -69,6 +70,8 @@ type Config struct {
 	// MaxAge is that of every query, as in [fernmoor.WithMaxAge].
 	MaxAge    time.Duration
 	Directory Directory
+	// Scale multiplies MaxQueries, for a gateway whose budget carries more of them.
+	Scale int
 	// Gateway, if set, is given its turn ahead of queries.
 	Gateway door.Gateway
 	// Overloaded, if set, says when to refuse queries over UDP at once. Many resolvers give up before a query that waits is refused.
@@ -88,6 +91,7 @@ type Server struct {
 	address netip.AddrPort
 	log     *slog.Logger
 	handler *handler
+	slots   int64
 	packets *net.UDPConn
 	streams *door.Lobby
 	cancel  context.CancelFunc
@@ -118,12 +122,13 @@ func Listen(config Config) (*Server, error) {
 	}
 
 	ctx, cancel := context.WithCancel(fernmoor.WithMaxAge(context.Background(), config.MaxAge))
+	slots := int64(MaxQueries * max(config.Scale, 1))
 	s := &Server{
-		address: stream.Addr().(*net.TCPAddr).AddrPort(), log: log, packets: packets, cancel: cancel,
+		address: stream.Addr().(*net.TCPAddr).AddrPort(), log: log, packets: packets, cancel: cancel, slots: slots,
 		handler: &handler{
 			ctx: ctx, allow: config.Allow, overloaded: config.Overloaded, expected: config.Expected, tally: cmp.Or(config.Tally, new(door.Tally)), gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
-			held: cmp.Or(config.Held, new(atomic.Int64)), slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
-			crew: crew{jobs: make(chan func()), dismissed: ctx.Done()},
+			held: cmp.Or(config.Held, new(atomic.Int64)), slots: semaphore.NewWeighted(slots), resolver: resolver{zone: zone, directory: config.Directory},
+			crew: crew.New(ctx.Done()),
 		},
 	}
 	// On a wildcard address, a reply must leave from the address that was asked. Windows cannot say which that was.
@@ -161,8 +166,8 @@ func (s *Server) Address() netip.AddrPort { return s.address }
 func (s *Server) Close() error {
 	s.cancel()
 	// With every slot back, each query under way has had its reply.
-	_ = s.handler.slots.Acquire(context.Background(), MaxQueries)
-	defer s.handler.slots.Release(MaxQueries)
+	_ = s.handler.slots.Acquire(context.Background(), s.slots)
+	defer s.handler.slots.Release(s.slots)
 	defer s.reading.Wait()
 	return errors.Join(s.packets.Close(), s.streams.Close(0))
 }

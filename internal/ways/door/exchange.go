@@ -35,6 +35,10 @@ type exchange struct {
 	closing sync.Once
 	// refusalsAfter is under the caller's mutex.
 	refusalsAfter int
+
+	// errand is nil if a handler answers. started and finished are under the caller's mutex.
+	errand            Errand
+	started, finished bool
 }
 
 // Waited returns how long ago a request reached this machine, which is long if the process was kept from running.

@@ -88,8 +88,8 @@ func TestAddressesShareTheirConnections(t *testing.T) {
 
 func TestConnectionsLeaveFilesForTheDisk(t *testing.T) {
 	for _, files := range []int{128, 1024, 2400, 4096, 1 << 20} {
-		plain := affordable(MaxConnections, files)
-		all := plain + affordable(MaxTLSConnections, files) + affordable(MaxDNSConnections, files)
+		plain := affordable(MaxConnections, 1, files)
+		all := plain + affordable(MaxTLSConnections, 1, files) + affordable(MaxDNSConnections, 1, files)
 		if all > files-keptFiles || plain < min(files/3, MaxConnections) || files >= 4096 && plain != MaxConnections {
 			t.Errorf("with %d files, there may be %d connections, %d of them plain", files, all, plain)
 		}

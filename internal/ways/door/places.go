@@ -37,8 +37,11 @@ type Places struct {
 }
 
 // NewPlaces returns so many places. If the process may open too few files for all kinds of connection, each kind gets its part.
-func NewPlaces(wanted int) *Places {
-	return &Places{taken: make(chan struct{}, affordable(wanted, filesBesideGateways())), guests: map[*Guest]*Lobby{}}
+func NewPlaces(wanted int) *Places { return scaledPlaces(wanted, 1) }
+
+// scaledPlaces multiplies them, as far as the files allow that for all kinds.
+func scaledPlaces(wanted, scale int) *Places {
+	return &Places{taken: make(chan struct{}, affordable(wanted, scale, filesBesideGateways())), guests: map[*Guest]*Lobby{}}
 }
 
 // furtherFiles are those of a process's further gateways: what they always hold, and what they may open at once to save.
@@ -56,9 +59,9 @@ func filesBesideGateways() int {
 	return keptFiles + max(free-int(furtherFiles.saving.Load()), free/4)
 }
 
-func affordable(wanted, files int) int {
+func affordable(wanted, scale, files int) int {
 	const all = MaxConnections + MaxTLSConnections + MaxDNSConnections
-	return max(wanted*min(files-keptFiles, all)/all, 1)
+	return max(wanted*min(files-keptFiles, scale*all)/all, 1)
 }
 
 // take returns false if ctx ends first. Otherwise the place must be freed.

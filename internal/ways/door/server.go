@@ -13,9 +13,11 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/base/crew"
 )
 
-// Limits on connections, at all addresses together. One with TLS can hold ten times the memory of one without.
+// Limits on connections, at all addresses together and before any Scale. One with TLS can hold ten times the memory of one without.
 const (
 	MaxConnections    = 2048
 	MaxTLSConnections = 256
@@ -41,7 +43,7 @@ type Config struct {
 	Explain func(code int, reason string) []byte
 	// PutOff, if set, may return a body that a refused watch gets with the code 200, in place of 503.
 	PutOff func(head []byte) (contentType string, body []byte)
-	// Scale multiplies the memory for questions, for a gateway whose budget carries more of them.
+	// Scale multiplies the connections and the memory for questions, for a gateway whose budget carries more of them.
 	Scale int
 	// Tally, if set, counts the requests that the Server refuses.
 	Tally *Tally
@@ -66,8 +68,11 @@ type Server struct {
 	lobby *Lobby
 	lent  lender
 	// questions go to the idle clerks.
-	questions   chan *exchange
-	idleClerks  atomic.Int32
+	questions  chan *exchange
+	idleClerks atomic.Int32
+	// errands is nil if there are none, and scribes write their answers.
+	errands     Errands
+	scribes     crew.Crew
 	ctx         context.Context
 	endRequests context.CancelFunc
 
@@ -99,8 +104,8 @@ type hall struct {
 	watchPlaces, lastingPlaces account
 }
 
-func newHall(connections int) *hall {
-	h := &hall{places: NewPlaces(connections)}
+func newHall(connections, scale int) *hall {
+	h := &hall{places: scaledPlaces(connections, scale)}
 	count := cap(h.places.taken)
 	kept := min(keptFromWatches, count/2)
 	h.watchPlaces.free.Store(int64(count - kept))
@@ -109,14 +114,14 @@ func newHall(connections int) *hall {
 }
 
 func newLedger(scale int) *ledger {
-	l := &ledger{plain: newHall(MaxConnections), sealed: newHall(MaxTLSConnections), handshaking: make(chan struct{}, 1)}
+	l := &ledger{plain: newHall(MaxConnections, scale), sealed: newHall(MaxTLSConnections, scale), handshaking: make(chan struct{}, 1)}
 	l.plain.places.full, l.sealed.places.full = l.overcrowded, l.overcrowded
-	l.desks = make(chan struct{}, localDesks*max(1, scale))
+	l.desks = make(chan struct{}, localDesks*scale)
 	for class, bytes := range classBytes {
 		l.accounts[class].free.Store(bytes)
 	}
-	l.accounts[Question].free.Store(classBytes[Question] * int64(max(1, scale)))
-	l.usualBytes = allBytes * int64(max(1, scale))
+	l.accounts[Question].free.Store(classBytes[Question] * int64(scale))
+	l.usualBytes = allBytes * int64(scale)
 	l.spareBytes = l.usualBytes
 	for class := range l.accounts {
 		l.spareBytes -= l.accounts[class].free.Load()
@@ -134,10 +139,14 @@ func Serve(listener net.Listener, config Config) *Server {
 	if config.Beside != nil {
 		s.ledger = config.Beside.ledger
 	} else {
-		s.ledger = newLedger(config.Scale)
+		s.ledger = newLedger(max(config.Scale, 1))
 		s.elsewhere.Store(config.Elsewhere)
 	}
 	s.ctx, s.endRequests = context.WithCancel(context.Background())
+	if config.Scale > 1 {
+		s.errands, _ = config.Handler.(Errands)
+		s.scribes = crew.New(s.ctx.Done())
+	}
 	if s.hall = s.plain; config.Certificate != nil {
 		s.hall, s.tls = s.sealed, newTLSConfig(config.Certificate)
 	}

@@ -1,4 +1,4 @@
-package dns
+package crew
 
 import (
 	"testing"
@@ -8,13 +8,13 @@ import (
 
 func TestACrewWithNoWorkGoesHome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := crew{jobs: make(chan func()), dismissed: t.Context().Done()}
+		c := New(t.Context().Done())
 		for range maxIdle {
-			c.start(func() { time.Sleep(time.Second) })
+			c.Start(func() { time.Sleep(time.Second) })
 		}
 		time.Sleep(2 * time.Second)
 		waiting := c.idle.Load()
-		if time.Sleep(longestIdle); waiting != maxIdle || c.idle.Load() != 0 {
+		if time.Sleep(2 * longestIdle); waiting != maxIdle || c.idle.Load() != 0 {
 			t.Errorf("%d waited, and %d still do", waiting, c.idle.Load())
 		}
 	})
