@@ -73,7 +73,8 @@ The rest of this page lists every decision by its subject.
 | [shared-channels](shared-channels.md) | Repair yields to lookups on a shared channel | Stands. Telling one from weather is unsolved |
 | [register](register.md) | Retirements merge with no clock, and the record has a history | Stands |
 | [streams](streams.md) | A range is told as it becomes known | Stands |
-| [busy-agent](busy-agent.md) | A control center remembers addresses, and what a lookup costs it | Stands. An express lane for HTTP won too, and is not merged |
+| [busy-agent](busy-agent.md) | A control center remembers addresses, and what a lookup costs it | Stands. Its express lane is now in center-speed |
+| [center-speed](center-speed.md) | What a control center costs, and what bounds it | Stands |
 | [confirming](confirming.md) | A decision is confirmed only by another machine's disk | Stands |
 | [crossing-decisions](crossing-decisions.md) | Where no clock orders two decisions, the gateway is listed | Stands |
 | [recorder](recorder.md) | Opening, saving and confirming have no goroutine, lock or clock, so the simulator runs them too | Stands. It lists what is left |
