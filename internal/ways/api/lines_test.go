@@ -17,7 +17,10 @@ func TestNoLineOfABurstWaitsForTheNext(t *testing.T) {
 			t.Fatalf("a lone line was held back: %v", err)
 		}
 		w.Flushed = false
-		if err := errors.Join(lines.write(2), lines.write(3)); err != nil || w.Flushed {
+		err := errors.Join(lines.write(2), lines.write(3))
+		lines.mu.Lock() // The timer is set by now.
+		flushed := w.Flushed
+		if lines.mu.Unlock(); err != nil || flushed {
 			t.Fatalf("a burst was sent line by line: %v", err)
 		}
 		synctest.Wait()

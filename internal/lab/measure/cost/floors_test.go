@@ -33,7 +33,7 @@ BenchmarkRareWakeUp-32   	     100	  17000000 ns/op	        39.00 cpu-µs/op
 	}
 	w := Window{Usage: Usage{CPU: 4140 * time.Microsecond}, AgentSeconds: 10, Datagrams: 40, Answered: 10}
 	var table strings.Builder
-	if err := floors.Print(&table, []Figures{{Program: "p", Plain: w, Center: Center{Batch: w}}}); err != nil {
+	if err := floors.Print(&table, []Figures{{Program: "p", Plain: w, Center: map[string]Window{"batch": w}}}); err != nil {
 		t.Fatal(err)
 	}
 	if !regexp.MustCompile(`^.*\n.*calm.* 207.0 +414.0 +2.0\n.*batch +6.0 +414.0 +69.0\n$`).MatchString(table.String()) {
