@@ -144,7 +144,7 @@ func (c *center) measure(ctx context.Context, program string) error {
 		role = []string{"--budget", strconv.Itoa(centerBudget), "--picture", "0/0"}
 	}
 	c.spawner.Program, c.spawner.Threads = program, c.plan.Cores
-	c.spawner.Flags = append(role, "--api", "https://"+c.tlsAddress().String(), "--tls-cert", c.file("api.crt"), "--tls-key", c.file("api.key"))
+	c.spawner.Flags = slices.Concat(role, []string{"--api", "https://" + c.tlsAddress().String(), "--tls-cert", c.file("api.crt"), "--tls-key", c.file("api.key")})
 	if err := cmp.Or(c.running[c.id].Stop(true), c.launchCenter(ctx)); err != nil {
 		return err
 	}
