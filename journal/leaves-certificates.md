@@ -59,4 +59,3 @@ A leaf fetches the badges of all its hosts ahead, so that a move needs no round 
 4. A host does not ask whether a certificate may be among over 90,000 revocations that were left to lapse, as a member does.
 5. A leaf that can only send, and has never had a host's badge, gets no lease. With a key it does.
 6. A host keeps each leaf's chain, which is up to 6,400 bytes under a utility's own CA.
-7. A long chain is sent whole each time. With 5 KB at 30% loss, 40 simulated leaves joined after a median of 17 s, and the last after 126 s. Asking only for the pieces that are lacking would mend that.

@@ -93,7 +93,6 @@ A watch's mark for unsure leaves now spares the ranges of an outage list that ha
 - Nothing at this size has had certificates, the storm's return, the 275 s in which marks must end after a carrier's outage, or a real processor. Whether one core can send 23,000 datagrams a second, and read as many, is not known.
 - While a carrier is out, members' requests draw 33 Tells each. Their questions to one host are not aligned in time.
 - After 42 minutes without a site, a leaf tries it only every 25 s again, so one lost try misses L4's 30 s.
-- A new watch is stale while a leaf that it has never had as up is silent and has a lease, which may be K + 220 s. Clean seed 420085 fails for that: a center restarts as the carrier goes. An `up` could be of a dead leaf, and leaving it out would deny one that may run, so a fix needs a new kind of event.
 - In garbage seeds 85000, 86156, 304318 and, with certificates, 303216, members of a fleet of 8 to 20 seem to have marked their own answers beside paused neighbors. The first two no longer show. None was traced, and none has a test.
 - An earlier build's seed 82156 had an origin deny a member unmarked after a mark. That may be the checker taking a leaf's mark for the origin's.
 - The checker calls a lookup late only after 3 s, so L3's 1 s after a goodbye rests on the tests of `sim`. No flaw was planted in the protocol to measure the search's reach.

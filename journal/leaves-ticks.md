@@ -51,4 +51,3 @@ The aim of 5 s is out of reach in any case, since L2 allows a fade of that lengt
 ## What is left
 
 - To keep that patch, a leaf needs a second socket that never sends, and each host must reach it there. The calls to other leaves must also be a fair sample, or the loss of most leaves would be denied before it is marked.
-- A leaf that no host answers still sends full tries every 9 s, at over 2 MB a day, whatever its plan.

@@ -40,6 +40,7 @@ A call that goes unanswered proves nothing, since a NAT may have forgotten a run
 5. The origin denies a leaf once each host that it still waits for has said, within 5 s, that it has no lease, and the members have denied the id too.
 6. The denial is unmarked only if all hosts of one site have said so, all listen, and none knows that the leaf had lost that site.
 
+Once one site is sure, a silent host of the other gets only two questions.
 A goodbye names its run, and one is enough: it cancels that run's lease at every host. For 7 s after it, one sure site's word is enough too.
 
 ## Choices
@@ -61,7 +62,7 @@ Only the chosen ways were built. The others were judged on paper.
 |---|---|
 | The carrier fails at a host that has few leaves | Mended. A host lets no lease lapse unless other leaves reach its site meanwhile, and calls some to find out. The price: a host's only leaf, or all of them dead at once, is denied with the mark |
 | It fails while a host restarts with an empty disk | Mended. The list says how many to expect |
-| A leaf reaches one site, and that site fails | Mended if it lost the other site first, and that site has kept its disk. [The rest](bugs/n-leaf-reaches-only-a-lost-site.md) has a proof |
+| A leaf reaches one site, and that site fails | Mended if it lost the other site first. [The rest](bugs/n-leaf-reaches-only-a-lost-site.md) has a proof |
 | The carrier loses under half of the leaves | [A limit](bugs/n-carrier-loses-some-leaves.md) |
 
 Both lie outside L2, whose leaf can reach both sites. The checker counts them apart, as `LeafOnOneSite` and `LeafOutOfReach`.

@@ -523,13 +523,16 @@ Some came from the fixes above, and were in no release.
 | [Retries kept a router's stale translation alive](n-stale-translation.md) | fixed |
 | [One gap in one view had hosts mark thousands of answers in a storm](n-one-gap-halves-the-count.md) | fixed |
 | [A leaf that reaches only a site that is gone is denied](n-leaf-reaches-only-a-lost-site.md) | limit |
-| [A host with a new disk denies the leaves that had lost its site](n-new-disk-forgets-a-lost-site.md) | open |
+| [A host with a new disk denies the leaves that had lost its site](n-new-disk-forgets-a-lost-site.md) | fixed |
 | [A stranger's refusals kept a gateway out for good](n-strangers-refusals-keep-a-gateway-out.md) | fixed |
-| [A leaf that is long dead gets `retry` in the first 5 s of a host's failure](n-dead-leaf-waits-for-a-failed-host.md) | open |
+| [A leaf that is long dead gets `retry` in the first 5 s of a host's failure](n-dead-leaf-waits-for-a-failed-host.md) | fixed |
 | [An undoing from a folder in doubt sets a later retirement aside, and gives no reason](n-undoing-in-doubt-beats-a-retirement.md) | open |
 | [A storm casts doubt on a retirement that follows it within seconds](n-storm-casts-doubt-on-a-retirement.md) | open |
 | [A carrier that loses under half of the leaves gets them denied](n-carrier-loses-some-leaves.md) | limit |
 | [A leaf with a long keep-alive cannot be called until its next, once its hosts have restarted](n-slow-leaf-after-its-hosts-restart.md) | open |
+| [A command that lists a feeder through a leaf outlasted its timeout](n-short-page-outlasts-a-timeout.md) | fixed |
+| [A leaf with a long chain took minutes to join on a lossy link, and never did on a narrow one](n-long-chain-keeps-a-leaf-out.md) | fixed |
+| [A silent leaf with a slow lease kept watches stale](n-silent-leaf-keeps-a-new-watch-stale.md) | fixed |
 | [A watch showed a leaf as up after its goodbye](n-watch-misses-a-leafs-goodbye.md) | fixed |
 | [A dead leaf's lease kept a watch stale, though a member had its id](n-dead-leafs-lease-keeps-a-watch-stale.md) | fixed |
 | [A watch kept a dead leaf's address for the member that had its id](n-watch-keeps-a-dead-leafs-address.md) | fixed |

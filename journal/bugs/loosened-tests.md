@@ -297,7 +297,7 @@ A model that had written none of them read the lines that tests, checkers, gener
 | Its phase of a leaf's theft | Moved ahead of the hosts' faults after it had failed | The first form charged the revocation with the leaves' moves. The limit is the same |
 | Its excuse for deaths in a row | It first took any chain of waits | Too wide, since an attempt may list a member that dies during it. Its author narrowed it to a wait that spans each attempt |
 | The lab's excuses for leaves | Each leaf is judged by its own hosts, and L5 has no allowance | Stricter. Marks are excused by a quarter of one host's leaves, where any cut did before |
-| The same, for unmarked denials | Any host's bad link excused them, and so did a blip at any host of a leaf with one site | Wider than L2 and the proofs. Their author tightened both. They still excuse [a new disk](n-new-disk-forgets-a-lost-site.md) and [a long keep-alive](n-slow-leaf-after-its-hosts-restart.md), which are open bugs |
+| The same, for unmarked denials | Any host's bad link excused them, and so did a blip at any host of a leaf with one site | Wider than L2 and the proofs. Their author tightened both. They excused [a new disk](n-new-disk-forgets-a-lost-site.md) until that was fixed. They still give [a long keep-alive](n-slow-leaf-after-its-hosts-restart.md) its time after a host has lost its disk, which is an open bug |
 | The recorder's search, for hidden outages | It needs the conditions of r001 | Stricter than before, but it took a disk that had failed at any time. **Tightened.** 100 seeds of each search pass |
 | The same, for listings | More may have `order_unknown`, and a restore may bring an unconfirmed decision back | Looser, but by the manual's rule. Between two blackouts it takes any death in the cut, where the cost is only a late one |
 | The same, for a folder in doubt | A confirmed retirement might be listed with no reason | **Looser, and taken out.** It had hidden [a bug](n-undoing-in-doubt-beats-a-retirement.md), which failed about 1 fresh seed in 2,000 and now needs a wrong clock |

@@ -1,6 +1,6 @@
 # A leaf that is long dead gets `retry` in the first 5 s of a host's failure
 
-Status: open.
+Status: fixed.
 
 ## Found by
 A second reader, a model, who took out the time that `verify` had allowed L3 after a host's fault.
@@ -12,7 +12,9 @@ In the simulator, a host or a site lost power. Lookups of leaves whose leases ha
 A denial needs the word of every host that is not missing, and one is missing only after 5 s. It may hold the lease of a leaf that has lost the other site.
 
 ## Fix
-None. A site that has lately heard the other say that it has no such lease either could deny by itself, at the risk of a leaf that has just returned there.
+Once all hosts of one site have said that they are sure, a host of the other is waited for only until two questions have gone unanswered.
+
+That takes no new risk. While the sites hear each other, the sure one has been told of each leaf that has lost it, and is not sure of that leaf. While they do not, it says that the other is missing, and that was already given only one question.
 
 ## Test
-`TestALeafThatIsLongDeadIsDeniedAsAHostFails` in lab/run/sim is marked. `verify` reports it under L3, but none of its phases has a dead leaf as a host fails. The lab's checker holds a lookup to its time only while members and hosts are at rest.
+`TestALeafThatIsLongDeadIsDeniedAsAHostFails` in lab/run/sim. The lab's checker now holds a lookup to its time whatever befalls the hosts.

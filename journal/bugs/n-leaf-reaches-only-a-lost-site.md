@@ -20,10 +20,10 @@ In A, L3 demands a denial, and L4 forbids a mark, since only one site was lost. 
 One variant ends in the same two runs: x loses site 0 first, and site 1 goes before x's next keep-alive is due and has failed. Nobody has known of the loss by then.
 
 ## Fix
-None for those. A leaf that loses a site tells the other, which passes that on, and its denial is then marked. A host keeps that word on its disk, in the file `hosting`.
+None for those. A leaf that loses a site tells the other, which passes that on, and its denial is then marked. The members [keep that word too](n-new-disk-forgets-a-lost-site.md), for a host that restarts.
 
 ## Cost
-While leaves are cut from a site, its hosts write that file every 2 s at most.
+While leaves lose or regain a site, the list of hosts changes.
 
 ## Tried in vain
 Nothing.
@@ -31,9 +31,9 @@ Nothing.
 ## Checked by a second reader, a model
 
 The proof holds. A call from a host is lost in both runs, and a carrier need send no error. To mark every denial while a site is missing would be true in both, but L4 forbids it.
-That reader found that a restart with the disk kept was no limit, which led to the file.
+That reader found that a restart with the disk kept was no limit.
 
-Another reader checked two variants that were written out later. The one above holds. The other, a host that restarts with an empty or old disk, [is a bug](n-new-disk-forgets-a-lost-site.md).
+Another reader checked two variants that were written out later. The one above holds. The other, a host that restarts with an empty or old disk, [was a bug](n-new-disk-forgets-a-lost-site.md).
 The runs must look alike for the K + 220 s that L3 allows a leaf which has lost a site. A shorter loss of the second site is denied too, from 15 s on. No promise covers that, since L2 allows a fade of 5 s.
 
 ## Test

@@ -1,6 +1,6 @@
 # A leaf with a long keep-alive cannot be called until its next, once its hosts have restarted
 
-Status: open.
+Status: open. It is fixed unless the hosts of both sites lose their disks.
 
 ## Found by
 A model that held the checker against L4. The checker gives such a leaf K + 5 s, where L4 says 30 s. That is the same at the default keep-alive.
@@ -14,13 +14,14 @@ Leases are only in memory, so a new run of a host knows neither the leaf's addre
 With empty disks, or behind a NAT that has forgotten the leaf, nothing could reach it: L5 pays for no more than one keep-alive in that time. With disks kept, and on a private APN, a stored lease would do.
 
 ## Fix
-None. Restart the sites one at a time, with the longest keep-alive between them.
+A host stores the address and run of each leaf whose keep-alive is over 25 s. After a restart it calls each up to four times, and the leaf renews at once. With certificates that call is a prompt for the leaf's badge, so no key is stored.
+
+With empty disks in both sites, only the members could know the address. Behind NAT it changes with each start of a leaf, so the list of leaves would never be at rest. That was not built.
+A host saves every 2 s, so it also misses a leaf that came in the last moments before a crash.
 
 ## Cost
-None.
-
-## Tried in vain
-Nothing. A host would have to store each leaf's address and run, and with certificates its key.
+About 50 bytes of the file `hosting` for each such leaf. It is written whole when one comes, goes or moves.
 
 ## Test
-`TestALeafWithALongKeepaliveCanBeCalledSoonAfterItsHostsRestart` is expected to fail.
+`TestALeafWithALongKeepaliveCanBeCalledSoonAfterItsHostsRestart` passes, and `TestALeafWithALongKeepaliveCanBeCalledSoonAfterItsHostsLoseTheirDisks` is expected to fail.
+The checker gives a leaf K + 5 s only after one of its hosts has had junk, or an empty or old disk.

@@ -17,10 +17,10 @@ Both were reproduced in tests. The seed itself was not traced. It failed before 
 A check also asks the hosts that have sent news of the leaf, and finds it only once they have spoken or are given up. A goodbye cancels that run's lease, as in a lookup.
 The watch goes on asking those hosts until it has found the leaf again, so a later check does not bring it back.
 A leaf also says goodbye, once, to each other host that may have a lease. That is for watches that open later.
-One that opens just after a goodbye that was lost can still show the leaf, as it does any that has just died. That is a known issue.
+A host also begins each new feed with the leaves that have lately said goodbye, so that a watch which opens after one that was lost asks that host too.
 
 It costs a question to each host that has sent news. If that host fails just then, an `up` waits for it for about 6 s.
 Asking all hosts in each check would be simpler, but is up to 16 questions a leaf for a new watch of the fleet. That was not built.
 
 ## Test
-`TestAWatchHeedsAGoodbyeThatReachesOnlyOneSite` and `TestAGoodbyeEndsTheLeaseAtAHostThatIsNotTheHolder` in lab/run/sim.
+`TestAWatchHeedsAGoodbyeThatReachesOnlyOneSite`, `TestAWatchThatOpensAfterAGoodbyeThatOneSiteMissedLacksTheLeaf` and `TestAGoodbyeEndsTheLeaseAtAHostThatIsNotTheHolder` in lab/run/sim.

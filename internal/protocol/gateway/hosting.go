@@ -30,6 +30,13 @@ func (l *leaves) sealerFor(to netip.AddrPort) *wire.Sealer {
 	return l.keys.SealerFor(to)
 }
 
+func (l *leaves) prompt(leaf wire.Pointer, boot uint64) (enough bool) {
+	if l.keys != nil {
+		l.keys.Prompt(leaf, boot)
+	}
+	return !l.g.admitsKeyFile()
+}
+
 // admitsKeyFile reports whether the members' key is enough to speak for an id.
 func (g *Gateway) admitsKeyFile() bool { return g.identity == nil || g.identity.keyring.Lenient() }
 

@@ -124,6 +124,7 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 			Spreading:   func() bool { return !g.Isolated() && !g.mark.CutOff() },
 			SealerFor:   l.sealerFor,
 			Locates:     l.locates,
+			Prompt:      l.prompt,
 			Retirements: &g.retirements, MayBeMember: g.mayBeMember, LookupMember: g.searches.Lookup,
 			Reply: func(to wire.Pointer, m wire.Message) { l.send(pacer.Notices, to, m) },
 		}, *g.config.Host)

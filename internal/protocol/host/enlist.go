@@ -29,7 +29,8 @@ type enlisting struct {
 	hosts  leaflist.Hosts
 	// spreading: stages has had no break since spread was taken from it.
 	spreading bool
-	declareAt base.Time
+	// Its own entry may be rewritten from declareAt on, and have leaves taken out from thinAt.
+	declareAt, thinAt base.Time
 	// joinedAt is the last sweep before the join.
 	joinedAt base.Time
 }
@@ -54,7 +55,7 @@ func (h *Host) enlist() {
 	}
 	own := h.entry()
 	listed, _ := h.List.Hosts().Find(own.ID)
-	if listed != own && now >= e.declareAt && base.Usable(own.Address) {
+	if own.Alone = listed.Alone; listed != own && now >= e.declareAt && base.Usable(own.Address) {
 		e.declareAt = now + declareEvery
 		h.List.Declare(own)
 	}
@@ -114,5 +115,6 @@ func (e *enlisting) knowsSpread() bool { return len(e.stages) > 0 && e.spreading
 func (e *enlisting) audit(now base.Time) {
 	e.hosts = leaflist.Hosts{}
 	e.declareAt, e.joinedAt = min(e.declareAt, now+declareEvery), min(e.joinedAt, now)
+	e.thinAt = min(e.thinAt, now+thinEvery)
 	e.stages = slices.DeleteFunc(e.stages, func(s stage) bool { return s.at > now })
 }

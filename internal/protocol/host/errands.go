@@ -15,8 +15,10 @@ import (
 const (
 	// TagBit is set in the tags of the requests that a host makes for its leaves, and in no client's.
 	TagBit = 1 << 61
-	// errandLimit is about the longest page that an Outcome holds, and outcomeRoom what that has for it.
-	errandLimit, outcomeRoom = 64, session.MaxMessageBytes - 24
+	// errandLimit is the longest page that a leaf gets, which is a client's usual one.
+	errandLimit = 256
+	// outcomeRoom is what an Outcome has for its gateways and its reason.
+	outcomeRoom = session.MaxMessageBytes - 32
 	// The living are gathered for gatherFor, so that a stream takes few datagrams.
 	gatherFor = 200 * time.Millisecond
 	// Refusals take one in refusalOneIn of the budget's datagrams at most.
@@ -43,6 +45,8 @@ type errandName struct {
 type errand struct {
 	errandName
 	began base.Time
+	// from is where its range begins, and zero for a lookup.
+	from skipplus.ID
 	// living are those that its stream has named. The leaf has been sent so many.
 	living []wire.Gateway
 	sent   int
@@ -80,6 +84,7 @@ func (h *Host) OnErrand(from *session.Sender, m *wire.Errand) {
 	all.reportBy(h.Self.Now+wire.PartialWithin, e)
 	timeout, maxAge := base.Time(m.LeftMs)*time.Millisecond, base.Time(m.MaxAgeMs)*time.Millisecond
 	if m.IsRange {
+		e.from = m.Range.From
 		limit := min(max(int(m.Limit), 1), errandLimit)
 		h.Range(search.RangeRequest{
 			Tag: tag, Range: m.Range, Limit: limit, Timeout: timeout, Detailed: m.Detailed, Streamed: m.Streamed,
@@ -110,16 +115,20 @@ func (h *Host) shed(name errandName) {
 // OnAnswer takes in an answer whose tag has TagBit. It starts no search.
 func (h *Host) OnAnswer(answer *search.Answer) {
 	all := &h.errands
-	e, m := all.byTag[answer.Tag], answer.ForLeaf(outcomeRoom)
+	e, m := all.byTag[answer.Tag], answer.ForLeaf()
 	switch {
 	case e == nil:
 	case answer.Outcome != search.Partial:
 		delete(all.byTag, answer.Tag)
 		delete(all.byName, e.errandName)
 		e.reportAt = base.Never
-		h.sendOutcome(e, &m)
+		m.From = e.from
+		parts := m.Parts(outcomeRoom - len(m.Reason))
 		if m.Definite && h.Self.Now-e.began >= wire.PartialWithin {
-			h.sendOutcome(e, &m) // The leaf has been told to wait, so its repeat would come late.
+			parts = append(parts, parts...) // The leaf has been told to wait, so its repeat would come late.
+		}
+		for i := range parts {
+			h.sendOutcome(e, &parts[i])
 		}
 	case len(m.Gateways) > 0:
 		e.living = append(e.living, m.Gateways...)

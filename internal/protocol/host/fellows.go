@@ -36,6 +36,8 @@ type fellow struct {
 	unsure  bool
 	// alone are the leaves that it has reported, in order.
 	alone []skipplus.ID
+	// briefing: a round of its reports has begun in this run. briefed: one has ended too.
+	briefing, briefed bool
 }
 
 func (f *fellows) audit(now base.Time, hosts *leaflist.Hosts) {
@@ -119,36 +121,7 @@ func (h *Host) OnFellow(from *session.Sender, m *wire.Fellow) {
 	}
 	if !h.sameSite(from.ID) {
 		other.alone = h.noteAlone(from.ID, other.alone, m)
+		other.noteReport(m, h.listening.longest)
 	}
 	h.fellows.byID[from.ID] = other
-}
-
-// noteAlone takes in a report of the leaves that only the other site holds. Their lack of a lease here shows nothing.
-// It returns all that the sender has reported. One that is not listening may have lost some, so it takes none back.
-func (h *Host) noteAlone(sender skipplus.ID, before []skipplus.ID, m *wire.Fellow) (after []skipplus.ID) {
-	if len(before)+len(m.Alone) == 0 {
-		return nil
-	}
-	after = slices.DeleteFunc(before, func(id skipplus.ID) bool {
-		if base.Time(m.WaitedOut)*time.Second < h.keepaliveOf(id) || !m.Range.Contains(id) {
-			return false
-		}
-		if e := h.leases.find(id); e != nil && e.aloneAt == sender {
-			e.aloneAt = 0
-			e.seal()
-		}
-		return true
-	})
-	for _, id := range m.Alone {
-		e := h.leases.find(id)
-		if e == nil && hostid.Serves(h.Self.ID, id) {
-			e = h.add(id)
-		}
-		if e != nil {
-			e.aloneAt, after = sender, append(after, id)
-			e.seal()
-		}
-	}
-	slices.Sort(after)
-	return slices.Compact(after)
 }

@@ -67,6 +67,7 @@ func (h *Host) hold(from *session.Sender, m *wire.Hold) (held *wire.Held) {
 	if m.Goodbye {
 		e.left, e.power, e.until = true, m.Power, h.Self.Now
 		h.calls.noteGoodbye(h.Self.Now, e.id)
+		h.leases.noteGoodbye(e.id)
 	} else {
 		h.renew(e, m)
 	}

@@ -49,6 +49,8 @@ type Parts struct {
 	SealerFor func(to netip.AddrPort) *wire.Sealer
 	// Locates takes a leaf's signature for an address, if any, and reports whether origins will believe that.
 	Locates func(leaf wire.Pointer, boot uint64, signature []byte) bool
+	// Prompt asks a run that may have a certificate for its badge. It reports whether that is all that could wake it.
+	Prompt func(leaf wire.Pointer, boot uint64) bool
 	// Retirements is that register.
 	Retirements *register.Retirements
 	// MayBeMember reports whether the roster has an id, or may lack some. LookupMember asks only the members.
@@ -75,6 +77,7 @@ type Host struct {
 	members   memberLookups
 	joiners   joiners
 	pairs     pairs
+	waking    waking
 	// The answers to leaves wait here for the budget. Those to Holds go first, and errands cannot crowd them out.
 	helds, outcomes []owed
 	// leavesFirst takes turns, so that neither leaves nor origins can shut the others out.
@@ -160,6 +163,8 @@ func (h *Host) sweep() {
 		h.noteChange(id)
 	}
 	h.greetFellows(seen.alone)
+	h.listAlone(seen.alone)
+	h.wakeSleepers()
 }
 
 // Stalled distrusts the leases after a time in which keep-alives may have been lost, or have lain in the socket.
@@ -182,6 +187,7 @@ func (h *Host) Audit() {
 		return ranking.First(h.Self.ID)
 	}
 	h.leases.audit(h.Self.Now, isOwn)
+	h.recallAlone()
 	h.reviewListed(isOwn)
 	h.auditNews()
 	h.joiners.audit(h.Self.Now)

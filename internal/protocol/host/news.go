@@ -87,7 +87,9 @@ func (h *Host) OnFollow(from wire.Pointer, m *wire.Follow) {
 		n.followers[from.ID] = f
 	}
 	f.address, f.until = from.Address, now+wire.FollowLasts
-	if m.Feed == f.feed && m.Number == f.number {
+	if m.Feed != f.feed {
+		f.give(h.leases.justLeft(now, f.ids)) // The watcher might otherwise ask only a host that has missed them.
+	} else if m.Number == f.number {
 		f.flying = nil
 	}
 	more := len(f.flying) == 0 && len(f.untold) > 0

@@ -1,57 +1,85 @@
 package host
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
+
+// A new run calls each sleeper up to wakeTries times, wakeGap apart. That takes a round's budget each second at most.
+const wakeTries, wakeGap = 4, 5 * time.Second
 
 // Saved is what outlasts a restart. Its zero value is that of an empty disk, with which every listed leaf is expected.
 type Saved struct {
 	// Gone counts the host's own leaves that have said goodbye, or have been silent for a day.
 	Gone int
-	// Alone are in the order of their holders. Those may be gone when this host restarts, and cannot say it again.
-	Alone []Alone
+	// Sleepers are in the order of their ids.
+	Sleepers []Sleeper
 }
 
-// Alone is the word of a host in the other site, that these leaves of its have lost this one. They are in order.
-type Alone struct {
-	Holder skipplus.ID
-	Leaves []skipplus.ID
+// Sleeper is a leaf that would be slow to notice its host's restart, since its keep-alive is long.
+type Sleeper struct {
+	ID     skipplus.ID
+	Boot   uint64
+	Source netip.AddrPort
 }
 
 // Equal reports whether two say the same.
 func (s Saved) Equal(other Saved) bool {
-	same := func(a, b Alone) bool { return a.Holder == b.Holder && slices.Equal(a.Leaves, b.Leaves) }
-	return s.Gone == other.Gone && slices.EqualFunc(s.Alone, other.Alone, same)
+	return s.Gone == other.Gone && slices.Equal(s.Sleepers, other.Sleepers)
 }
 
-// Saved returns what is to be kept on disk.
+// Saved returns what is to be kept on disk. That has the last run's sleepers too, until their keep-alives are due.
 func (h *Host) Saved() Saved {
-	saved := Saved{Gone: h.listening.gone}
-	for _, holder := range h.List.Hosts().All() {
-		leaves := slices.DeleteFunc(slices.Clone(h.fellows.byID[holder.ID].alone), func(id skipplus.ID) bool {
-			e := h.leases.find(id)
-			return e == nil || e.aloneAt != holder.ID
-		})
-		if len(leaves) > 0 {
-			saved.Alone = append(saved.Alone, Alone{holder.ID, leaves})
+	saved, now := Saved{Gone: h.listening.gone}, h.Self.Now
+	for _, e := range h.leases.byID {
+		// A leaf that its NAT keeps forgetting cannot be called, and would have the file change all the time.
+		if e != nil && now < e.until && e.keepalive() > leaflist.UsualKeepalive && e.moves <= 1 {
+			saved.Sleepers = append(saved.Sleepers, Sleeper{e.id, e.boot, e.source})
 		}
 	}
+	for _, s := range h.config.Saved.Sleepers {
+		if e := h.leases.byID[s.ID]; (e == nil || e.boot == 0) && now-h.waking.began < h.keepaliveOf(s.ID) {
+			saved.Sleepers = append(saved.Sleepers, s)
+		}
+	}
+	slices.SortFunc(saved.Sleepers, func(a, b Sleeper) int { return cmp.Compare(a.ID, b.ID) })
 	return saved
 }
 
 // Recall takes in what an earlier run has saved. That may come late, but before the host listens.
 func (h *Host) Recall(saved Saved) {
-	h.config.Saved = Saved{Gone: saved.Gone}
-	for _, word := range saved.Alone {
-		holder, known := h.fellows.byID[word.Holder]
-		if !known {
-			holder.heardAt = base.LongAgo
+	h.config.Saved, h.waking = saved, waking{began: h.Self.Now, dueAt: h.Self.Now}
+}
+
+// waking is how far the last run's sleepers have been called.
+type waking struct {
+	began, dueAt base.Time
+	// So many passes have ended, and the next sleeper is the one at this place.
+	passes, next uint32
+}
+
+func (h *Host) wakeSleepers() {
+	w, sleepers, now := &h.waking, h.config.Saved.Sleepers, h.Self.Now
+	if w.passes >= wakeTries || now < w.dueAt || !h.Self.Joined {
+		return
+	}
+	for room := h.Self.Budget; room > 0 && int(w.next) < len(sleepers); w.next++ {
+		s := sleepers[w.next]
+		if e := h.leases.find(s.ID); e != nil && e.boot != 0 {
+			continue
 		}
-		holder.alone = h.noteAlone(word.Holder, holder.alone, &wire.Fellow{Alone: word.Leaves})
-		h.fellows.byID[word.Holder] = holder
+		if room--; !h.Prompt(wire.Pointer{ID: s.ID, Address: s.Source}, s.Boot) {
+			h.owe(&h.outcomes, owed{to: s.Source, message: &wire.Ring{Stamp: h.stamp()}})
+		}
+	}
+	if int(w.next) >= len(sleepers) {
+		w.passes, w.next, w.dueAt = w.passes+1, 0, now+wakeGap
 	}
 }

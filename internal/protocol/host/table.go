@@ -1,8 +1,10 @@
 package host
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -106,6 +108,8 @@ type table struct {
 	bySource map[netip.AddrPort]skipplus.ID
 	// byMark has the leaf of each run's mark. One that shares it with another sends a full header after a NAT's change.
 	byMark map[wire.RunMark]skipplus.ID
+	// goodbyes has the leaves that have lately said one.
+	goodbyes []skipplus.ID
 	// size is that of byID. It holds nothing once a lease has been lost, to junk or for lack of room.
 	size base.Checked[int]
 	// stall is the last one, in which datagrams may have lain in the socket.
@@ -235,6 +239,27 @@ func (t *table) ticker(source netip.AddrPort, mark wire.RunMark) (wire.Header, b
 	return wire.Header{}, false
 }
 
+// justLeft returns, in order, the leaves of a range whose goodbye may have missed a host that still has their lease.
+func (t *table) justLeft(now base.Time, ids skipplus.Range) (left []skipplus.ID) {
+	for _, id := range t.goodbyes {
+		if e := t.byID[id]; ids.Contains(id) && e != nil && e.justLeft(now) {
+			left = append(left, id)
+		}
+	}
+	slices.Sort(left)
+	return slices.Compact(left)
+}
+
+func (r *run) justLeft(now base.Time) bool {
+	return r.left && now-r.until < cmp.Or(r.keepalive(), safety.LongestKeepalive)+safety.SlowGrace
+}
+
+func (t *table) noteGoodbye(id skipplus.ID) {
+	if len(t.goodbyes) < MaxLeases {
+		t.goodbyes = append(t.goodbyes, id)
+	}
+}
+
 func (t *table) noteStall(now, late base.Time) { t.stall.Set(stall{now - late, now}) }
 
 // justWoke reports whether a datagram that is read now may have lain in the socket for longer than a renewal lasts.
@@ -259,6 +284,7 @@ func (t *table) audit(now base.Time, isOwn func(skipplus.ID) bool) {
 			e.own = isOwn(id)
 		}
 	}
+	t.goodbyes = t.justLeft(now, skipplus.WholeLine)
 	if len(t.byID) > MaxLeases/8*7 {
 		t.dropLapsed(now)
 	}

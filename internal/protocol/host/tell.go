@@ -59,7 +59,7 @@ func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {
 	e, now := h.leases.find(id), h.Self.Now
 	word := wire.Lease{ID: id, State: h.stateOf(e, a)}
 	if word.State != wire.Running || a.watched { // A goodbye at another host may cancel a lease.
-		alone := e != nil && e.aloneAt != 0
+		alone := e != nil && e.own && e.aloneAt != 0 // It would come back to this host, and to no other of the site.
 		word.Sure = h.waitedOut() >= h.keepaliveOf(id) && !alone
 	}
 	if e == nil || e.boot == 0 {

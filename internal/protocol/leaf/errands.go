@@ -37,6 +37,7 @@ type errand struct {
 	underWay bool
 	// told are the gateways that its stream has named.
 	told []skipplus.ID
+	page page
 }
 
 // Lookup starts a lookup. The answer may be given before it returns.
@@ -76,10 +77,15 @@ func (l *Leaf) begin(now base.Time, tag uint64, timeout, maxAge base.Time, m wir
 func (l *Leaf) runErrands() base.Time {
 	now, next := l.self.Now, base.Never
 	l.errands.open = slices.DeleteFunc(l.errands.open, func(e errand) bool {
-		if now >= e.deadline {
+		switch {
+		case now < e.deadline:
+			return false
+		case e.page.Definite: // The link is too narrow for more.
+			l.pass(&e, &e.page.Outcome)
+		default:
 			l.deliver(search.Answer{Tag: e.tag, Reason: l.whyUnanswered()})
 		}
-		return now >= e.deadline
+		return true
 	})
 	for i := range l.errands.open {
 		e := &l.errands.open[i]
@@ -146,20 +152,31 @@ func (l *Leaf) onOutcome(from skipplus.ID, m *wire.Outcome) {
 	if i < 0 {
 		return
 	}
-	e := l.errands.open[i]
-	if m.Partial {
-		l.errands.open[i].noteUnderWay(hostid.Site(from))
+	e := &l.errands.open[i]
+	switch {
+	case m.Partial:
+		e.noteUnderWay(hostid.Site(from))
 		// A repeat has all of them again.
 		m.Gateways = slices.DeleteFunc(m.Gateways, func(g wire.Gateway) bool { return slices.Contains(e.told, g.ID) })
 		for _, g := range m.Gateways {
-			l.errands.open[i].told = append(l.errands.open[i].told, g.ID)
+			e.told = append(e.told, g.ID)
 		}
-		if len(m.Gateways) == 0 || !e.message.Streamed {
-			return
+		if len(m.Gateways) > 0 && e.message.Streamed {
+			l.pass(e, m)
 		}
-	} else {
-		l.errands.open = slices.Delete(l.errands.open, i, i+1)
+		return
+	case !m.Definite || !e.message.IsRange:
+		l.pass(e, m)
+	case e.page.take(m, &e.message):
+		l.pass(e, &e.page.Outcome)
+	default: // A part that is lost is asked for again, with all that follows it.
+		e.site, e.underWay, e.dueAt = hostid.Site(from), true, l.self.Now+errandGap
+		return
 	}
+	l.errands.open = slices.Delete(l.errands.open, i, i+1)
+}
+
+func (l *Leaf) pass(e *errand, m *wire.Outcome) {
 	answer := search.FromHost(m, e.message.IsRange, e.message.Detailed)
 	answer.Tag, answer.Began = e.tag, e.began
 	l.deliver(answer)

@@ -183,6 +183,7 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	if from == nil {
 		return
 	}
+	restarted := from.last.Boot != header.Boot
 	from.source, from.last = source, header
 	l.config.Machine.Reached(source)
 	switch m := message.(type) {
@@ -194,9 +195,7 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 		l.onHeld(from.ID, m)
 	case *wire.Ring:
 		l.port.post(from.reach(), &wire.Rung{Stamp: m.Stamp}, true)
-		if s := l.siteOf(from.ID); s.state == lost {
-			l.renew(s)
-		}
+		l.onRing(l.siteOf(from.ID), restarted && l.siteOf(from.ID).holder == from.ID)
 	case *wire.Outcome:
 		l.onOutcome(from.ID, m)
 	}

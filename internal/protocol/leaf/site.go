@@ -122,6 +122,14 @@ func (l *Leaf) renew(s *site) {
 	s.state, s.turn, s.since, s.tries, s.dueAt = trying, l.turn, l.self.Now, 0, l.self.Now
 }
 
+// onRing renews at a site that is back, or whose holder has restarted and so has no lease.
+func (l *Leaf) onRing(s *site, forgotten bool) {
+	if s.state == lost || s.state == held && forgotten {
+		s.told = wire.Terms{}
+		l.renew(s)
+	}
+}
+
 // lose goes on slowly.
 func (l *Leaf) lose(s *site) {
 	s.state, s.tries, s.dueAt, s.told, s.tested = lost, 0, l.self.Now, wire.Terms{}, true
@@ -221,14 +229,14 @@ func (l *Leaf) fullHold(s *site) wire.Hold {
 	return hold
 }
 
-// trySlowly tries each host in turn, or all at once if the leaf has no other site.
+// trySlowly tries each host in turn, or all at once if the leaf has no other site and has yet to slow down.
 func (l *Leaf) trySlowly(s *site) {
 	hosts, gap := l.ranked(s), min(max((l.self.Now-s.since)/strandedSlowing, strandedGap), safety.SlowTryEvery)
 	hold := l.fullHold(s)
 	switch {
 	case s.tries < quickSlowTries:
 		hosts, gap = []skipplus.ID{s.holder}, tryGap
-	case !hold.Alone:
+	case !hold.Alone || gap == safety.SlowTryEvery:
 		hosts = hosts[s.tries%len(hosts):][:1]
 	}
 	if s.tries == quickSlowTries {

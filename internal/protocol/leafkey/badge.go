@@ -14,7 +14,6 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
-	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -63,11 +62,16 @@ func tagOf(public []byte) uint32 {
 
 func (o *own) tag() uint32 { return tagOf(o.badge.Public) }
 
-// show returns the payloads of a greeting with the badge, about a leaf's run and to one whose badge has a tag.
-func (o *own) show(boot uint64, has uint32) [][]byte {
-	badge := o.badge
-	badge.Boot, badge.Has = boot, has
-	return pack(append(proof.PiecesOf(o.credentials.ID, o.credentials.Chain), &badge)...)
+// show returns the payloads of a greeting: the pieces of the chain that the other lacks, and the badge with what a question says.
+func (o *own) show(question wire.Badge, otherHolds uint16) [][]byte {
+	var messages []wire.Message
+	for i, piece := range proof.PiecesOf(o.credentials.ID, o.credentials.Chain) {
+		if otherHolds&(1<<i) == 0 {
+			messages = append(messages, piece)
+		}
+	}
+	question.Public, question.Signature = o.badge.Public, o.badge.Signature
+	return pack(append(messages, &question)...)
 }
 
 // pack returns messages as the fewest payloads.
@@ -85,9 +89,6 @@ func pack(messages ...wire.Message) (payloads [][]byte) {
 
 // agree checks another's badge, and returns the key of the two. It knows of no revocation.
 func (o *own) agree(self *base.Self, from wire.Pointer, chain []byte, m *wire.Badge) (credential.Holder, wire.Key, bool) {
-	if chain == nil {
-		return credential.Holder{}, wire.Key{}, false
-	}
 	holder, err := o.credentials.Trust.Check(from.ID, chain)
 	if err != nil || !o.statement(from.ID, m).SignedBy(holder.Key, m.Signature) {
 		self.Warn(base.WarnUntrusted, from.Address)
@@ -127,12 +128,13 @@ func (all sealers) of(network string, key wire.Key) *wire.Sealer {
 	return *kept
 }
 
-// greeting returns the badge of one, if it has that, and passes on the pieces of a chain.
-func greeting(chains *proof.Chains, source netip.AddrPort, payload []byte) (badge *wire.Badge) {
+// greeting returns the badge of one, if it has that, and keeps the pieces of a chain as those of its sender.
+func greeting(chains *proof.Chains, sender wire.Pointer, payload []byte) (badge *wire.Badge) {
 	for message := range new(wire.Decoder).All(payload) {
 		switch m := message.(type) {
 		case *wire.Certificate:
-			chains.Take(source, m)
+			m.ID = sender.ID
+			chains.Take(sender.Address, m)
 		case *wire.Badge:
 			badge = m
 		}

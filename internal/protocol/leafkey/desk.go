@@ -49,43 +49,62 @@ func (l *Leaves) attend(source netip.AddrPort, header wire.Header, datagram []by
 	if !l.Self.Joined || !l.desk.greetings.open(l.Self) {
 		return
 	}
+	from := wire.Pointer{ID: header.Sender, Address: source}
 	_, payload, err := l.own.greeter.Open(nil, datagram)
 	if err != nil {
 		if l.desk.prompts.open(l.Self) {
-			l.reply(&l.desk.prompts, source, pack(&wire.Badge{Boot: header.Boot}))
+			l.Prompt(from, header.Boot)
 		}
 		return
 	}
-	if badge := greeting(&l.desk.chains, source, payload); badge != nil && badge.Boot != 0 {
-		l.onBadge(wire.Pointer{ID: header.Sender, Address: source}, badge)
+	if badge := greeting(&l.desk.chains, from, payload); badge != nil && badge.Boot != 0 {
+		l.onBadge(from, badge)
 	}
 }
 
+// Prompt asks a run for its badge.
+func (l *Leaves) Prompt(leaf wire.Pointer, boot uint64) {
+	l.reply(&l.desk.prompts, leaf.Address, pack(&wire.Badge{Boot: boot, Holds: l.desk.chains.Held(leaf)}))
+}
+
 func (l *Leaves) onBadge(from wire.Pointer, m *wire.Badge) {
-	share := &l.desk.greetings
+	share, answer := &l.desk.greetings, wire.Badge{Boot: m.Boot}
 	known := l.find(from.ID, m.Boot)
-	if len(m.Public) > 0 && (known == nil || known.tag != tagOf(m.Public)) {
-		share.spend(l.Self, checkCosts)
-		chain := l.desk.chains.Whole(from)
-		holder, key, ok := l.own.agree(l.Self, from, chain, m)
-		if !ok {
+	isNew := len(m.Public) > 0 && (known == nil || known.tag != tagOf(m.Public))
+	chain := l.desk.chains.Whole(from)
+	if isNew && chain != nil {
+		if !l.admit(from, chain, m) {
 			return
 		}
-		if ending := l.Revocations().Ending(holder); len(ending) > 0 {
-			l.reply(share, from.Address, pack(&wire.Badge{Boot: m.Boot, Ending: ending}))
-			return
-		}
-		l.add(certified{boot: m.Boot, holder: holder, key: key, tag: tagOf(m.Public), chain: string(chain)})
 		known = l.find(from.ID, m.Boot)
 	}
-	if m.Has == l.own.tag() {
-		return
-	}
-	var has uint32
 	if known != nil {
-		has = known.tag
+		answer.Has = known.tag
 	}
-	l.reply(share, from.Address, l.own.show(m.Boot, has))
+	answer.Holds = l.desk.chains.Held(from)
+	switch {
+	case m.Has != l.own.tag():
+		l.reply(share, from.Address, l.own.show(answer, m.Holds))
+	case isNew && chain == nil:
+		l.reply(share, from.Address, pack(&answer))
+	}
+}
+
+// admit checks a badge, and keeps its key.
+func (l *Leaves) admit(from wire.Pointer, chain []byte, m *wire.Badge) bool {
+	share := &l.desk.greetings
+	share.spend(l.Self, checkCosts)
+	l.desk.chains.Forget(from)
+	holder, key, ok := l.own.agree(l.Self, from, chain, m)
+	if !ok {
+		return false
+	}
+	if ending := l.Revocations().Ending(holder); len(ending) > 0 {
+		l.reply(share, from.Address, pack(&wire.Badge{Boot: m.Boot, Ending: ending}))
+		return false
+	}
+	l.add(certified{boot: m.Boot, holder: holder, key: key, tag: tagOf(m.Public), chain: string(chain)})
+	return true
 }
 
 func (l *Leaves) reply(from *share, to netip.AddrPort, payloads [][]byte) {

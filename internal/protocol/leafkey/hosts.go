@@ -2,6 +2,7 @@ package leafkey
 
 import (
 	"errors"
+	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ import (
 const (
 	// maxHosts has room for a leaf's own, and for as many seeds that are not.
 	maxHosts = 2 * hostid.Sites * hostid.PerSite
-	// longChainGap is the least time between two greetings that bring the same long chain.
+	// longChainGap is the least time between two greetings that bring all of a long chain. For a part of it, that is as much less.
 	longChainGap = safety.LongestRoundTrip
 	// A host that goes on prompting after so many badges does not accept them, and is shown one each refusedGap.
 	refusedAfter, refusedGap = 12, 2 * time.Minute
@@ -53,7 +54,14 @@ type host struct {
 	askedAt, shownAt base.Time
 	// inVain counts the prompts that have been answered since it last knew the badge.
 	inVain uint8
+	// holds are the pieces of the leaf's chain that it has, until it knows the badge.
+	holds uint16
+	// given and taken are the most pieces that have got through to it, and from it. A step beyond is answered at once.
+	given, taken int
 }
+
+// chainAt names the pieces of a host's chain, whose id a leaf does not know if it is a seed.
+func chainAt(address netip.AddrPort) wire.Pointer { return wire.Pointer{Address: address} }
 
 // NewHosts returns the keys of a run, of which it has none yet. The seed must be fresh and secret.
 func NewHosts(self *base.Self, credentials *credential.Credentials, boot uint64, seed [32]byte,
@@ -142,7 +150,7 @@ func (h *Hosts) Greet(to wire.Pointer, eagerness Eagerness) {
 		}
 	}
 	if known.tag == 0 {
-		h.ask(to.Address, known, h.gap())
+		h.ask(to.Address, known, h.gap(h.chains.Held(chainAt(to.Address))))
 	}
 }
 
@@ -157,17 +165,23 @@ func (h *Hosts) Prepare(to wire.Pointer, gap base.Time) {
 // long takes the hosts' chains to be as long as the leaf's own.
 func (h *Hosts) long() bool { return proof.IsLong(h.own.credentials.Chain) }
 
-func (h *Hosts) gap() base.Time {
-	if h.long() {
-		return longChainGap
+// gap is the time for the pieces that are not among those held.
+func (h *Hosts) gap(held uint16) base.Time {
+	if !h.long() {
+		return 0
 	}
-	return 0
+	all := len(proof.PiecesOf(h.self.ID, h.own.credentials.Chain))
+	return longChainGap * base.Time(max(all-bits.OnesCount16(held), 1)) / base.Time(all)
+}
+
+func (h *Hosts) question(to netip.AddrPort, known *host) wire.Badge {
+	return wire.Badge{Boot: h.own.badge.Boot, Has: known.tag, Holds: h.chains.Held(chainAt(to))}
 }
 
 func (h *Hosts) ask(to netip.AddrPort, known *host, gap base.Time) {
 	if h.self.Now-known.askedAt >= gap {
 		known.askedAt = h.self.Now
-		h.post(to, h.own.greeter, pack(&wire.Badge{Boot: h.own.badge.Boot})[0])
+		h.post(to, h.own.greeter, pack(new(h.question(to, known)))[0])
 	}
 }
 
@@ -175,7 +189,7 @@ func (h *Hosts) mayShow(known *host) bool {
 	if known.inVain == refusedAfter {
 		return h.self.Now-known.shownAt >= refusedGap
 	}
-	return h.self.Now-known.shownAt >= h.gap()
+	return h.self.Now-known.shownAt >= h.gap(known.holds)
 }
 
 func (h *Hosts) show(to netip.AddrPort, known *host) {
@@ -186,7 +200,7 @@ func (h *Hosts) show(to netip.AddrPort, known *host) {
 		known.inVain = min(known.inVain+1, refusedAfter)
 	}
 	known.shownAt, known.prompts = h.self.Now, false
-	for _, payload := range h.own.show(h.own.badge.Boot, known.tag) {
+	for _, payload := range h.own.show(h.question(to, known), known.holds) {
 		h.post(to, h.own.greeter, payload)
 	}
 }
@@ -215,6 +229,7 @@ func (h *Hosts) Open(source netip.AddrPort, datagram []byte) (Opened, error) {
 		if _, payload, err := sealer.Open(nil, datagram); err == nil {
 			known := h.find(from)
 			known.knows, known.prompts, known.inVain = true, false, 0
+			known.holds, known.given = 0, 0
 			return Opened{Header: header, Payload: payload}, nil
 		}
 	}
@@ -223,7 +238,7 @@ func (h *Hosts) Open(source netip.AddrPort, datagram []byte) (Opened, error) {
 		return Opened{}, ErrUntrusted
 	}
 	opened := Opened{Header: header}
-	badge := greeting(&h.chains, source, payload)
+	badge := greeting(&h.chains, chainAt(source), payload)
 	// The boot number keeps out a badge that was recorded for another run, and may be a revoked host's.
 	if badge != nil && badge.Boot == h.own.badge.Boot {
 		if opened.Revoked = h.endsOwn(badge.Ending); !opened.Revoked {
@@ -235,26 +250,34 @@ func (h *Hosts) Open(source netip.AddrPort, datagram []byte) (Opened, error) {
 
 func (h *Hosts) onBadge(from wire.Pointer, m *wire.Badge, opened *Opened) {
 	if known := h.find(from); len(m.Public) > 0 && (known == nil || known.tag != tagOf(m.Public)) {
-		chain := h.chains.Whole(from)
-		_, key, ok := h.own.agree(h.self, from, chain, m)
-		if ok {
+		// While pieces of the host's chain are lacking, the leaf's own can be on its way.
+		if chain := h.chains.Whole(chainAt(from.Address)); chain != nil {
+			h.chains.Forget(chainAt(from.Address))
+			_, key, ok := h.own.agree(h.self, from, chain, m)
+			if !ok {
+				return
+			}
 			known = h.enter(from)
 			known.Address, known.tag, known.key = from.Address, tagOf(m.Public), key
 			opened.Again = true
-		} else if chain != nil {
-			return
 		}
-		// While pieces of the host's chain are lacking, the leaf's own can be on its way.
 	}
 	known := h.find(from)
 	if known == nil {
 		return
 	}
-	known.knows = m.Has == h.own.tag()
-	if !known.knows {
-		opened.Forgotten, opened.Again = true, opened.Again || known.answerable && h.mayShow(known)
-		known.prompts = true
+	if taken := bits.OnesCount16(h.chains.Held(chainAt(from.Address))); taken > known.taken {
+		known.taken, known.askedAt, opened.Again = taken, base.LongAgo, true
 	}
+	if known.knows, known.holds = m.Has == h.own.tag(), m.Holds; known.knows {
+		known.prompts = false
+		return
+	}
+	if given := bits.OnesCount16(m.Holds); given > known.given {
+		known.given, known.shownAt, known.inVain, opened.Again = given, base.LongAgo, 0, true
+	}
+	opened.Forgotten, opened.Again = true, opened.Again || known.answerable && h.mayShow(known)
+	known.prompts = true
 }
 
 // Answered follows the try that [Opened.Again] has called for.

@@ -20,14 +20,20 @@ type Host struct {
 	// Pointer is where members reach it, and ForLeaves where leaves do.
 	wire.Pointer
 	ForLeaves netip.AddrPort
+	// Alone has the leaves that it holds, and that have lost the other site.
+	Alone Filter
 }
 
 // note has each address as its length, the IP address and the port, which is little-endian.
+// Alone follows, unless it is empty.
 func (h Host) note() wire.Note {
 	var note []byte
 	for _, address := range [...]netip.AddrPort{h.Address, h.ForLeaves} {
 		bytes, _ := address.MarshalBinary() // it never fails
 		note = append(append(note, byte(len(bytes))), bytes...)
+	}
+	if !h.Alone.Empty() {
+		note = append(note, h.Alone[:]...)
 	}
 	return wire.Note(note)
 }
@@ -45,6 +51,7 @@ func parseHost(e register.Entry) (host Host, ok bool) {
 		}
 		note = note[end:]
 	}
+	copy(host.Alone[:], note)
 	return host, stands(e) && base.Usable(host.Address) && base.Usable(host.ForLeaves)
 }
 

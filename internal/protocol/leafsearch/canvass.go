@@ -22,6 +22,8 @@ const (
 	silentGap, absentGap = time.Second, 2 * time.Second
 	// While another has a lease, that is only after elsewhereGap.
 	elsewhereGap = 4 * time.Second
+	// Once one site is sure, a host of the other is asked only so many times. The sure one knows which leaves have lost it.
+	briefTries = 2
 	// askRoom is what an Ask has for its ids.
 	askRoom = session.MaxMessageBytes - 32
 )
@@ -91,8 +93,11 @@ func (r *request) followHosts(hosts *leaflist.Hosts) {
 // judge applies the rule, and returns when time alone may change the verdict.
 func (ss *Searches) judge(r *request, q *question) base.Time {
 	now, patience, next := ss.Self.Now, ss.patience(), base.Never
-	waitedFor := func(host skipplus.ID) bool {
+	waitedFor := func(host skipplus.ID, briefly bool) bool {
 		at := ss.hosts.givenUpAt(now, host, patience)
+		if briefly {
+			at = min(at, ss.hosts.of(now, host).first+briefTries*patience)
+		}
 		if at > now {
 			next = min(next, at)
 		}

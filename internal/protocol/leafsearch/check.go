@@ -78,10 +78,10 @@ func (ss *Searches) stepCheck(r *request) base.Time {
 }
 
 // findAfterTellers finds a leaf by a word that no goodbye cancels, once no teller is waited for.
-func (q *question) findAfterTellers(now base.Time, waitedFor func(host skipplus.ID) bool) bool {
+func (q *question) findAfterTellers(now base.Time, waitedFor func(host skipplus.ID, briefly bool) bool) bool {
 	i := slices.IndexFunc(q.words, func(w word) bool { return w.running != nil && w.stands(now) && q.words.leased(&w) })
 	awaited := func(host skipplus.ID) bool {
-		return q.hosts.Has(host) && !q.words.of(host).stands(now) && waitedFor(host)
+		return q.hosts.Has(host) && !q.words.of(host).stands(now) && waitedFor(host, false)
 	}
 	if i < 0 || slices.ContainsFunc(q.tellers, awaited) {
 		return false

@@ -71,16 +71,16 @@ func (all words) leased(w *word) bool {
 // judge is the rule for not-found.
 // A leaf is absent if each of its hosts that is still waited for has lately said that it has no lease.
 // That is only sure if all hosts of one site have said so, and are sure.
-// If that site has just had its goodbye, the other is not waited for.
-func (all words) judge(now base.Time, hosts *hostid.Ranking, waitedFor func(host skipplus.ID) bool) verdict {
-	var calling, refusing, awaited, sure, left bool
+// The other is then waited for only briefly, and not at all if that site has just had the leaf's goodbye.
+func (all words) judge(now base.Time, hosts *hostid.Ranking, waitedFor func(host skipplus.ID, briefly bool) bool) verdict {
+	var calling, refusing, sure, left bool
 	for site := range hostid.Sites {
 		whole, justLeft := len(hosts.In(site)) > 0, false
 		for _, host := range hosts.In(site) {
 			w := all.of(host)
 			switch {
 			case !w.stands(now):
-				awaited, whole = awaited || waitedFor(host), false
+				whole = false
 			case !all.leased(w):
 				whole, justLeft = whole && w.sure, justLeft || w.justLeft
 			case w.state == wire.Metered:
@@ -90,6 +90,12 @@ func (all words) judge(now base.Time, hosts *hostid.Ranking, waitedFor func(host
 			}
 		}
 		sure, left = sure || whole, left || whole && justLeft
+	}
+	awaited := false
+	for site := range hostid.Sites {
+		for _, host := range hosts.In(site) {
+			awaited = !all.of(host).stands(now) && waitedFor(host, sure) || awaited
+		}
 	}
 	switch {
 	case calling:

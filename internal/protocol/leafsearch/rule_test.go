@@ -32,6 +32,8 @@ func TestTheRuleForNotFound(t *testing.T) {
 		"sure sure unsure unsure":      absent,
 		"sure sure missing missing":    absent,
 		"sure sure unsure awaited":     open,
+		"sure sure late late":          absent,
+		"sure unsure sure late":        open,
 		"sure old unsure unsure":       open,
 		"sure unsure sure missing":     unsure,
 		"missing missing missing sure": unsure,
@@ -47,15 +49,16 @@ func TestTheRuleForNotFound(t *testing.T) {
 		"goodbye calls unsure missing": unsure,
 	} {
 		var all words
-		missing := map[skipplus.ID]bool{}
+		missing, late := map[skipplus.ID]bool{}, map[skipplus.ID]bool{}
 		for i, name := range strings.Fields(story) {
 			if w, spoke := said[name]; spoke {
 				w.host = hosts[i]
 				all = append(all, w)
 			}
-			missing[hosts[i]] = name == "missing"
+			missing[hosts[i]], late[hosts[i]] = name == "missing", name == "late"
 		}
-		if got := all.judge(now, &ranking, func(host skipplus.ID) bool { return !missing[host] }); got != want {
+		waitedFor := func(host skipplus.ID, briefly bool) bool { return !missing[host] && (!briefly || !late[host]) }
+		if got := all.judge(now, &ranking, waitedFor); got != want {
 			t.Errorf("%s: verdict %d, want %d", story, got, want)
 		}
 	}

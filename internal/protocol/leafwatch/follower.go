@@ -71,7 +71,7 @@ func (f *Follower) isUpFor(c *client, id skipplus.ID) bool {
 		return false
 	}
 	l := f.leaves.find(id)
-	return l != nil && l.up && c.since <= l.checkedAt
+	return l != nil && l.isUpFor(c)
 }
 
 func (f *Follower) wake() { f.dueAt = min(f.dueAt, f.Self.Now) }
@@ -122,8 +122,10 @@ func (f *Follower) vouch(followed bool) {
 	now, seen := f.Self.Now, f.leaves.survey(f.Self.Now, f.IsMember)
 	listLate := now-max(f.vouchedAt, f.leaves.openedAt) >= overdueAfter+renewEvery
 	for _, c := range f.clients.all {
-		c.whole = followed && f.vouchedAt == now && !c.has(seen.doubted)
-		c.marked, c.doubt = c.has(seen.marked), ""
+		// A leaf with a slow lease can be silent for minutes. The mark says that it may run, and holds up no other.
+		lapsing, slow := seen.lacks(now, c)
+		c.whole = followed && f.vouchedAt == now && !c.has(seen.doubted) && !lapsing
+		c.marked, c.doubt = c.has(seen.marked) || slow, ""
 		if listLate || c.has(seen.overdue) {
 			c.doubt = ReasonHost
 		}

@@ -20,6 +20,8 @@ const (
 	checkSize, mostChecked = 128, 1024
 	// A leaf whose check has run out of time rests for recheckAfter.
 	recheckAfter = 5 * time.Second
+	// lapsesWithin is how long after a check's start an overdue lease has lapsed, and the next check has shown that.
+	lapsesWithin = safety.Grace + recheckAfter
 )
 
 // leaves are those that are watched, and what clients have been told of each.
@@ -46,13 +48,15 @@ type leaf struct {
 	// checking: a check is under way. checkedAt is when the last that has decided anything began.
 	checking  bool
 	checkedAt base.Time
+	// silentAt, with silent, is when the first check began that has found it so: with a lease, and not answering.
+	silentAt base.Time
 	// tellers are the hosts that have sent news of it since the last check that found it up began.
 	tellers []skipplus.ID
 	// told is its last Up. The run in that was last heard at heardAt.
 	told    watch.Event
 	heardAt base.Time
 	// marked: it is down, and no site is sure of that.
-	up, suspect, marked bool
+	up, suspect, marked, silent bool
 }
 
 func (l *leaf) doubt(now base.Time) {
@@ -132,10 +136,14 @@ func (f *Follower) followList() {
 // since they may have just died.
 func (f *Follower) recount() {
 	ls := &f.leaves
+	before := ls.watched
 	ls.watched, ls.hull = watch.Ranges{}, skipplus.Range{}
 	for _, c := range f.clients.all {
 		ls.watched.Add(c.ranges.All()...)
 		if c.since >= ls.openedAt {
+			if !covers(before, c.ranges) {
+				f.feeds = feeds{} // New feeds begin with the goodbyes that some host may have missed.
+			}
 			ls.doubtAll(f.Self.Now, func(l *leaf) bool { return l.checkedAt < c.since && c.ranges.Contains(l.id) })
 		}
 	}
@@ -144,6 +152,12 @@ func (f *Follower) recount() {
 	}
 	ls.all = slices.DeleteFunc(ls.all, func(l *leaf) bool { return !ls.watched.Contains(l.id) })
 	ls.openedAt = f.Self.Now
+}
+
+func covers(all, some watch.Ranges) bool {
+	return !slices.ContainsFunc(some.All(), func(r skipplus.Range) bool {
+		return !slices.ContainsFunc(all.All(), func(whole skipplus.Range) bool { return whole.From <= r.From && r.To <= whole.To })
+	})
 }
 
 func (f *Follower) startChecks() {
@@ -186,11 +200,13 @@ func (f *Follower) take(found leafsearch.Finding, began base.Time) {
 	case found.Down && believed:
 		f.tellDown(l, found)
 		l.checkedAt = began
-	case found.Held && l.up && f.allKnowOf(l):
-		f.tellSuspect(l)
-		l.checkAt, l.doubtedAt = min(l.checkAt, now+recheckAfter), base.Never
-		return
-	case found.Held && l.marked: // Clients know that it may run.
+	case found.Held:
+		if l.up {
+			f.tellSuspect(l)
+		}
+		if !l.silent {
+			l.silent, l.silentAt = true, began
+		}
 		l.checkAt, l.doubtedAt = min(l.checkAt, now+recheckAfter), base.Never
 		return
 	default:
@@ -198,17 +214,11 @@ func (f *Follower) take(found leafsearch.Finding, began base.Time) {
 		return
 	}
 	// News that came meanwhile stands.
-	l.doubtedAt = l.checkAt
+	l.doubtedAt, l.silent = l.checkAt, false
 	// A host that has missed the check may have a lease. Only if its feed breaks too does anything else bring that up.
 	if slices.ContainsFunc(found.Unheard, f.feeds.goesOn) {
 		l.checkAt = min(l.checkAt, now+recheckAfter)
 	}
-}
-
-// allKnowOf reports whether each client that watches a leaf has been told of it.
-func (f *Follower) allKnowOf(l *leaf) bool {
-	isNew := func(c *client) bool { return c.since > l.checkedAt && c.ranges.Contains(l.id) }
-	return !slices.ContainsFunc(f.clients.all, isNew)
 }
 
 // tell passes an event to the clients that have been told of a leaf.
@@ -281,7 +291,25 @@ func (f *Follower) tellSuspect(l *leaf) {
 }
 
 // survey has, in order, the leaves that are in doubt, those that have long been, and those whose denial is marked.
-type survey struct{ doubted, overdue, marked []skipplus.ID }
+type survey struct {
+	doubted, overdue, marked []skipplus.ID
+	// silent leaves out those that are down with the mark, since clients know that they may run.
+	silent []*leaf
+}
+
+// lacks reports whether a client has had no up for some silent leaf whose lease may be about to lapse,
+// and for one whose lease is a slow one.
+func (s *survey) lacks(now base.Time, c *client) (lapsing, slow bool) {
+	for _, l := range s.silent {
+		if c.ranges.Contains(l.id) && !l.isUpFor(c) {
+			lapses := now-l.silentAt < lapsesWithin
+			lapsing, slow = lapsing || lapses, slow || !lapses
+		}
+	}
+	return lapsing, slow
+}
+
+func (l *leaf) isUpFor(c *client) bool { return l.up && c.since <= l.checkedAt }
 
 func (ls *leaves) survey(now base.Time, isMember func(skipplus.ID) bool) (s survey) {
 	for _, l := range ls.all {
@@ -295,6 +323,8 @@ func (ls *leaves) survey(now base.Time, isMember func(skipplus.ID) bool) (s surv
 		}
 		if l.marked {
 			s.marked = append(s.marked, l.id)
+		} else if l.silent && !isMember(l.id) {
+			s.silent = append(s.silent, l)
 		}
 	}
 	return s

@@ -52,3 +52,17 @@ func (c *Chains) Whole(of wire.Pointer) []byte {
 	}
 	return bytes.Join(pieces, nil)
 }
+
+// Held has a bit for each piece that has come.
+func (c *Chains) Held(of wire.Pointer) (held uint16) {
+	pieces, _ := c.Get(of, aFew)
+	for i, piece := range pieces {
+		if len(piece) > 0 {
+			held |= 1 << i
+		}
+	}
+	return held
+}
+
+// Forget drops those pieces, which may be of several chains.
+func (c *Chains) Forget(of wire.Pointer) { c.Put(of, nil, aFew) }

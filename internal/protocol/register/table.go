@@ -58,17 +58,21 @@ func sumOfRest(e Entry, madeBy tick) uint32 {
 	return uint32(madeBy) + hashOf(Entry{Note: e.Follows})
 }
 
-func hashOf(e Entry) uint32 {
-	const golden = 0x9e3779b97f4a7c15
-	mix := func(state, word uint64) uint64 {
-		state = (state ^ word) * golden
-		return state ^ state>>29
-	}
-	state := mix(mix(golden, uint64(e.Key)), e.Version)
-	for _, next := range []byte(e.Note) {
-		state = mix(state, uint64(next)+1)
+func hashOf(e Entry) uint32 { return hashOfFields(e.Key, e.Version, e.Note) }
+
+const golden = 0x9e3779b97f4a7c15
+
+func hashOfFields(key skipplus.ID, version uint64, note wire.Note) uint32 {
+	state := mix(mix(golden, uint64(key)), version)
+	for i := range len(note) {
+		state = mix(state, uint64(note[i])+1)
 	}
 	return uint32(state * golden >> 32)
+}
+
+func mix(state, word uint64) uint64 {
+	state = (state ^ word) * golden
+	return state ^ state>>29
 }
 
 func (i item) sound() bool { return i.Version != 0 && i.hash() == hashOf(i.Entry) }
@@ -244,17 +248,7 @@ func (t *Table) dropLast() (key skipplus.ID) {
 
 // Mended returns the table without its junk, in order, and with its true summary.
 func (t Table) Mended() Table {
-	var seen Summary
-	for i := range t.items(skipplus.WholeLine) {
-		if i.sound() {
-			seen.add(i)
-		}
-	}
-	held := 0
-	for _, piece := range t.pieces {
-		held += max(len(piece), 1)
-	}
-	if held == seen.Len {
+	if seen, whole := t.survey(); whole {
 		return Table{t.pieces, seen}
 	}
 	mended, _ := Table{}.with(func(yield func(Entry, tick) bool) {
@@ -265,4 +259,27 @@ func (t Table) Mended() Table {
 		}
 	})
 	return mended
+}
+
+// survey returns the true summary, unless some item is junk or out of order. Every audit reads all items here.
+func (t Table) survey() (seen Summary, whole bool) {
+	var last skipplus.ID
+	for _, piece := range t.pieces {
+		if len(piece) == 0 {
+			return seen, false
+		}
+		for at := range piece {
+			i := &piece[at]
+			hash := hashOfFields(i.Key, i.Version, i.Note)
+			rest := uint32(i.madeBy)
+			if i.Follows != "" {
+				rest = sumOfRest(i.Entry, i.madeBy)
+			}
+			if i.Version == 0 || i.check != hash+rest || seen.Len > 0 && i.Key <= last {
+				return seen, false
+			}
+			last, seen = i.Key, Summary{seen.Len + 1, seen.Sum + hash, seen.Weight + i.Version}
+		}
+	}
+	return seen, true
 }

@@ -25,8 +25,8 @@ type Leaf struct {
 	Heard time.Duration
 }
 
-// ForLeaf returns an answer as a host passes it on, cut to room bytes.
-func (a *Answer) ForLeaf(room int) wire.Outcome {
+// ForLeaf returns an answer as a host passes it on. That may be too long for one datagram.
+func (a *Answer) ForLeaf() wire.Outcome {
 	m := wire.Outcome{Partitioned: a.Partitioned, More: a.More, Next: a.Next, Reason: []byte(a.Reason)}
 	m.Definite, m.Partial = a.Outcome != Retry && a.Outcome != Partial, a.Outcome == Partial
 	pointers, details := a.Members, a.Details
@@ -50,7 +50,7 @@ func (a *Answer) ForLeaf(room int) wire.Outcome {
 			g.Twin = a.Conflict[at+1].Address
 		}
 	}
-	m.Fill(gateways, room-len(m.Reason))
+	m.Gateways = gateways
 	return m
 }
 

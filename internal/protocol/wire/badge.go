@@ -6,6 +6,8 @@ type Badge struct {
 	Boot uint64
 	// Has is the tag of the receiver's badge that the sender has, or zero. If that is not its own, the receiver shows that.
 	Has uint32
+	// Holds has a bit for each piece of the receiver's chain that the sender has, which need not be shown again.
+	Holds uint16
 	// Public is the sender's key for X25519, which it has signed. Without one, the message only asks.
 	Public, Signature []byte
 	// Ending are the revocations for which a host refuses the leaf.
@@ -16,6 +18,7 @@ func (m *Badge) fields(c *codec) {
 	const publicBytes = 32
 	integer(c, &m.Boot, BootBytes)
 	integer(c, &m.Has, 4)
+	integer(c, &m.Holds, 2)
 	c.blob(&m.Public, publicBytes)
 	c.blob(&m.Signature, maxSignatureBytes)
 	for i := range count(c, &m.Ending) {

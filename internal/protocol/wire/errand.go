@@ -32,18 +32,19 @@ func (m *Errand) fields(c *codec) {
 	integer(c, &m.MaxAgeMs, 4)
 }
 
-// Outcome answers an Errand, with as long a page as one datagram holds.
+// Outcome answers an Errand. A long page takes several, each of which is a whole answer for its own ids.
 type Outcome struct {
 	Number uint32
 	// Definite is false for a refusal, which has a Reason.
 	Definite, Partitioned bool
 	// Partial ends nothing. It says that the request is under way, and may have some of the living.
 	Partial bool
-	// More: the page ends before the range does, which goes on at Next.
-	More     bool
-	Next     skipplus.ID
-	Gateways []Gateway
-	Reason   []byte
+	// It answers for a range's ids from From on. More: it ends before the range does, which goes on at Next.
+	// Continued: another part of the same page begins there.
+	More, Continued bool
+	From, Next      skipplus.ID
+	Gateways        []Gateway
+	Reason          []byte
 }
 
 // Gateway is one that an Outcome has found.
@@ -55,12 +56,13 @@ type Gateway struct {
 
 func (m *Outcome) fields(c *codec) {
 	integer(c, &m.Number, 4)
-	c.flags(&m.Definite, &m.Partitioned, &m.More, &m.Partial)
+	c.flags(&m.Definite, &m.Partitioned, &m.More, &m.Partial, &m.Continued)
 	var before skipplus.ID
 	for i := range count(c, &m.Gateways) {
 		m.Gateways[i].fields(c, before)
 		before = m.Gateways[i].ID
 	}
+	c.idNear(&m.From, 0)
 	c.idNear(&m.Next, 0)
 	c.profile(&m.Reason)
 }
@@ -97,6 +99,22 @@ func (m *Outcome) Fill(gateways []Gateway, room int) {
 		}
 	}
 	m.Gateways = slices.Clip(gateways[:fitting])
+}
+
+// MostParts is how many a page may have.
+const MostParts = 16
+
+// Parts cuts an outcome into those that have room bytes for their gateways. Only a page gets more than one.
+func (m *Outcome) Parts(room int) (parts []Outcome) {
+	for rest := *m; ; {
+		part := rest
+		part.Fill(rest.Gateways, room)
+		rest.From, rest.Gateways = part.Next, rest.Gateways[len(part.Gateways):]
+		part.Continued = m.Definite && len(rest.Gateways) > 0 && len(parts)+1 < MostParts
+		if parts = append(parts, part); !part.Continued {
+			return parts
+		}
+	}
 }
 
 // PartialWithin is how soon a host answers an Errand, if only to say that it is under way.

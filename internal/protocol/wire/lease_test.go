@@ -8,13 +8,13 @@ func leafSamples() []Message {
 		&Hold{Turn: 1, Slow: true, Power: true, Terms: Terms{25, 2, six.Address, true, 3}, Described: true, Profile: []byte("name"), Traits: Traits{Version: "1"}.Pack()},
 		&Held{Turn: 1, Moved: true, Stamp: 2, Hosts: []Pointer{four, six}},
 		&Errand{Number: 1, IsRange: true, Range: skipplus.WholeLine, Limit: 2, LeftMs: 3, MaxAgeMs: 4},
-		&Outcome{Number: 1, Definite: true, More: true, Next: 2, Reason: []byte("why"), Gateways: []Gateway{
+		&Outcome{Number: 1, Definite: true, More: true, Continued: true, From: 1, Next: 2, Reason: []byte("why"), Gateways: []Gateway{
 			{Word: Word{Pointer: four, Detail: Detail{Given: true, Profile: []byte("name")}, Twin: six.Address}},
 			{Word: Word{Pointer: Pointer{ID: skipplus.MaxID}}, HeardMs: 3},
 		}},
 		&Follow{Range: skipplus.WholeLine, Feed: 1, Number: 2, Asks: true},
 		&News{Feed: 1, Number: 2, List: 3, Listening: true, Range: skipplus.WholeLine, IDs: []skipplus.ID{4, 5}},
-		&Badge{Boot: 1, Has: 2, Public: []byte{3}, Signature: []byte{4}, Ending: []Entry{{Key: 5, Version: 6, Note: "7"}}},
+		&Badge{Boot: 1, Has: 2, Holds: 8, Public: []byte{3}, Signature: []byte{4}, Ending: []Entry{{Key: 5, Version: 6, Note: "7"}}},
 		&Renewed{Leaves: []skipplus.ID{1, 2}, Counters: []uint16{3, 4}},
 		&Ring{Stamp: 1},
 		&Rung{Stamp: 1},

@@ -23,7 +23,7 @@ func (k *Keeper) keepHosting(stored gateway.HostSaved) {
 		}
 		k.write(func() error { return k.Folder.saveHosting(saved) }, func(err error) {
 			if err != nil {
-				k.log.Warn("cannot save which leaves have lost this site", "error", err)
+				k.log.Warn("cannot save what this host knows of its leaves", "error", err)
 				k.after(recorder.FailedSavePause, func() { k.keepHosting(stored) })
 				return
 			}

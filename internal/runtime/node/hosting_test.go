@@ -16,23 +16,23 @@ import (
 )
 
 // The count of the gone is wrong, so the host must save again. The rest of the new file has been through its core.
-func TestAHostKeepsTheOtherSitesWordAcrossARestart(t *testing.T) {
+func TestAHostKeepsItsSleepersAcrossARestart(t *testing.T) {
 	t.Parallel()
 	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
 	must(t, err)
 	defer socket.Close()
 	dir, silent := t.TempDir(), socket.LocalAddr().(*net.UDPAddr).AddrPort()
 	holder := leaflist.Host{Pointer: wire.Pointer{ID: hostid.Reserved.From + 1, Address: silent}, ForLeaves: silent}
-	alone := []host.Alone{{Holder: holder.ID, Leaves: []skipplus.ID{leafID}}}
+	sleepers := []host.Sleeper{{ID: leafID, Boot: 1, Source: silent}}
 	folder, err := store.OpenUnlocked(dir)
 	must(t, err)
 	saver := store.Saver{Folder: folder, Network: skipplus.DefaultNetwork, Health: new(store.Health)}
 	must(t, saver.SaveLeafList(leaflist.Listing([]leaflist.Host{holder}, nil)))
-	must(t, folder.SaveHosting(host.Saved{Gone: 5, Alone: alone}))
+	must(t, folder.SaveHosting(host.Saved{Gone: 5, Sleepers: sleepers}))
 
 	nodetest.Start(t, node.Config{ID: hostid.Reserved.From, DataDir: dir, Leaves: node.Leaves{Host: true}})
 	nodetest.Eventually(t, "it has saved again", func() bool {
 		saved, _ := folder.LoadHosting()
-		return saved.Equal(host.Saved{Alone: alone})
+		return saved.Equal(host.Saved{Sleepers: sleepers})
 	})
 }

@@ -4,19 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"path/filepath"
 	"strings"
 
 	"fernmoor.example/fernmoor/internal/protocol/host"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // Only a host has this sealed file. Its first line counts the leaves that are gone.
-// Each further one has a host of the other site, and a leaf of that one's which has lost this site.
+// Each further one has the id, run and address of a leaf with a long keep-alive.
 const (
 	hostingName   = "hosting"
 	hostingHeader = "fernmoor hosting 1 %d\n"
-	aloneFormat   = "%016x %016x\n"
+	sleeperFormat = "%016x %x %s\n"
 )
 
 // LoadHosting returns what an earlier run as a host has saved. A missing file is no error, and a damaged one gives nothing.
@@ -29,15 +29,13 @@ func (f *Folder) LoadHosting() (saved host.Saved, err error) {
 	lines := strings.NewReader(content)
 	_, _ = fmt.Fscanf(lines, hostingHeader, &saved.Gone) // The comparison finds any fault.
 	for {
-		var holder, leaf skipplus.ID
-		if _, end := fmt.Fscanf(lines, aloneFormat, (*uint64)(&holder), (*uint64)(&leaf)); end != nil {
+		var s host.Sleeper
+		var source string
+		if _, end := fmt.Fscanf(lines, sleeperFormat, (*uint64)(&s.ID), &s.Boot, &source); end != nil {
 			break
 		}
-		if len(saved.Alone) == 0 || saved.Alone[len(saved.Alone)-1].Holder != holder {
-			saved.Alone = append(saved.Alone, host.Alone{Holder: holder})
-		}
-		last := &saved.Alone[len(saved.Alone)-1]
-		last.Leaves = append(last.Leaves, leaf)
+		s.Source, _ = netip.ParseAddrPort(source)
+		saved.Sleepers = append(saved.Sleepers, s)
 	}
 	if err == nil && stored != string(formatHosting(saved)) {
 		err = fmt.Errorf("%s is damaged or in an unknown format", filepath.Join(f.dir, hostingName))
@@ -55,10 +53,8 @@ func (f *Folder) SaveHosting(saved host.Saved) error {
 
 func formatHosting(saved host.Saved) []byte {
 	text := fmt.Appendf(nil, hostingHeader, saved.Gone)
-	for _, word := range saved.Alone {
-		for _, leaf := range word.Leaves {
-			text = fmt.Appendf(text, aloneFormat, uint64(word.Holder), uint64(leaf))
-		}
+	for _, s := range saved.Sleepers {
+		text = fmt.Appendf(text, sleeperFormat, uint64(s.ID), s.Boot, s.Source)
 	}
 	return seal(string(text))
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,8 +13,9 @@ import (
 func TestWhatAHostSavesComesBackWholeOrNotAtAll(t *testing.T) {
 	dir := t.TempDir()
 	f := openFolder(t, dir)
-	saved := host.Saved{Gone: 3, Alone: []host.Alone{
-		{Holder: 1, Leaves: []skipplus.ID{5, skipplus.MaxID}}, {Holder: 3, Leaves: []skipplus.ID{4}},
+	saved := host.Saved{Gone: 3, Sleepers: []host.Sleeper{
+		{ID: 5, Boot: 1, Source: netip.MustParseAddrPort("10.0.0.1:2")},
+		{ID: skipplus.MaxID, Boot: 1 << 47, Source: netip.MustParseAddrPort("[fd00::1]:3")},
 	}}
 	if err := f.SaveHosting(saved); err != nil {
 		t.Fatal(err)

@@ -198,7 +198,7 @@ func (j *leafJudge) surelyMissed(leaf, host int32, at time.Duration) bool {
 }
 
 // toldOfLoss reports whether the other site could tell a site that a leaf has lost it, and
-// that site has kept its disk since.
+// that site has had no junk since.
 func (j *leafJudge) toldOfLoss(leaf int32, site int, k *leafCut, during span) bool {
 	t, hosts := &j.truth, j.sites[leaf][site]
 	if len(hosts) == 0 {
@@ -208,7 +208,7 @@ func (j *leafJudge) toldOfLoss(leaf int32, site int, k *leafCut, during span) bo
 	telling := span{from - calledAfterReturn, from + j.settings.Keepalive + calledAfterReturn}
 	tells := j.allServe(j.sites[leaf][1-site], telling, append(j.hostsOf(leaf), leaf)...) && !t.rough[leaf].touch(telling)
 	since := span{telling.from, during.to}
-	forgot := func(host int32) bool { return t.wiped[host].touch(since) || t.junk[host].touch(since) }
+	forgot := func(host int32) bool { return t.junk[host].touch(since) }
 	return tells && j.allServe(hosts, span{telling.from, min(telling.to, during.to)}) && !slices.ContainsFunc(hosts, forgot)
 }
 

@@ -41,6 +41,8 @@ type leafTruth struct {
 	forgotten spans
 	// upset holds the times at which the members may have cause for a mark of their own.
 	upset spans
+	// restless holds those at which a member that is no host had a fault, or a cut between members began or ended.
+	restless spans
 }
 
 // leafCut is a cut, with what it does to each host.
@@ -190,18 +192,22 @@ func (j *leafJudge) overAQuarter(gateways []int32, troublesOf func(int32) spans)
 
 func (j *leafJudge) findUpset() {
 	var members []int32
-	upset := []span{}
+	var upset, restless []span
 	for place, l := range j.members.lives {
 		members = append(members, j.places[j.members.ids[place]])
+		if j.roles[members[place]] != scenario.Host {
+			restless = slices.Concat(restless, l.troubled, j.truth.junk[members[place]])
+		}
 		upset = append(upset, l.badLink...)
 		upset = append(upset, j.truth.junk[members[place]]...)
 	}
 	for _, k := range slices.Concat(j.members.partitions, j.members.blocks) {
-		upset = append(upset, k.span)
+		upset, restless = append(upset, k.span), append(restless, instant(k.from), instant(k.to))
 	}
 	if j.scenario.Cold {
-		upset = append(upset, instant(0))
+		upset, restless = append(upset, instant(0)), append(restless, instant(0))
 	}
+	j.truth.restless = merged(restless)
 	manyOff := j.overAQuarter(members, func(int32) spans { return nil })
 	j.truth.upset = merged(slices.Concat(upset, manyOff))
 }

@@ -38,7 +38,13 @@ func (j *leafJudge) callable(origin, leaf int32, during span) bool {
 	if forgets || own || moved || j.settings.MonthlyMB > 0 || !j.lives[leaf].findable(during) {
 		return false
 	}
-	return j.siteServes(origin, leaf, during.since(max(calledAfterReturn, keepalive+calledAfterKeepalive)), leaf)
+	// A host that has lost its disk or has had junk cannot know where a leaf is, until that next calls.
+	renewal := during.since(max(calledAfterReturn, keepalive+calledAfterKeepalive))
+	forgot := func(host int32) bool { return t.wiped[host].touch(renewal) || t.junk[host].touch(renewal) }
+	if slices.ContainsFunc(j.hostsOf(leaf), forgot) {
+		return j.siteServes(origin, leaf, renewal, leaf)
+	}
+	return j.siteServes(origin, leaf, during.since(calledAfterReturn), leaf)
 }
 
 // deniableAt returns from when L3 demands the denial of a leaf that does not run in a span, or forever if it may run.
@@ -81,8 +87,7 @@ func (j *leafJudge) judgeWait(r *record.Request, f *finding) {
 			promise, owedAt = "L3", max(owedAt, j.deniableAt(leaf, during))
 		}
 	}
-	// A lookup is held to its time only while the members, whose denial it needs too, are at rest.
-	overdue := promise == "L3" && late && last.Answered > owedAt+time.Second && j.members.rested(during)
+	overdue := promise == "L3" && late && last.Answered > owedAt+time.Second && j.owesPromptly(r, f.origin, during)
 	excuse := j.excuseWait(r, f.origin, during)
 	if excuse == "" && owedAt > r.At && !overdue {
 		excuse = report.RefusedForLeaf
@@ -96,6 +101,14 @@ func (j *leafJudge) judgeWait(r *record.Request, f *finding) {
 	case gaveUp && j.lives[f.origin].awake.cover(during):
 		j.report.Excuses[excuse]++
 	}
+}
+
+// owesPromptly holds a lookup to its time only while the members, whose denial it needs too, are at rest.
+// Hosts need not be, as long as one site is sure.
+func (j *leafJudge) owesPromptly(r *record.Request, origin int32, during span) bool {
+	leaf := j.places[r.Range.From]
+	sure := j.surelyListensFor(origin, leaf, 0, during) || j.surelyListensFor(origin, leaf, 1, during)
+	return j.members.rested(during) || sure && !j.truth.restless.touch(lately(during, 1))
 }
 
 func (j *leafJudge) excuseWait(r *record.Request, origin int32, during span) report.Excuse {

@@ -140,7 +140,7 @@ func TestARunningLeafIsDeniedUnmarkedOnlyWhereNoProtocolCouldTell(t *testing.T) 
 			h.blockLeaves(150*sec, "site1", leaf)
 		})},
 		{"it lost a site, the other failed, and the first restarted", "L2", denyAfter(restartOfTheLost(scenario.DiskKept))},
-		{"that, with an empty disk", "", denyAfter(restartOfTheLost(scenario.DiskEmpty))},
+		{"that, with an empty disk", "L2", denyAfter(restartOfTheLost(scenario.DiskEmpty))},
 		{"it lost a site while the other blinked, and that is back", "L2", denyAfter(func(h *history) {
 			h.blockLeaves(50*sec, "site1", leaf)
 			h.fault(scenario.Fault{At: 55 * sec, Op: scenario.OpPause, ID: h.Fleet[leavesEnd].ID})
@@ -228,6 +228,11 @@ func TestADeadLeafIsDeniedInTime(t *testing.T) {
 		{"while its lease lasts", "", refusedAfter(false, 39*sec)},
 		{"after that", "L3", refusedAfter(false, 41*sec)},
 		{"after its last gasp", "L3", refusedAfter(true, ms)},
+		{"just as a site fails", "L3", func(h *history) {
+			h.on(10*sec, scenario.OpStop, leaf)
+			h.loseSites(100*sec, 0)
+			h.ask(lookupOf(100*sec+ms, 0, leaf), 3*sec, retry, notFound)
+		}},
 		{"its feeder, for good", "L3", func(h *history) {
 			h.on(10*sec, scenario.OpStop, leaf)
 			h.ask(scenario.Request{
@@ -255,6 +260,27 @@ func TestLosingASiteExcusesNoRefusalAndNoMark(t *testing.T) {
 			after([]int{0}, leaf+1, deniedWithMark)(h)
 		}},
 		{"an id that no leaf has, even so", "L4", after([]int{0, 1}, leavesEnd+1, deniedWithMark)},
+	})
+}
+
+func TestALeafWithALongKeepaliveIsFoundSoonAfterItsHostsRestart(t *testing.T) {
+	deniedAfter := func(disk scenario.Disk, later time.Duration) func(*history) {
+		return func(h *history) {
+			h.Leaves.Keepalive = 2 * time.Minute
+			for _, host := range h.Fleet[leavesEnd:] {
+				h.fault(scenario.Fault{At: 100 * sec, Op: scenario.OpStop, ID: host.ID})
+				h.fault(scenario.Fault{At: 101 * sec, Op: scenario.OpStart, ID: host.ID, Slot: host.Slot, Disk: disk})
+				h.add(record.Join{At: 102 * sec, Gateway: host.ID})
+			}
+			h.settleMembers(102 * sec)
+			h.lookup(102*sec+later, 0, firstLeaf, deniedWithMark)
+		}
+	}
+	runLeafStories(t, []story{
+		{"within 30 s", "", deniedAfter(scenario.DiskKept, 29*sec)},
+		{"after that", "L4", deniedAfter(scenario.DiskKept, 31*sec)},
+		{"with new disks", "", deniedAfter(scenario.DiskEmpty, 123*sec)},
+		{"that, after its keep-alive", "L4", deniedAfter(scenario.DiskEmpty, 128*sec)},
 	})
 }
 

@@ -352,3 +352,20 @@ func TestALeafThatAStolenHostHasLedAwayFindsItsWayBack(t *testing.T) {
 	f.RunFor(time.Hour)
 	f.mustList(allLeaves, false, f.leaves)
 }
+
+func TestLeavesWithLongChainsJoinAgainSoonOnPoorLinks(t *testing.T) {
+	for name, trouble := range map[string]link.Profile{"lossy": {Loss: 0.3}, "narrow": {KbitS: 64, QueueMs: 200}} {
+		t.Run(name, func(t *testing.T) {
+			f := newCertifiedLeafFleet(t, issuer.NewCA(5000).Revoker("first"), 1, 40)
+			f.Degrade(f.leaves, trouble)
+			f.start(f.leaves...)
+			began := f.Now()
+			joined := func() bool {
+				return !slices.ContainsFunc(f.leaves, func(n *Node) bool { return !n.LeafStatus().Joined })
+			}
+			if f.RunUntil(5*time.Minute, joined); f.Now()-began > 30*time.Second {
+				t.Errorf("the last joined after %v", f.Now()-began)
+			}
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
@@ -38,11 +39,30 @@ func TestASiteWithANewDiskStillKnowsWhichLeavesHadLostIt(t *testing.T) {
 	lost, host := f.leaves[:8], f.site(0)[0]
 	f.sever(lost, f.site(0))
 	f.RunFor(leaseLasts)
-	cutPower(f.hosts)
+	cutPower(append(f.leaves[8:9:9], f.hosts...))
 	host.SetDisk(nil)
 	f.start(host)
 	f.RunFor(listensAfter)
-	knownbug.Always(t, "n-new-disk-forgets-a-lost-site", errors.Join(f.deniedUnmarked(lost)...))
+	f.must(errors.Join(f.deniedUnmarked(lost)...))
+	f.mustDeny(f.leaves[8], false)
+}
+
+// Each leaf that returns to a site has been reported to all its hosts as having lost it.
+func TestASiteIsSureOfLeavesThatCameBackJustBeforeTheOtherFailed(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 2, leaves: 60})
+	cutPower(f.site(0))
+	f.RunFor(2 * leaseLasts)
+	f.leaves[0].PowerCut()
+	f.RunFor(leaseLasts)
+	f.start(f.site(0)...)
+	f.RunFor(10 * time.Second)
+	cutPower(f.site(1))
+	f.RunFor(listensAfter)
+	cutPower(f.leaves[1:8])
+	f.RunFor(leaseLasts)
+	for _, n := range f.leaves[:8] {
+		f.mustDeny(n, false)
+	}
 }
 
 func TestALeafThatIsLongDeadIsDeniedAsAHostFails(t *testing.T) {
@@ -52,11 +72,9 @@ func TestALeafThatIsLongDeadIsDeniedAsAHostFails(t *testing.T) {
 	cutPower(f.site(0))
 	call := LookupCall(f.leaves[0].ID())
 	call.Timeout = 3 * time.Second
-	var shown error
 	if answer := f.members[0].await(call); answer.Outcome != search.NotFound {
-		shown = fmt.Errorf("it gets %v", answer.Outcome)
+		t.Errorf("it gets %v", answer.Outcome)
 	}
-	knownbug.Always(t, "n-dead-leaf-waits-for-a-failed-host", shown)
 	f.mustDeny(f.leaves[0], false)
 }
 
@@ -72,10 +90,30 @@ func TestACarriersLossGetsLeavesDeniedOnlyUntilHalfAreLost(t *testing.T) {
 }
 
 func TestALeafWithALongKeepaliveCanBeCalledSoonAfterItsHostsRestart(t *testing.T) {
+	for name, authority := range map[string]*issuer.Authority{"key": nil, "certificates": issuer.New("fleet")} {
+		t.Run(name, func(t *testing.T) {
+			f := unstartedLeafFleetUnder(t, authority, leafShape{hostsPerSite: 1, leaves: 12})
+			f.must(f.warmUpAll(slices.Concat(f.members, f.hosts), f.leaves))
+			f.slowDown(f.leaves[:6])
+			for _, n := range f.leaves {
+				n.nat.timeout = 2 * longKeepalive
+			}
+			f.start(f.hosts...)
+			f.RunFor(30 * time.Second)
+			f.mustList(allLeaves, false, f.leaves)
+		})
+	}
+}
+
+func TestALeafWithALongKeepaliveCanBeCalledSoonAfterItsHostsLoseTheirDisks(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
 	f.slowDown(f.leaves[:6])
 	for _, n := range f.leaves {
 		n.nat.timeout = 2 * longKeepalive
+	}
+	cutPower(f.hosts)
+	for _, host := range f.hosts {
+		host.SetDisk(nil)
 	}
 	f.start(f.hosts...)
 	f.RunFor(30 * time.Second)

@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 func TestALeafIsFoundWithItsProfileAndWithAnAddressOnlyIfThatWorks(t *testing.T) {
@@ -316,5 +317,37 @@ func TestARequestWithNoTimeBlamesNeitherHostsNorLeaves(t *testing.T) {
 	answer := f.hosts[0].await(call)
 	if answer.Reason == search.ReasonNoHost || len(answer.Unconfirmed) > 0 {
 		t.Errorf("got %q, with %v unconfirmed", answer.Reason, answer.Unconfirmed)
+	}
+}
+
+// A command gives each page its whole timeout, so a feeder must be one page at a leaf too.
+func TestALeafGetsAUsualPageWholeOnALossyLinkOrElseARetry(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 300})
+	origin := f.leaves[0]
+	f.Degrade(f.leaves[:1], link.Profile{JitterMs: 20, Loss: 0.1})
+	list := func(limit int) search.Answer {
+		call := RangeCall(allLeaves)
+		call.Limit, call.Timeout = limit, 10*time.Second
+		return origin.await(call)
+	}
+	for limit := 16; limit <= 256; limit += 12 {
+		answer := list(limit)
+		whole := slices.EqualFunc(answer.Members, f.leaves[:limit], func(p wire.Pointer, n *Node) bool { return p.ID == n.ID() })
+		if !whole || answer.Outcome != search.Complete || !answer.More || answer.Next != f.leaves[limit].ID() {
+			t.Fatalf("asked for %d, got %v with %d, and %v next", limit, answer.Outcome, len(answer.Members), answer.Next)
+		}
+	}
+	f.leaves[200].PowerCut()
+	if answer := list(256); answer.Outcome != search.Retry {
+		t.Errorf("with a silent leaf, got %v with %d", answer.Outcome, len(answer.Members))
+	}
+}
+
+func TestALeafThatNoHostAnswersSlowsDown(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 4, leaves: 4})
+	cutPower(slices.Concat(f.hosts, f.members))
+	f.RunFor(time.Hour)
+	if daily := f.monthlyMB(f.leaves, time.Hour) / 30; daily > 0.8 {
+		t.Errorf("it uses %.2f MB a day", daily)
 	}
 }

@@ -323,3 +323,32 @@ func TestAWatchEndsWithTheAddressOfAMemberThatHasADeadLeafsID(t *testing.T) {
 		t.Errorf("its last event is %+v", last)
 	}
 }
+
+func TestAWatchThatOpensAfterAGoodbyeThatOneSiteMissedLacksTheLeaf(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	// The third watch lies between the others, so its agent follows the same ids as before.
+	f.watchAt(f.members[1], skipplus.Only(firstLeaf-1))
+	f.watchAt(f.members[1], skipplus.Only(firstLeaf+5))
+	f.RunFor(5 * time.Second)
+	f.Block(f.leaves[:1], f.site(hostid.FirstSite(f.leaves[0].ID())))
+	f.leaves[0].Stop()
+	f.RunFor(2 * time.Second)
+	for _, origin := range f.members[:2] {
+		f.watchAt(origin, firstThreeLeaves).expect(2*time.Second, "up 2", "up 4", "synced")
+	}
+}
+
+func TestASilentLeafWithASlowLeaseKeepsNoWatchStale(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	old := f.watchAt(f.members[0], firstThreeLeaves)
+	old.expect(5*time.Second, "up 0", "up 2", "up 4", "synced")
+	f.Block(f.site(0), f.leaves[:1])
+	f.RunFor(2 * leaseLasts)
+	f.leaves[0].PowerCut()
+	f.RunFor(2 * leaseLasts)
+	fresh := f.watchAt(f.members[0], firstThreeLeaves)
+	fresh.expect(30*time.Second, "up 2", "up 4", "synced marked")
+	old.expect(0)
+	fresh.expect(listensAfter, "stale", "synced")
+	old.expect(0, "down 0 silent")
+}
