@@ -27,18 +27,30 @@ func (ks *Knocks) putsOff(seed *candidate) bool {
 	return untried && hasPeers && ks.self.Listed > largeFleet && !ks.Novice()
 }
 
-// firstKnockAt returns when such a seed is due.
-func (ks *Knocks) firstKnockAt(seed *candidate) base.Time {
+// knocksInCrowd reports whether this knock is one of thousands. It then leaves out the fleet's name, which is half of its size.
+// A seed of another fleet asks for that when an acknowledged stranger calls, and a silent one gets it with the next knock.
+func (ks *Knocks) knocksInCrowd(seed *candidate) bool {
+	return ks.self.Joined && ks.putsOff(seed) && ks.inCrowd()
+}
+
+// inCrowd reports whether this gateway is inside its fleet, and has returned there together with others.
+func (ks *Knocks) inCrowd() bool {
 	fellows := 0
 	for _, n := range ks.table.Neighbors {
 		if n.Fellow {
 			fellows++
 		}
 	}
+	return fellows >= crowdFellows && ks.table.Anchored()
+}
+
+// firstKnockAt returns when a seed that is put off is due.
+func (ks *Knocks) firstKnockAt(seed *candidate) base.Time {
 	at := min(seed.sentAt, ks.self.Now) + peersFirst
-	if fellows < crowdFellows || !ks.table.Anchored() {
+	if !ks.inCrowd() {
 		return at
 	}
 	spread := min(base.Time(ks.self.Listed)*spreadEach, longestSpread)
-	return at + base.Time(uint64(ks.self.Bits)%uint64(spread))
+	joinTakes := spread / 4 // until then, its knock would be twice as long
+	return at + joinTakes + base.Time(uint64(ks.self.Bits)%uint64(spread-joinTakes))
 }

@@ -17,28 +17,38 @@ type returner struct {
 	fleet, fellows int
 	// outside: none of its neighbors is acknowledged. peerless: it knows no other gateway.
 	outside, peerless bool
+	joined            bool
 }
 
 // firstKnock returns how long it takes to knock on its seed.
 func (c returner) firstKnock(t *testing.T, id skipplus.ID) base.Time {
 	t.Helper()
+	return nextKnock(t, c.start(id))
+}
+
+func (c returner) start(id skipplus.ID) *repairtest.Rig {
 	r := repairtest.NewRig(id)
 	if !c.peerless {
 		r.Befriend(20, 30, 40)
 	}
-	r.Self.Joined, r.Self.Listed = false, c.fleet
+	r.Self.Joined, r.Self.Listed = c.joined, c.fleet
 	for i, n := range r.Table.Neighbors {
 		n.Fellow, n.Joining = i < c.fellows, c.outside
 	}
 	r.Contacts.Knocks.RecallFleet()
 	r.Contacts.Knocks.SetSeeds([]netip.AddrPort{coretest.Peer(9).Address})
-	for began := r.Self.Now; r.Self.Now < began+time.Minute; r.Self.Now += base.DefaultRound {
+	return r
+}
+
+func nextKnock(t *testing.T, r *repairtest.Rig) base.Time {
+	t.Helper()
+	for began := r.Self.Now; r.Self.Now < began+time.Hour; r.Self.Now += base.DefaultRound {
 		r.Contacts.Knocks.Knock(pacer.SpareRepair)
 		if len(r.Take()) > 0 {
 			return r.Self.Now - began
 		}
 	}
-	t.Fatalf("%+v never knocks", c)
+	t.Fatal("it never knocks")
 	return 0
 }
 
@@ -68,6 +78,23 @@ func TestAReturnerThatMayNeedItsSeedKnocksSoon(t *testing.T) {
 	} {
 		if got := c.firstKnock(t, 1000); got > want {
 			t.Errorf("%+v knocks after %v, want %v", c, got, want)
+		}
+	}
+}
+
+func TestOnlyTheFirstKnockOfAnAcknowledgedReturnerInACrowdLeavesOutItsFleet(t *testing.T) {
+	for c, want := range map[returner]int{
+		{fleet: 60_000, fellows: 2, joined: true}: 0,
+		{fleet: 60_000, fellows: 2}:               1,
+		{fleet: 60_000, fellows: 1, joined: true}: 1,
+		{fleet: 1000, fellows: 2, joined: true}:   1,
+	} {
+		r := c.start(1000)
+		if nextKnock(t, r); r.Greetings != want {
+			t.Errorf("%+v names its fleet %d times in its first knock, want %d", c, r.Greetings, want)
+		}
+		if nextKnock(t, r); r.Greetings != want+1 {
+			t.Errorf("%+v does not name its fleet to a silent seed", c)
 		}
 	}
 }

@@ -29,6 +29,8 @@ type Stack struct {
 	Detector detector.Detector
 	Contacts contact.Contacts
 	Exchange exchange.Exchange
+	// Greetings counts the datagrams that would have named the fleet.
+	Greetings int
 }
 
 // New returns a stack on the default settings, past the first round in which it may not send.
@@ -37,9 +39,9 @@ func New(own wire.Pointer, seed uint64, transmit func(to netip.AddrPort, datagra
 	s.Self = base.NewSelf(time.Hour, own.ID, skipplus.DefaultNetwork, base.DefaultRound, base.DefaultBudget, rand.NewPCG(seed, 2), func(base.Event) {})
 	s.Port = session.New(&s.Self, own.Address, netip.AddrPort{}, Keys, transmit)
 	s.Pacer = pacer.New(&s.Self, &s.Port)
-	s.Table = overlay.New(&s.Self, hooks{&s.Contacts})
+	s.Table = overlay.New(&s.Self, hooks{Contacts: &s.Contacts})
 	s.Detector = detector.New(&s.Self, &s.Port, &s.Pacer, &s.Table)
-	s.Contacts.Init(&s.Self, &s.Port, &s.Pacer, &s.Table, &s.Detector, hooks{})
+	s.Contacts.Init(&s.Self, &s.Port, &s.Pacer, &s.Table, &s.Detector, hooks{greetings: &s.Greetings})
 	s.Exchange = exchange.New(&s.Self, &s.Port, &s.Pacer, &s.Table, &s.Detector, &s.Contacts, hooks{})
 	s.Port.Use(new(session.Workspace))
 	s.Table.Use(new(overlay.Workspace))
@@ -47,13 +49,16 @@ func New(own wire.Pointer, seed uint64, transmit func(to netip.AddrPort, datagra
 	return s
 }
 
-type hooks struct{ *contact.Contacts }
+type hooks struct {
+	*contact.Contacts
+	greetings *int
+}
 
 func (h hooks) Added(*overlay.Neighbor)                               { h.StableSetChanged() }
 func (h hooks) Reinstated(*overlay.Neighbor)                          { h.StableSetChanged() }
 func (h hooks) Removed(n *overlay.Neighbor, why overlay.Removal)      { h.KeepLink(n, why) }
 func (h hooks) PresumedDead(_ *overlay.Neighbor, last []wire.Pointer) { h.Inherit(last) }
 func (hooks) Forgot(*overlay.Neighbor, []wire.Pointer)                {}
-func (hooks) Greet(skipplus.ID, bool)                                 {}
+func (h hooks) Greet(skipplus.ID, bool)                               { *h.greetings++ }
 func (hooks) Yielded()                                                {}
 func (hooks) Accompany(*overlay.Neighbor)                             {}
