@@ -536,3 +536,4 @@ Some came from the fixes above, and were in no release.
 | [A watch showed a leaf as up after its goodbye](n-watch-misses-a-leafs-goodbye.md) | fixed |
 | [A dead leaf's lease kept a watch stale, though a member had its id](n-dead-leafs-lease-keeps-a-watch-stale.md) | fixed |
 | [A watch kept a dead leaf's address for the member that had its id](n-watch-keeps-a-dead-leafs-address.md) | fixed |
+| [A gateway that was short of CPU read ciphertext as messages](n-ciphertext-read-as-messages.md) | fixed |

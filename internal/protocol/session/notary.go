@@ -36,7 +36,7 @@ func (p *Port) Holds(address netip.AddrPort) bool {
 	return base.Usable(address) && (address == p.advertise || p.machine.Owns(address))
 }
 
-// Unread returns the rest of the datagram being taken in. It is valid until the port is next used to send or receive.
+// Unread returns the rest of the datagram being taken in. It is valid until the next is opened.
 func (p *Port) Unread() []byte { return p.unread }
 
 // Reopen starts to take in messages that have been held back.

@@ -194,3 +194,24 @@ func TestJunkIsAuditedAway(t *testing.T) {
 		t.Errorf("%+v", a.Port)
 	}
 }
+
+func TestSendingInTheMiddleOfADatagramLeavesTheRestOfItAlone(t *testing.T) {
+	a, b := twoEnds()
+	second := wire.Taken{Nonce: 2}
+	a.Begin()
+	a.Put(&wire.Taken{Nonce: 1})
+	a.Put(&second)
+	a.Emit(b.listen, true)
+	from, err := b.Open(a.listen, a.datagram, b)
+	if err == nil {
+		_, err = b.Next(&from)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.send(a, false, &wire.Taken{Nonce: 3})
+	m, err := b.Next(&from)
+	if got, ok := m.(*wire.Taken); !ok || *got != second {
+		t.Errorf("the second message is %v, %v", m, err)
+	}
+}
