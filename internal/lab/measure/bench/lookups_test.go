@@ -20,7 +20,7 @@ func BenchmarkLookups(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer plain.close()
+	b.Cleanup(func() { _ = plain.close() }) // The figure is taken by then.
 	time.Sleep(stormLasts)
 	sum := 0.0
 	for b.Loop() {
