@@ -23,14 +23,15 @@ const defaultClockError = 50 * time.Millisecond
 
 // playFlags are the options of play.
 type playFlags struct {
-	hosts                     []string
-	hostsFile, host           string
-	start, keyFile, out, data string
-	site                      layout.Site
-	realLinks                 bool
-	warmUp                    time.Duration
-	workers                   workerFlags
-	attempt                   attemptFlag
+	hosts              []string
+	hostsFile, host    string
+	start, out, data   string
+	keyFile, authority string
+	site               layout.Site
+	realLinks          bool
+	warmUp             time.Duration
+	workers            workerFlags
+	attempt            attemptFlag
 }
 
 func newPlayCommand() *cobra.Command {
@@ -41,7 +42,7 @@ func newPlayCommand() *cobra.Command {
 		Long: "Play this machine's share of a scenario, and write its record. Give every machine the same\n" +
 			"scenario, hosts, start and key. After a machine restarts, the same command rejoins the run.\n" +
 			"Then gather the OUT folders and check them with 'fernlab merge'.\n" +
-			"In place of DIR, NAME:GATEWAYS:SEED generates the scenario in memory.",
+			"In place of DIR, NAME:GATEWAYS:SEED or NAME:GATEWAYS:SEED:WATCHERS generates the scenario in memory.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			s, err := generate.Open(args[0])
@@ -66,6 +67,7 @@ func newPlayCommand() *cobra.Command {
 	flags.StringVar(&f.start, "start", "", "the `time` of t=0: RFC 3339, or seconds since 1970")
 	flags.DurationVar(&f.warmUp, "warm-up", fleet.DefaultWarmUp, "how long before t=0 the gateways meet; all machines must be up by then")
 	flags.StringVar(&f.keyFile, "key-file", "", "the fleet key, from 'fernmoor keygen'")
+	flags.StringVar(&f.authority, "authority", "", "in place of a key: this machine's copy of the `folder` from 'fernmoor authority init'")
 	flags.Uint16Var(&f.site.BasePort, "base-port", layout.DefaultBasePort, "the first UDP `port`; a machine uses one for each of its address slots")
 	flags.BoolVar(&f.site.Scatter, "scatter", false, "deal gateways to the machines in turn (default: each takes a stretch of ids)")
 	flags.IntVar(&f.site.Zones, "zones", 0, "give each of `N` groups of hosts a stretch of ids, which its machines take in turn")
@@ -77,7 +79,9 @@ func newPlayCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("hosts", "hosts-file")
 	command.MarkFlagsMutuallyExclusive("hosts", "hosts-file")
 	command.MarkFlagsMutuallyExclusive("scatter", "zones")
-	for _, name := range []string{"host", "start", "key-file"} {
+	command.MarkFlagsOneRequired("key-file", "authority")
+	command.MarkFlagsMutuallyExclusive("key-file", "authority")
+	for _, name := range []string{"host", "start"} {
 		_ = command.MarkFlagRequired(name) // The flags exist.
 	}
 	return command
@@ -92,7 +96,7 @@ func (f *playFlags) settings(command *cobra.Command, s *scenario.Scenario) (sett
 		}
 		f.hosts = strings.Fields(text)
 	}
-	keys, keyErr := fernmoor.ReadKeyFile(f.keyFile)
+	key, keyErr := f.key()
 	start, startErr := verdict.ParseTime(f.start)
 	f.site.Hosts, err = layout.Resolve(command.Context(), f.hosts)
 	if err := errors.Join(keyErr, startErr, err); err != nil {
@@ -110,9 +114,22 @@ func (f *playFlags) settings(command *cobra.Command, s *scenario.Scenario) (sett
 		f.data = f.out
 	}
 	return fleet.Settings{
-		Site: f.site, Machine: machine, Start: start, WarmUp: f.warmUp, Key: keys[0], RecordDir: f.out, Attempt: f.attempt.longest, RealLinks: f.realLinks,
+		Site: f.site, Machine: machine, Start: start, WarmUp: f.warmUp, RecordDir: f.out, Attempt: f.attempt.longest, RealLinks: f.realLinks,
+		Key: key, Certificates: f.authority != "", Authority: f.authority,
 		DataDir: filepath.Join(f.data, fmt.Sprintf("data-%d-machine%d", start.UnixMilli(), machine)),
 	}, plan.Save(f.out, machine)
+}
+
+// key returns the fleet key, or none if the gateways get certificates.
+func (f *playFlags) key() (key fernmoor.Key, err error) {
+	if f.authority != "" {
+		return key, nil
+	}
+	keys, err := fernmoor.ReadKeyFile(f.keyFile)
+	if err != nil {
+		return key, err
+	}
+	return keys[0], nil
 }
 
 func newMergeCommand() *cobra.Command {

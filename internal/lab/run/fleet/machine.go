@@ -18,9 +18,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/run/instance"
 	"fernmoor.example/fernmoor/internal/lab/run/layout"
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
-	"fernmoor.example/fernmoor/internal/runtime/authority"
 )
 
 // Settings say how one machine plays its share. They must survive encoding, for workers.
@@ -37,8 +35,10 @@ type Settings struct {
 	WarmUp time.Duration
 	// Key is the fleet key. Zero means a fresh one.
 	Key wire.Key
-	// Certificates gives each gateway one in place of that. It is for one machine.
+	// Certificates gives each gateway one in place of that.
 	Certificates bool
+	// Authority is this machine's copy of the folder of the authority that issues them. Empty means a fresh one.
+	Authority string
 	// Hasty ends the warm-up before the hosts are sure of their leaves, which takes four minutes. No checker allows for that.
 	Hasty bool
 	// RealLinks says that the network has the scenario's links already, so the gateways imitate only what its faults add.
@@ -113,19 +113,18 @@ func (m *Machine) setUp() (err error) {
 		return err
 	}
 	if settings.Certificates {
-		if err := Enroll(m.scenario, m.Authority(), m.settings.credentials()); err != nil {
+		if err := m.enroll(); err != nil {
 			return err
 		}
 	}
-	if len(m.Layout.Monitors) > 1 {
-		if err := m.addMonitor(); err != nil {
-			return err
-		}
-	}
+	addPlayers := m.addAgents
 	if settings.PerProcess > 0 {
-		return m.addWorkers()
+		addPlayers = m.addWorkers
 	}
-	return m.addAgents()
+	if err := addPlayers(); err != nil || len(m.Layout.Monitors) <= 1 {
+		return err
+	}
+	return m.addMonitor()
 }
 
 // WriterPrefix begins the names of a machine's parts of the record.
@@ -186,33 +185,6 @@ func (m *Machine) addAgents() (err error) {
 
 // KeyFile returns the path of the agents' key file.
 func (m *Machine) KeyFile() string { return filepath.Join(m.settings.DataDir, "fleet.key") }
-
-// Authority returns the folder of the fleet's authority.
-func (m *Machine) Authority() string { return filepath.Join(m.settings.DataDir, "ca") }
-
-// credentials returns where each gateway has a folder of them, or nothing.
-func (s Settings) credentials() string {
-	if !s.Certificates {
-		return ""
-	}
-	return filepath.Join(s.DataDir, "credentials")
-}
-
-// Enroll makes an authority, and a folder of credentials for each gateway of a scenario.
-func Enroll(s *scenario.Scenario, authorityDir, credentialsDir string) error {
-	if err := authority.Init(authorityDir, skipplus.DefaultNetwork, ""); err != nil {
-		return err
-	}
-	issuer, err := authority.Open(authorityDir)
-	if err != nil {
-		return err
-	}
-	var orders []authority.Order
-	for _, g := range s.Fleet {
-		orders = append(orders, authority.Order{ID: g.ID, Dir: filepath.Join(credentialsDir, g.ID.String())})
-	}
-	return issuer.Enroll(context.Background(), orders...)
-}
 
 func (m *Machine) addWorkers() error {
 	most, err := child.MostGateways(instance.EmbeddedFiles)

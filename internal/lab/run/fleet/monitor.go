@@ -19,7 +19,13 @@ type monitor struct {
 func (m monitor) Close() error { return saveJSON(m.path, m.Stop()) }
 
 func (m *Machine) addMonitor() error {
-	started, err := vitals.Start(m.Layout.Monitors, m.settings.Machine, m.settings.Start, m.scenario.Length)
+	var workers []int
+	for _, player := range m.players {
+		if w, isWorker := player.(*worker); isWorker {
+			workers = append(workers, w.process.Pid)
+		}
+	}
+	started, err := vitals.Start(m.Layout.Monitors, m.settings.Machine, m.settings.Start, m.scenario.Length, workers...)
 	if err == nil {
 		m.resources = append(m.resources, monitor{started, filepath.Join(m.settings.RecordDir, m.writerName(0)+ChartExtension)})
 	}

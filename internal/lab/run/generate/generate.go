@@ -126,6 +126,7 @@ func New(name string, gateways int, seed uint64) (*scenario.Scenario, error) {
 
 // Open loads a scenario folder. If there is none, and source has the form NAME:GATEWAYS:SEED,
 // it generates that scenario instead, which spares a large fleet a trace of a gigabyte.
+// A further :WATCHERS is for AddWatchers.
 func Open(source string) (*scenario.Scenario, error) {
 	var (
 		gateways int
@@ -133,10 +134,15 @@ func Open(source string) (*scenario.Scenario, error) {
 	)
 	name, numbers, _ := strings.Cut(source, ":")
 	_, _ = fmt.Sscanf(numbers, "%d:%d", &gateways, &seed) // The comparison below finds any failure.
-	if _, err := os.Stat(source); err == nil || numbers != fmt.Sprintf("%d:%d", gateways, seed) {
+	watchers, matches := strings.CutPrefix(numbers+":", fmt.Sprintf("%d:%d:", gateways, seed))
+	if _, err := os.Stat(source); err == nil || !matches {
 		return scenario.Load(source)
 	}
-	return New(name, gateways, seed)
+	s, err := New(name, gateways, seed)
+	if err != nil || watchers == "" {
+		return s, err
+	}
+	return s, AddWatchers(s, strings.TrimSuffix(watchers, ":"))
 }
 
 // Separate random streams, so that more load changes neither fleet nor faults.

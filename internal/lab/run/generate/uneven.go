@@ -105,11 +105,16 @@ func (s *randomStorm) popularInWeather(from time.Duration) {
 
 // makeCenters gives gateways wide links and large budgets.
 func (b *builder) makeCenters(centers []int) {
-	const centerDatagrams = 4096
-	b.putOn(centers, "center", scenario.Link{Delay: b.millis(1, 4), Jitter: time.Millisecond, KbitPerSecond: 1_000_000})
+	b.putOn(centers, centerLinkName, centerLink(b.millis(1, 4)))
 	for _, center := range centers {
 		b.fleet[center].RoundDatagrams = centerDatagrams
 	}
+}
+
+const centerLinkName, centerDatagrams = "center", 4096
+
+func centerLink(delay time.Duration) scenario.Link {
+	return scenario.Link{Delay: delay, Jitter: time.Millisecond, KbitPerSecond: 1_000_000}
 }
 
 // controlCenters has three or four agents with wide links and large budgets ask most of field load, while a fifth of the fleet dies and returns.

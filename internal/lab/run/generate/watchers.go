@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -11,11 +12,12 @@ import (
 
 // WatchersHelp lists the values of AddWatchers.
 const WatchersHelp = "own (each gateway watches its feeder), far (each watches some feeder), " +
-	"popular (up to 4,000 watch the feeder with the most faults), center (one watches the whole fleet) or none"
+	"popular (up to 4,000 watch the feeder with the most faults), center (one watches the whole fleet), " +
+	"centers (two do, with a control center's link and budget) or none"
 
-const popularWatchers = 4000
+const popularWatchers, watchingCenters = 4000, 2
 
-// AddWatchers gives a scenario its watches, and changes nothing else in it.
+// AddWatchers gives a scenario its watches, and changes nothing else in it but the link and budget of centers.
 func AddWatchers(s *scenario.Scenario, kind string) error {
 	random, faults := rand.New(rand.NewPCG(s.Seed, watchStream)), map[skipplus.ID]int{}
 	for _, f := range s.Faults {
@@ -45,6 +47,14 @@ func AddWatchers(s *scenario.Scenario, kind string) error {
 		}
 	case "center":
 		s.Watches[slices.MinFunc(shuffled, byFaults).ID] = []skipplus.Range{{To: skipplus.MaxID}}
+	case "centers":
+		slices.SortStableFunc(shuffled, byFaults)
+		for _, center := range shuffled[:min(len(shuffled), watchingCenters)] {
+			s.Watches[center.ID] = []skipplus.Range{{To: skipplus.MaxID}}
+			row := &s.Fleet[slices.Index(s.Fleet, center)]
+			row.Link, row.RoundDatagrams = centerLinkName, centerDatagrams
+		}
+		s.Links[centerLinkName] = centerLink(time.Millisecond)
 	default:
 		return fmt.Errorf("there are no watchers %.40q: choose from %s", kind, WatchersHelp)
 	}

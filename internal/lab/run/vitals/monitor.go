@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 const (
@@ -36,7 +34,8 @@ type Monitor struct {
 }
 
 // Start listens on one of two or more endpoints, and probes the rest. It charts a run of the given start and length.
-func Start(endpoints []netip.AddrPort, machine int, start time.Time, length time.Duration) (*Monitor, error) {
+// Workers are the ids of the processes in which gateways run.
+func Start(endpoints []netip.AddrPort, machine int, start time.Time, length time.Duration, workers ...int) (*Monitor, error) {
 	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(endpoints[machine]))
 	if err != nil {
 		return nil, err
@@ -49,7 +48,7 @@ func Start(endpoints []netip.AddrPort, machine int, start time.Time, length time
 	rand.Shuffle(len(m.others), func(i, j int) { m.others[i], m.others[j] = m.others[j], m.others[i] })
 	m.routines.Go(m.probe)
 	m.routines.Go(m.listen)
-	m.routines.Go(m.readCores)
+	m.routines.Go(func() { m.readCores(workers) })
 	return m, nil
 }
 
@@ -106,28 +105,3 @@ func (m *Monitor) noteEcho(sent time.Time) {
 		}
 	})
 }
-
-// readCores leaves the figures at zero on a system without /proc.
-func (m *Monitor) readCores() {
-	system, err := procfs.NewDefaultFS()
-	if err != nil {
-		return
-	}
-	var last procfs.CPUStat
-	for then := time.Now(); m.awaitNext(time.Second, m.start); {
-		stat, err := system.Stat()
-		if err != nil {
-			return
-		}
-		now := stat.CPUTotal
-		busy, stolen := working(now)-working(last), now.Steal-last.Steal
-		all := busy + stolen + now.Idle + now.Iowait - last.Idle - last.Iowait
-		// A machine that stalled has several seconds to account for.
-		for at := then; all > 0 && time.Since(at) > time.Second/2; at = at.Add(time.Second) {
-			m.update(at.Add(time.Second/2), func(s *Second) { s.Busy, s.Stolen = int(100*busy/all), int(100*stolen/all) })
-		}
-		last, then = now, time.Now()
-	}
-}
-
-func working(c procfs.CPUStat) float64 { return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ }

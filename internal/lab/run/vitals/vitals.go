@@ -11,6 +11,12 @@ import (
 type Second struct {
 	// Busy and Stolen are percentages of its cores' time: spent, and withheld by a virtual machine's host.
 	Busy, Stolen int
+	// Computing and InKernel are the workers' part of Busy: their own code, and their system calls, which mostly send and receive.
+	Computing, InKernel int
+	// OnDisk is the percentage for which the cores idled until a disk answered.
+	OnDisk int
+	// Sent counts its UDP datagrams, and Dropped those that found a socket's buffer full.
+	Sent, Dropped int
 	// Probes were sent in this second. Answered and Slow count their echoes, whenever those came.
 	Probes, Answered, Slow int
 	WorstMS                int

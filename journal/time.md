@@ -1,0 +1,11 @@
+# Where the time goes at full size
+
+## The questions
+
+These were written before any machine was borrowed. One machine cannot answer them: the return after a storm among 60,000 takes about 400 cores at its peak, and in the simulator computing takes no time.
+
+1. In `storm` at 60,000, with certificates and two watching centers, how long does each phase take, and do the machines compute, send or wait meanwhile? Why are the last ones last?
+2. What do certificates and the centers add to the same storm with a fleet key?
+3. Do `storm` and `rejoin` keep every promise there? On 0.6.0 both denied running gateways.
+
+The rig is the smallest that [carried this before](full-size.md#on-600-cores): 150 machines of 4 cores, with 400 gateways in one process on each.
