@@ -9,3 +9,8 @@ These were written before any machine was borrowed. One machine cannot answer th
 3. Do `storm` and `rejoin` keep every promise there? On 0.6.0 both denied running gateways.
 
 The rig is the smallest that [carried this before](full-size.md#on-600-cores): 150 machines of 4 cores, with 400 gateways in one process on each.
+
+Both storms collapsed, so these followed. The simulator, with slow cores at 4,000, collapses in several ways, and cannot say which is the real one.
+
+4. Which messages fill the machines, and which rule begins them? A build that counts both plays the same storm with a key.
+5. What is left if all word of blocks is ignored, and does 0.6.1 collapse too?
