@@ -28,7 +28,7 @@ func (m Merge) Judge(s *scenario.Scenario, out string) (Result, error) {
 	if err != nil {
 		return Result{}, invalid.Mark(err)
 	}
-	charts, _, err := readAll[vitals.Chart](fleet.ChartExtension, m.Dirs...)
+	charts, chartPaths, err := readAll[vitals.Chart](fleet.ChartExtension, m.Dirs...)
 	if err != nil {
 		return Result{}, invalid.Mark(err)
 	}
@@ -40,7 +40,14 @@ func (m Merge) Judge(s *scenario.Scenario, out string) (Result, error) {
 		result.Usage.Machines = vitals.Summarize(charts)
 	}
 	result.Report.Run.Runner = "real processes on many machines"
-	return result, result.save(out)
+	if err := result.save(out); err != nil {
+		return result, err
+	}
+	plan, _, err := m.readPlan(s)
+	if err != nil {
+		return result, err
+	}
+	return result, saveTiming(s, plan, parts, charts, chartPaths, out)
 }
 
 func (m Merge) read(s *scenario.Scenario) (*scenario.Scenario, []*record.Part, []fleet.Notes, error) {

@@ -48,7 +48,7 @@ func Clear(out string) (recordDir string, err error) {
 		return "", invalid.Errorf("cannot use the output folder: %w", err)
 	}
 	for dir, patterns := range map[string][]string{
-		out:       {"report.json", "report.html", "usage.json", dataPrefix + "*"},
+		out:       {"report.json", "report.html", "usage.json", timingFile, dataPrefix + "*"},
 		recordDir: {"*" + recordExtension, "*" + fleet.NotesExtension, "machine*.log", "machine*.prof"},
 	} {
 		for _, pattern := range patterns {
