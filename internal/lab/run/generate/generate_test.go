@@ -175,6 +175,20 @@ func TestTrialsBeginWithTheMovingStorm(t *testing.T) {
 	}
 }
 
+func TestASourceMayNameItsWatchers(t *testing.T) {
+	s, err := generate.Open("storm:200:7:centers")
+	if err != nil {
+		t.Fatal(err)
+	}
+	centers := slices.DeleteFunc(slices.Clone(s.Fleet), func(g scenario.Gateway) bool { return s.Watches[g.ID] == nil })
+	if len(centers) != 2 || centers[0].RoundDatagrams != 4096 || s.Links[centers[1].Link].KbitPerSecond != 1_000_000 {
+		t.Errorf("the watchers are %+v", centers)
+	}
+	if _, err := generate.Open("storm:200:7:hubs"); err == nil || !strings.Contains(err.Error(), "no watchers") {
+		t.Errorf("with an unknown kind, the error is %v", err)
+	}
+}
+
 func TestMixedUsesEveryOpThatRealRunsHave(t *testing.T) {
 	s, _ := generated(t, "mixed", generate.MinGateways, 4)
 	ops := map[scenario.Op]bool{}
