@@ -3,6 +3,7 @@
 package credential
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/x509/pkix"
 	"encoding/binary"
@@ -51,3 +52,6 @@ func NumberOf(id skipplus.ID, serial *big.Int) Number {
 }
 
 func (n Number) String() string { return skipplus.ID(n).String() }
+
+// NameOf returns what operators call an authority.
+func NameOf(authority pkix.Name) string { return cmp.Or(authority.CommonName, authority.String()) }

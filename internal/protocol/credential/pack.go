@@ -83,10 +83,12 @@ func (i *issuer) signedPart(id skipplus.ID, short []byte) []byte {
 func (t *Trust) checkShort(id skipplus.ID, short []byte) (Holder, error) {
 	if issuer := t.issuers[[serialAt]byte(short)]; issuer != nil {
 		c := x509.Certificate{RawTBSCertificate: issuer.signedPart(id, short), SignatureAlgorithm: x509.PureEd25519, Signature: short[signatureAt:]}
-		if slices.ContainsFunc(issuer.authorities, func(authority *x509.Certificate) bool { return c.CheckSignatureFrom(authority) == nil }) {
+		signed := func(authority *x509.Certificate) bool { return c.CheckSignatureFrom(authority) == nil }
+		if i := slices.IndexFunc(issuer.authorities, signed); i >= 0 {
+			root := rootOf(secretOf(issuer.authorities[i]))
 			serial := binary.BigEndian.Uint64(short[serialAt:])
 			number := NumberOf(id, new(big.Int).SetUint64(serial))
-			return Holder{id, number, PublicKey(short[keyAt:signatureAt]), t.issuerOf(&c), issuedAt(serial)}, nil
+			return Holder{id, number, PublicKey(short[keyAt:signatureAt]), t.issuerOf(&c), issuedAt(serial), root}, nil
 		}
 	}
 	return Holder{}, ErrUntrusted

@@ -1,11 +1,13 @@
 package credential
 
 import (
+	"bytes"
 	"cmp"
 	"crypto"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,6 +32,18 @@ type Trust struct {
 	traced   Memo
 	// secrets has one for each root.
 	secrets []wire.Key
+	// newest is the root of the first signer, unless that only revokes.
+	newest Root
+}
+
+// Root stands for an authority that may issue.
+type Root uint32
+
+func rootOf(secret wire.Key) Root { return Root(binary.BigEndian.Uint32(secret[:])) }
+
+// Has reports whether an authority is among the trusted.
+func (t *Trust) Has(root Root) bool {
+	return slices.ContainsFunc(t.secrets, func(secret wire.Key) bool { return rootOf(secret) == root })
 }
 
 // NewTrust takes authorities, which may issue and revoke, and the certificates that they have issued to a [RevokerName].
@@ -58,6 +72,9 @@ func NewTrust(network string, certificates []*x509.Certificate) (*Trust, error) 
 			}
 			t.revokers = append(t.revokers, c)
 		}
+		if err == nil && c.IsCA && len(t.signers) == 0 {
+			t.newest = rootOf(secretOf(c))
+		}
 		if err == nil {
 			if t.signers = append(t.signers, Signer(key)); slices.Equal(c.Subject.OrganizationalUnit, []string{network}) {
 				own[key] = true
@@ -77,7 +94,8 @@ func (t *Trust) checkRevoker(c *x509.Certificate) error {
 	if c.Subject.CommonName != revokerName || !slices.Equal(c.Subject.OrganizationalUnit, []string{t.network}) {
 		return fmt.Errorf("it is neither an authority's, nor for %q", RevokerName(t.network))
 	}
-	return t.verify([]*x509.Certificate{c})
+	_, err := t.verify([]*x509.Certificate{c})
+	return err
 }
 
 func undated(c *x509.Certificate) *x509.Certificate {
@@ -94,20 +112,21 @@ func checkRole(c *x509.Certificate) error {
 	return nil
 }
 
-func (t *Trust) verify(chain []*x509.Certificate) error {
+func (t *Trust) verify(chain []*x509.Certificate) (Root, error) {
 	for _, c := range chain {
 		if err := checkRole(c); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool(), CurrentTime: lastDay, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
 	for _, c := range chain[1:] {
 		options.Intermediates.AddCert(undated(c))
 	}
-	if _, err := undated(chain[0]).Verify(options); err != nil {
-		return fmt.Errorf("%w: its issuer is %.120q: %w", ErrUntrusted, chain[0].Issuer, err)
+	paths, err := undated(chain[0]).Verify(options)
+	if err != nil {
+		return 0, fmt.Errorf("%w: its issuer is %.120q: %w", ErrUntrusted, chain[0].Issuer, err)
 	}
-	return nil
+	return rootOf(secretOf(paths[0][len(paths[0])-1])), nil
 }
 
 // Roots has a name for each authority that may issue.
@@ -137,6 +156,8 @@ type Holder struct {
 	Issuer Signer
 	// Issued is what a [Cutoff] goes by.
 	Issued Second
+	// Root is the trusted authority that it goes back to.
+	Root Root
 }
 
 // Check takes a chain as it travels, and returns its holder if it is trusted for this id. It knows of no revocation.
@@ -159,10 +180,11 @@ func (t *Trust) Check(id skipplus.ID, packed []byte) (Holder, error) {
 		return Holder{}, fmt.Errorf("it is for %v in the network %.80q", named, network)
 	}
 	key, err := PublicKeyOf(chain[0].PublicKey)
-	if err = errors.Join(err, t.verify(chain)); err != nil {
+	root, untrusted := t.verify(chain)
+	if err = errors.Join(err, untrusted); err != nil {
 		return Holder{}, err
 	}
-	return Holder{id, NumberOf(id, chain[0].SerialNumber), key, t.issuerOf(chain[0]), issuedAtOf(chain[0])}, nil
+	return Holder{id, NumberOf(id, chain[0].SerialNumber), key, t.issuerOf(chain[0]), issuedAtOf(chain[0]), root}, nil
 }
 
 func (t *Trust) issuerOf(c *x509.Certificate) Signer {
@@ -175,7 +197,7 @@ func (t *Trust) issuerOf(c *x509.Certificate) Signer {
 }
 
 // Superseded reports whether a certificate is of an authority that is being replaced.
-func (t *Trust) Superseded(h Holder) bool { return t.changing && h.Issuer != t.signers[0] }
+func (t *Trust) Superseded(h Holder) bool { return t.changing && h.Root != t.newest }
 
 // Credentials are one gateway's. They never change.
 type Credentials struct {
@@ -185,7 +207,9 @@ type Credentials struct {
 	Chain []byte
 	// Secrets follow from the trusted roots. Whoever trusts this certificate has the first.
 	Secrets []wire.Key
-	private crypto.Signer
+	// IssuerName and the bytes of Serial are for operators.
+	IssuerName, Serial string
+	private            crypto.Signer
 }
 
 // New checks that a chain, which must not be empty, is trusted and goes with a key.
@@ -195,10 +219,14 @@ func New(trust *Trust, chain []*x509.Certificate, key crypto.Signer) (*Credentia
 		return nil, err
 	}
 	// What every gateway has need not travel.
-	for len(chain) > 1 && trust.verify(chain[:len(chain)-1]) == nil {
+	for len(chain) > 1 {
+		if _, err := trust.verify(chain[:len(chain)-1]); err != nil {
+			break
+		}
 		chain = chain[:len(chain)-1]
 	}
 	c := &Credentials{Trust: trust, Chain: trust.pack(id, chain), private: key}
+	c.IssuerName, c.Serial = NameOf(chain[0].Issuer), string(chain[0].SerialNumber.Bytes())
 	if c.Holder, err = trust.Check(id, c.Chain); err != nil {
 		return nil, err
 	}
@@ -214,6 +242,11 @@ func New(trust *Trust, chain []*x509.Certificate, key crypto.Signer) (*Credentia
 	}
 	c.Secrets = slices.Compact(append(c.Secrets, trust.secrets...))
 	return c, nil
+}
+
+// Equal reports whether two have the same certificate, and trust the same in the same order.
+func (c *Credentials) Equal(other *Credentials) bool {
+	return bytes.Equal(c.Chain, other.Chain) && slices.Equal(c.Secrets, other.Secrets) && slices.Equal(c.Trust.signers, other.Trust.signers)
 }
 
 // Sign signs in the gateway's name.

@@ -85,8 +85,9 @@ type Config struct {
 	MeasuredRate, StatedRate int
 	// Profile is returned, unread, with each found answer about this gateway.
 	Profile []byte
-	// Version names the build to those who inquire.
-	Version string
+	// Version names the build to those who inquire, and Settings is a digest of the driver's.
+	Version  string
+	Settings uint32
 	// Troubles, if set, returns the warnings that only the driver can know. It must not call the gateway.
 	Troubles func() []base.Warning
 	// Lineage, if set, returns the tags of a [wire.Heritage], and whether the disk may have come from another place. Nor may it call the gateway.

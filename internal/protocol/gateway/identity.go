@@ -184,7 +184,7 @@ func (id *identity) admit(from *session.Sender, message wire.Message, unread []b
 
 func (id *identity) describe(c *wire.Condition) {
 	if id != nil {
-		c.Signers, c.Stored = id.keyring.Own.Trust.Tags(), id.stored
+		c.Stored = id.stored
 	}
 }
 

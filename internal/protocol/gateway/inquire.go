@@ -92,7 +92,7 @@ func (h *hooks) Describe() wire.Condition {
 	condition := wire.Condition{
 		Joined: status.Joined, Stable: status.Stable, Neighbors: uint16(min(len(status.Neighbors), math.MaxUint16)),
 		Reachable: uint32(status.Reach.Now), Remembered: uint32(status.Reach.Before), SeedsSilent: status.Reach.SeedsSilent,
-		Traits: traitsOf(h.config.Version, (*Gateway)(h).Keys(), status.Warnings), Boot: h.port.Boot(),
+		Traits: TraitsOf(&h.config, (*Gateway)(h).Keys(), status.Warnings), Boot: h.port.Boot(),
 	}
 	if status.Host != nil {
 		condition.KeptOut = status.Host.KeptOut[:min(len(status.Host.KeptOut), host.MaxKeptOut)]

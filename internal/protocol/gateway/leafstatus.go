@@ -80,9 +80,12 @@ func (h *hooks) HostsOf(leaf skipplus.ID) (pointers []wire.Pointer) {
 	return pointers
 }
 
-// traitsOf returns what a member and a leaf both tell an operator.
-func traitsOf(version string, keys []wire.Key, warnings []base.Warning) wire.Traits {
-	traits := wire.Traits{Version: version}
+// TraitsOf returns what a member and a leaf both tell an operator.
+func TraitsOf(config *Config, keys []wire.Key, warnings []base.Warning) wire.Traits {
+	traits := wire.Traits{Version: config.Version, Setup: wire.Setup{Settings: config.Settings}}
+	if own := config.Credentials; own != nil {
+		traits.Signers, traits.Issuer, traits.Serial = own.Trust.Tags(), own.IssuerName, own.Serial
+	}
 	for _, key := range keys {
 		traits.Keys = append(traits.Keys, wire.KeyFingerprint(key))
 	}

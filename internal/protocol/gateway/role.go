@@ -29,6 +29,8 @@ type Role interface {
 	Watch(now base.Time, request watch.Request) error
 	Cancel(now base.Time, chosen func(tag uint64) bool)
 
+	SetProfile(now base.Time, profile []byte, settings uint32)
+	SetCredentials(now base.Time, next NewCredentials)
 	SetKeys(keys []wire.Key)
 	Keys() []wire.Key
 	SetSeeds(now base.Time, addresses []netip.AddrPort, names ...[]netip.AddrPort)
@@ -59,14 +61,10 @@ func NewLeaf(now base.Time, config Config, driver Driver) *Leaf {
 	}
 	kept := Config{ID: config.ID, Network: config.Network, Keys: config.Keys, Troubles: config.Troubles}
 	kept.Address, kept.Round, kept.Budget = config.Address, config.Round, config.Budget
-	kept.Version = config.Version
+	kept.Version, kept.Settings, kept.Credentials = config.Version, config.Settings, config.Credentials
 	l := &Leaf{config: kept, driver: driver}
 	own.Traits = func(warnings []base.Warning) wire.Traits {
-		traits := traitsOf(l.config.Version, l.Keys(), l.withTroubles(warnings))
-		if own.Credentials != nil {
-			traits.Signers = own.Credentials.Trust.Tags()
-		}
-		return traits
+		return TraitsOf(&l.config, l.Keys(), l.withTroubles(warnings))
 	}
 	l.Leaf = leaf.New(now, own, driver)
 	return l

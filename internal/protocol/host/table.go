@@ -150,11 +150,12 @@ func (t *table) find(id skipplus.ID) *entry {
 type face struct {
 	boot                      uint64
 	address                   netip.AddrPort
+	profile                   string
 	leased, described, placed bool
 }
 
 func (e *entry) face(now base.Time) face {
-	return face{e.boot, e.address(), now < e.until, e.described, e.placed()}
+	return face{e.boot, e.address(), e.profile, now < e.until, e.described, e.placed()}
 }
 
 // address is not valid if a NAT hides the leaf.

@@ -186,6 +186,7 @@ func (k *Keyring) onSigned(from netip.AddrPort, m *wire.Keying) {
 	key, err := k.Certificates.KeyOf(m.Sender, credential.Number(m.Number), from)
 	switch {
 	case err != nil && !errors.Is(err, proof.ErrNotShown):
+		k.Self.Warn(base.WarnUntrusted, from)
 		k.exchange.outbox.Post(from, &wire.Keying{Step: wire.Refusal})
 	case err != nil:
 	case k.Revoked(credential.Number(m.Number)):

@@ -90,24 +90,15 @@ type Keyring struct {
 // Init readies a keyring where it lies, and gives the port its keys.
 func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	*k = Keyring{Parts: parts, fileKeys: fileKeys, public: wire.NewSealer(parts.Self.Network, []wire.Key{{}}), decoder: new(wire.Decoder)}
-	k.exposure.held.Set(saved.Exposed)
-	if k.Own.Trust.Changing() && saved.Aside.Summary().Len > 0 {
-		if k.lastStep = saved.Key.Set == setOf(saved.Revocations).digest; !k.lastStep {
-			saved.Revocations, _ = saved.Revocations.With(those(saved.Aside, k.Own.Trust.Admits).All())
-			saved.Aside = those(saved.Aside, func(e register.Entry) bool { return !k.Own.Trust.Admits(e) })
-		}
-	}
-	k.holdRevocations(saved.Revocations)
-	k.aside = register.New(parts.Parts, register.Config{Topic: asideTopic, Admits: parts.Own.Trust.Admits}, saved.Aside)
+	k.takeTrust(saved)
 	idle := pace{base.LongAgo}
 	k.exchange = exchange{
 		outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now, unopenedAt: base.LongAgo,
 		greetings: idle, nearGreetings: idle, invited: idle, referred: idle,
 	}
 	k.desk = desk{strangers: idle, expected: idle, invitations: idle, referrals: idle}
-	k.hails = hails{sealer: wire.NewSealer(k.Self.Network, k.Own.Secrets), heard: idle}
+	k.hails.heard = idle
 	k.passes = passes{shownAt: base.LongAgo, passless: idle}
-	k.public.WithPass(k.Own.Secrets[0])
 	seed := k.drawSecret()
 	k.private, _ = kem.DeriveKeyPair(seed[:]) // X25519 takes any seed.
 	k.visits.own = wire.NewSealer(k.Self.Network, []wire.Key{k.visitKey()})
@@ -116,6 +107,37 @@ func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 		k.ring.current = saved.Key
 	}
 	k.Audit()
+}
+
+// takeTrust sets all that depends on whom the gateway trusts.
+func (k *Keyring) takeTrust(saved Saved) {
+	k.exposure.held.Set(saved.Exposed)
+	if k.Own.Trust.Changing() && saved.Aside.Summary().Len > 0 {
+		if k.lastStep = saved.Key.Set == setOf(saved.Revocations).digest; !k.lastStep {
+			saved.Revocations, _ = saved.Revocations.With(those(saved.Aside, k.Own.Trust.Admits).All())
+			saved.Aside = those(saved.Aside, func(e register.Entry) bool { return !k.Own.Trust.Admits(e) })
+		}
+	}
+	k.holdRevocations(saved.Revocations)
+	k.aside = register.New(k.Parts.Parts, register.Config{Topic: asideTopic, Admits: k.Own.Trust.Admits}, saved.Aside)
+	k.hails.sealer = wire.NewSealer(k.Self.Network, k.Own.Secrets)
+	k.public.WithPass(k.Own.Secrets[0])
+}
+
+// Resorted is what [Recall] has made of the revocations that a keyring held, for a new list of authorities.
+type Resorted struct{ Before, After Saved }
+
+// SetCredentials replaces the gateway's own, as a start would. But it keeps its keys, so its neighbors can read it all along.
+func (k *Keyring) SetCredentials(own *credential.Credentials, sorted Resorted) {
+	since := slices.Concat(
+		slices.Collect(k.revocations.Table().Since(sorted.Before.Revocations)), slices.Collect(k.aside.Table().Since(sorted.Before.Aside)),
+	)
+	sorted.After.Exposed = k.exposure.held.Get() || own.Trust.Drops(k.Own.Trust.Roots())
+	k.Own, k.lastStep, k.exposure, k.exchange.refused = own, false, exposure{}, spell{}
+	k.takeTrust(sorted.After)
+	k.Write(slices.DeleteFunc(since, func(e register.Entry) bool { return !own.Trust.Admits(e) })...)
+	k.review()
+	k.changed()
 }
 
 func (k *Keyring) drawSecret() (secret wire.Key) {

@@ -262,6 +262,24 @@ func (l *Leaf) SetSeeds(now base.Time, seeds []netip.AddrPort) {
 	l.config.Seeds, l.seedAt = seeds, now
 }
 
+// SetProfile replaces Config.Profile, and tells the hosts at once. They then get its traits too.
+func (l *Leaf) SetProfile(now base.Time, profile []byte) {
+	l.config.Profile = profile
+	l.Reconnect(now)
+}
+
+// SetCredentials replaces Config.Credentials. The run goes on, with a new badge.
+func (l *Leaf) SetCredentials(now base.Time, own *credential.Credentials) {
+	l.enter(now)
+	l.revoked = l.revoked && own.Number == l.config.Credentials.Number
+	l.config.Credentials, l.located = own, location{}
+	last := l.port.keys
+	l.makeBadge()
+	l.port.keys.Succeed(last)
+	l.seal()
+	l.Reconnect(now)
+}
+
 // SetKeys replaces Config.Keys.
 func (l *Leaf) SetKeys(keys []wire.Key) { l.port.setKeys(keys) }
 

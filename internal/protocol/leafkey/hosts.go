@@ -1,6 +1,7 @@
 package leafkey
 
 import (
+	"cmp"
 	"errors"
 	"math/bits"
 	"net/netip"
@@ -47,6 +48,8 @@ type host struct {
 	// tag is that of its badge, or zero if there is no key.
 	tag uint32
 	key wire.Key
+	// former, unless zero, is the key of this run's last badge.
+	former wire.Key
 	// knows: it has this run's badge, as far as can be told. prompts: it has asked for that.
 	knows, prompts bool
 	// answerable: it has been tried since the leaf last answered a prompt. So no two can keep each other talking.
@@ -69,6 +72,22 @@ func NewHosts(self *base.Self, credentials *credential.Credentials, boot uint64,
 	h := &Hosts{self: self, own: newOwn(credentials, boot, seed), post: post}
 	h.Reset()
 	return h
+}
+
+// Succeed takes in the keys of the same run's last badge. What a host still seals with one is dropped, and is no sign of another authority.
+func (h *Hosts) Succeed(last *Hosts) {
+	for _, known := range last.all {
+		h.enter(known.Pointer).former = cmp.Or(known.key, known.former)
+	}
+}
+
+func (h *Hosts) isUnderFormerKey(from wire.Pointer, datagram []byte) bool {
+	known := h.find(from)
+	if known == nil || known.former == (wire.Key{}) {
+		return false
+	}
+	_, _, err := h.sealers.of(h.own.network, known.former).Open(nil, datagram)
+	return err == nil
 }
 
 // Boot returns the run that the badge is for.
@@ -234,6 +253,9 @@ func (h *Hosts) Open(source netip.AddrPort, datagram []byte) (Opened, error) {
 		}
 	}
 	_, payload, err := h.own.greeter.Open(nil, datagram)
+	if err != nil && h.isUnderFormerKey(from, datagram) {
+		return Opened{}, wire.ErrStale
+	}
 	if err != nil {
 		return Opened{}, ErrUntrusted
 	}

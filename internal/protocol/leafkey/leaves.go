@@ -210,9 +210,13 @@ func (l *Leaves) follow() {
 	}
 	l.followedAt = l.Self.Now
 	l.followed.Set(sum)
+	l.expel(func(r *run) bool { return len(held.Ending(r.holder)) > 0 })
+}
+
+func (l *Leaves) expel(chosen func(*run) bool) {
 	for id, runs := range l.byID {
 		for i := 0; runs != nil && i < len(runs); i++ {
-			if r := &runs[i]; r.boot != 0 && len(held.Ending(r.holder)) > 0 {
+			if r := &runs[i]; r.boot != 0 && chosen(r) {
 				l.Expel(id, r.boot)
 				*r = run{}
 			}
@@ -255,4 +259,17 @@ func (l *Leaves) Location(leaf wire.Pointer) (located *wire.Proof, chain []byte)
 		}
 	}
 	return nil, nil
+}
+
+// SetCredentials replaces the host's own. Its leaves keep their keys, or it could call none until that had spoken.
+// Those that it no longer trusts are expelled.
+func (l *Leaves) SetCredentials(own *credential.Credentials) {
+	l.Own, l.own = own, newOwn(own, 0, [32]byte(l.own.private.Bytes()))
+	l.expel(func(r *run) bool {
+		if own.Trust.Has(r.holder.Root) {
+			return false
+		}
+		_, err := own.Trust.Check(r.holder.ID, []byte(r.chain)) // It may go back to two roots.
+		return err != nil
+	})
 }

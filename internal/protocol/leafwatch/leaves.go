@@ -243,7 +243,7 @@ func (f *Follower) tellUp(l *leaf, lease *wire.Lease, began base.Time) {
 		up, heardAt = l.told, l.heardAt
 	}
 	same := up.Gateway == l.told.Gateway && up.Run == l.told.Run && up.Twin.IsValid() == l.told.Twin.IsValid()
-	changed := !l.up || l.suspect || !same
+	changed := !l.up || l.suspect || !same || !up.Profile.Equal(l.told.Profile)
 	for _, c := range f.clients.all {
 		isNew := c.since > l.checkedAt
 		news := changed || isNew

@@ -29,15 +29,15 @@ type Certificates struct {
 
 // holder has a check, since junk under a true number would keep its certificate from being read again.
 type holder struct {
-	id         skipplus.ID
-	key        credential.PublicKey
-	issued     credential.Second
-	check      uint32
-	superseded bool
+	id     skipplus.ID
+	key    credential.PublicKey
+	issued credential.Second
+	check  uint32
+	root   credential.Root
 }
 
 func (h holder) sum() uint32 {
-	sum := uint32(len(h.key)) + uint32(h.issued)
+	sum := uint32(len(h.key)) + uint32(h.issued) + uint32(h.root)
 	for _, next := range []byte(h.key) {
 		sum = sum*31 + uint32(next)
 	}
@@ -47,13 +47,13 @@ func (h holder) sum() uint32 {
 // Take takes in a piece.
 func (c *Certificates) Take(from netip.AddrPort, m *wire.Certificate) { c.partial.Take(from, m) }
 
-// Holder returns what a certificate says, but for its issuer, if it has been checked.
+// Holder returns what a certificate says, but for its issuer, if it has been checked and is still trusted.
 func (c *Certificates) Holder(number credential.Number) (credential.Holder, bool) {
 	if number == c.own.Number {
 		return c.own.Holder, true
 	}
 	h, found := c.holders.Get(number, wholeFleet)
-	return credential.Holder{ID: h.id, Number: number, Key: h.key, Issued: h.issued}, found && h.check == h.sum()
+	return credential.Holder{ID: h.id, Number: number, Key: h.key, Issued: h.issued, Root: h.root}, found && h.check == h.sum() && c.own.Trust.Has(h.root)
 }
 
 // known returns the key of a certificate that has been checked.
@@ -78,11 +78,9 @@ func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from neti
 		return "", ErrNotShown
 	}
 	h, err := c.own.Trust.Check(id, chain)
-	if err != nil {
-		c.self.Warn(base.WarnUntrusted, from)
-	} else {
+	if err == nil {
 		// Even if another was asked for, or one proof with a wrong number would use up each copy of the true certificate.
-		checked := holder{id: id, key: h.Key, issued: h.Issued, superseded: c.own.Trust.Superseded(h)}
+		checked := holder{id: id, key: h.Key, issued: h.Issued, root: h.Root}
 		checked.check = checked.sum()
 		c.holders.Put(h.Number, checked, wholeFleet)
 	}
@@ -102,8 +100,8 @@ func (c *Certificates) SeenAt(holder wire.Pointer, number credential.Number) {
 
 // Superseded is [credential.Trust.Superseded] for one that has just been checked.
 func (c *Certificates) Superseded(number credential.Number) bool {
-	h, _ := c.holders.Get(number, wholeFleet)
-	return h.superseded
+	h, found := c.Holder(number)
+	return found && c.own.Trust.Superseded(h)
 }
 
 // shown returns the chain that has come from an address, or nil if it is not whole.

@@ -96,7 +96,9 @@ func (g *Guard) addWord(d *datagram, m *wire.Report) {
 // canPassOn reports whether a gateway's word needs no proof here, nor for those whom this gateway may be asking for.
 func (g *Guard) canPassOn(gateway wire.Pointer) bool {
 	kept, found := g.located.Get(gateway, aPage)
-	return found && g.placed(gateway) && len(g.Certificates.Pieces(gateway.ID, kept.number)) > 0
+	at, _ := g.places.Get(spotOf(gateway), wholeFleet)
+	replaced := at.number != credential.FleetKey && at.number != kept.number
+	return found && !replaced && g.placed(gateway) && len(g.Certificates.Pieces(gateway.ID, kept.number)) > 0
 }
 
 // locate returns the proof of an address, or nil if there is none.

@@ -136,11 +136,34 @@ type challenge struct {
 // Init readies a guard where it lies.
 func (g *Guard) Init(parts Parts) {
 	*g = Guard{Parts: parts, decoder: new(wire.Decoder), agedAt: parts.Self.Now}
-	parts.Self.LongChain = IsLong(parts.Own.Chain)
 	g.outbox = NewOutbox(parts.Self, parts.Port, parts.Pacer)
-	g.Certificates = Certificates{self: parts.Self, own: parts.Own}
+	g.Certificates = Certificates{self: parts.Self}
+	g.SetCredentials(parts.Own)
 	g.Renew()
 	g.Renew()
+}
+
+// SetCredentials replaces the gateway's own. What an authority that they leave out has vouched for counts no longer.
+func (g *Guard) SetCredentials(own *credential.Credentials) {
+	g.Own, g.Certificates.own, g.Self.LongChain = own, own, IsLong(own.Chain)
+	g.untrusted = Cache[answer, base.Time]{}
+	for _, n := range g.Table.Neighbors {
+		if !g.answers(n.Pointer, n.Boot) {
+			n.ProbeBy(g.Self.Now)
+			g.Self.RepairSoon()
+		}
+	}
+}
+
+// ShutOutBy counts the neighbors whose certificates another list of authorities would not cover.
+func (g *Guard) ShutOutBy(trust *credential.Trust) (count int) {
+	for _, n := range g.Table.Neighbors {
+		at, _ := g.places.Get(spotOf(n.Pointer), wholeFleet)
+		if h, found := g.Certificates.Holder(at.number); found && !trust.Has(h.Root) {
+			count++
+		}
+	}
+	return count
 }
 
 // Renew draws a new secret. Tokens last until the second call after they were made.
@@ -212,11 +235,11 @@ func statementOf(network string, m *wire.Proof, token wire.Token) credential.Sta
 // Barred reports whether a run is known to be under a revoked certificate, or one that is not trusted.
 func (g *Guard) Barred(gateway wire.Pointer, boot uint64) (credential.Number, bool) {
 	at, found := g.places.Get(spotOf(gateway), wholeFleet)
-	if found && at.boot == boot {
-		return at.number, g.Revoked(at.number)
+	if found && at.boot == boot && g.Revoked(at.number) {
+		return at.number, true
 	}
 	_, untrusted := g.untrusted.Get(answer{Pointer: gateway, boot: boot}, aFew)
-	return at.number, untrusted && !g.Lenient()
+	return at.number, untrusted && !g.Lenient() && !g.answers(gateway, boot)
 }
 
 // askIfUntrusted gives such a run another chance now and then. To hear it meanwhile would have it call the whole fleet anew.

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -55,6 +56,10 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 		return true
 	}
 	key, err := g.Certificates.KeyOf(m.ID, number, from)
+	// One that is passed on may be the last but one of a gateway that is in order.
+	if err != nil && !errors.Is(err, ErrNotShown) && (m.Step != wire.Located || m.Address == from) {
+		g.Self.Warn(base.WarnUntrusted, from)
+	}
 	if errors.Is(err, credential.ErrUntrusted) && m.Step == wire.Answered && m.Address == from {
 		g.untrusted.Put(answer{Pointer: m.Pointer, boot: m.Boot}, g.Self.Now, aFew)
 		g.outbox.Post(from, &wire.Keying{Step: wire.Refusal})

@@ -23,6 +23,7 @@ func (w *Watcher) Audit() {
 	w.cover()
 	w.auditReturns()
 	w.auditMarks()
+	w.auditOutdated()
 	rollCall{w}.plan()
 	w.delegations.audit(now)
 	// Junk may have hidden a change, so any sign of it has everything looked at again.

@@ -31,6 +31,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 		w.listLater(skipplus.WholeLine, ReasonBehind) // other news is being lost
 	}
 	w.askIfBehind(m, update.Returns)
+	w.askIfRevised(m, update)
 	if update.Marks.Relayed != w.marks[m.ID].Relayed {
 		w.scheduleAll(memberList{m})
 	}

@@ -39,6 +39,8 @@ type Publisher struct {
 	// returns counts the outages that this run has come back from.
 	run, returns uint32
 	profile      []byte
+	// revised is as in an update.
+	revised uint32
 	// joinedAt is the last turn at which this gateway was not acknowledged. Its place is no measure of that, since a heal has it found anew.
 	joinedAt base.Time
 	// subscribers is sorted by address. pending: some may be due an update.
@@ -244,7 +246,7 @@ func (p *Publisher) spread() wire.Span {
 
 func (p *Publisher) update(question *wire.Subscribe) wire.Update {
 	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: p.spread(), Narrow: narrowLink(p.Pacer), Capacity: capacity(p.Pacer), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
-	m.Returns, m.Marks = p.returns, p.MarksAt(question.At)
+	m.Returns, m.Revised, m.Marks = p.returns, p.revised, p.MarksAt(question.At)
 	m.Marks.Translated = m.Marks.Translated && question.Nonce != 0
 	for _, side := range base.BothSides {
 		if n := p.Table.Adjacent(side); n != nil && n.Doubted() && n.Probing() {

@@ -25,5 +25,5 @@ func WouldRaise(w *Watcher, update *wire.Update) bool {
 	}
 	otherRun := update.Run != m.run || update.Boot != m.boot
 	otherAddress := update.At != m.Address || update.Twin != m.twin() || update.Marks != w.marks[m.ID]
-	return otherRun || otherAddress || m.suspect || m.missed
+	return otherRun || otherAddress || m.lacksProfileOf(update) || m.suspect || m.missed
 }

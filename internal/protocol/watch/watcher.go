@@ -27,6 +27,8 @@ type Watcher struct {
 	covered idSet
 	pieces  []piece
 	members memberList
+	// outdated has the members that are yet to be asked for a new profile.
+	outdated map[skipplus.ID]bool
 	// returns has those members that have come back from an outage in their run.
 	returns     map[skipplus.ID]counted
 	marks       map[skipplus.ID]wire.AddressMarks

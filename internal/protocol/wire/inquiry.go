@@ -60,6 +60,21 @@ type Traits struct {
 	Troubles []Trouble
 	// Signers are the tags of the authorities whose revocations it takes. There are none without a certificate.
 	Signers []uint32
+	Setup
+}
+
+// Setup is what a gateway has been given to run with. Release 0.6.1 does not tell of it.
+type Setup struct {
+	// Settings is a digest that only the driver understands, or zero.
+	Settings uint32
+	// Issuer and Serial are those of its certificate, if it has one. In a Group, each gateway has its own serial.
+	Issuer, Serial string
+}
+
+func (c *codec) setup(m *Setup) {
+	integer(c, &m.Settings, 4)
+	c.label(&m.Issuer)
+	c.label(&m.Serial)
 }
 
 // Heritage helps another gateway to tell whether its data folder is of this fleet.
@@ -101,6 +116,14 @@ func (m *Condition) fields(c *codec) {
 	c.copy(&m.Retirements)
 	c.varying(&m.LeafBoot)
 	c.pointers(&m.KeptOut)
+	c.setup(&m.Setup)
+	for i := range m.Findings.Groups {
+		group := &m.Findings.Groups[i]
+		c.setup(&group.Setup)
+		for j := range count(c, &group.Serials) {
+			c.label(&group.Serials[j])
+		}
+	}
 }
 
 func (c *codec) copy(of *Copy) {
@@ -146,6 +169,8 @@ type Findings struct {
 type Group struct {
 	Traits
 	IDs []skipplus.ID
+	// Serials, unless there are none, go with the IDs.
+	Serials []string
 }
 
 func (c *codec) findings(m *Findings) {

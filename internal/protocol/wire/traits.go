@@ -6,6 +6,7 @@ const MaxTraitsBytes = 256
 func (m *Traits) fields(c *codec) {
 	c.traits(m)
 	c.words(&m.Signers)
+	c.setup(&m.Setup)
 }
 
 // Pack returns traits as a Hold carries them. It leaves out the last troubles if they do not fit.

@@ -46,6 +46,8 @@ type Update struct {
 	Marks AddressMarks
 	// Missed is for how long the gateway on each side has not answered, if it is doubted.
 	Missed [2]Span
+	// Revised is the digest of its profile, or zero if that is still the one with which this run began.
+	Revised uint32
 	// Others are more subscribers, to whom the receiver is to pass it on.
 	Others []Recipient
 
@@ -93,6 +95,7 @@ func (m *Update) fields(c *codec) {
 	for side := range m.Missed {
 		integer(c, &m.Missed[side], 1)
 	}
+	integer(c, &m.Revised, 4)
 }
 
 // Surroundings are the gateways on the left and on the right of one.

@@ -84,3 +84,6 @@ func (a *Authority) Signer() credential.Signer {
 	public, _ := credential.PublicKeyOf(a.key.Public()) // It has been checked.
 	return credential.Signer(public)
 }
+
+// Name is what gateways call it, as the issuer of their certificates.
+func (a *Authority) Name() string { return credential.NameOf(a.own.Subject) }

@@ -216,3 +216,26 @@ func (a *Authority) LetLapse(held []wire.Entry) []wire.Entry {
 	}
 	return []wire.Entry{a.Revocation(a.Signer().Lapse(), credential.HandoverVersion)}
 }
+
+// Signers divides those of its ca.crt into the ones that are to stay, with itself first, and the ones that it replaces.
+func (a *Authority) Signers() (staying, replaced []credential.Signer) {
+	staying = []credential.Signer{a.Signer()}
+	for _, c := range a.trusted {
+		switch key, err := credential.PublicKeyOf(c.PublicKey); {
+		case err != nil || c == a.own:
+		case c.IsCA == a.own.IsCA:
+			replaced = append(replaced, credential.Signer(key))
+		default: // It is the utility's own CA.
+			staying = append(staying, credential.Signer(key))
+		}
+	}
+	return staying, replaced
+}
+
+// HasTakenOver reports whether a fleet holds its handover, and its signature on each revocation that is to last.
+func (a *Authority) HasTakenOver(held []wire.Entry, list *Revoked) bool {
+	handover := skipplus.ID(a.Signer().Handover())
+	listed, _ := a.Sort(held, list)
+	return slices.ContainsFunc(held, func(e wire.Entry) bool { return e.Key == handover }) &&
+		len(a.Renew(listed))+len(a.Missing(held, list))+len(a.LetLapse(held)) == 0
+}

@@ -132,7 +132,11 @@ func (c *collection) findingsOf(told, left []entry) wire.Findings {
 			if i < 0 {
 				i, f.Groups = len(f.Groups), append(f.Groups, wire.Group{Traits: *e.traits})
 			}
-			f.Groups[i].IDs = append(f.Groups[i].IDs, e.ID)
+			group := &f.Groups[i]
+			group.IDs, group.Serial = append(group.IDs, e.ID), ""
+			if group.Issuer != "" {
+				group.Serials = append(group.Serials, e.traits.Serial)
+			}
 		}
 	}
 	if f.More {
@@ -142,7 +146,8 @@ func (c *collection) findingsOf(told, left []entry) wire.Findings {
 }
 
 func alike(a, b *wire.Traits) bool {
-	return a.Version == b.Version && slices.Equal(a.Keys, b.Keys) && slices.Equal(a.Troubles, b.Troubles) && slices.Equal(a.Signers, b.Signers)
+	sameSetup := a.Version == b.Version && a.Settings == b.Settings && a.Issuer == b.Issuer
+	return sameSetup && slices.Equal(a.Keys, b.Keys) && slices.Equal(a.Troubles, b.Troubles) && slices.Equal(a.Signers, b.Signers)
 }
 
 // splits picks places at which the range can be cut after an id. Neighbors lie at doubling distances, so

@@ -27,14 +27,14 @@ type Tally struct {
 	Unlisted []skipplus.Range
 	// Partitioned says that the asker was cut off meanwhile, or that the hosts were unsure of a leaf.
 	Partitioned bool
-	// certified are the groups that have named the authorities they trust.
-	certified []wire.Group
+	// Groups has all that answered, page by page.
+	Groups []wire.Group
 }
 
 // Distrusting returns the gateways that say that they take no revocation by the signer with a tag.
 func (t *Tally) Distrusting(tag uint32) (ids []skipplus.ID) {
-	for _, group := range t.certified {
-		if !slices.Contains(group.Signers, tag) {
+	for _, group := range t.Groups {
+		if len(group.Signers) > 0 && !slices.Contains(group.Signers, tag) {
 			ids = append(ids, group.IDs...)
 		}
 	}
@@ -53,24 +53,23 @@ type Set struct {
 func (t *Tally) add(found *wire.Findings) {
 	t.Unanswered, t.Silent = append(t.Unanswered, found.Unanswered...), append(t.Silent, found.Silent...)
 	t.Unstable = append(t.Unstable, found.Unstable...)
+	t.Groups = append(t.Groups, found.Groups...)
 	for _, group := range found.Groups {
-		if t.Answered += len(group.IDs); len(group.Signers) > 0 {
-			t.certified = append(t.certified, group)
-		}
-		t.Versions.add(group.Version, group.IDs)
+		t.Answered += len(group.IDs)
+		t.Versions.Add(group.Version, group.IDs)
 		fingerprints := make([]string, len(group.Keys))
 		for i, key := range group.Keys {
 			fingerprints[i] = wire.FormatFingerprint(key)
 		}
 		if len(fingerprints) > 0 { // A leaf with a certificate has none.
-			t.Keys.add(strings.Join(fingerprints, ","), group.IDs)
+			t.Keys.Add(strings.Join(fingerprints, ","), group.IDs)
 		}
 		for i, trouble := range group.Troubles {
 			ids := group.IDs
 			if slices.ContainsFunc(group.Troubles[:i], func(earlier wire.Trouble) bool { return earlier.Code == trouble.Code }) {
 				ids = nil // They have it about several peers.
 			}
-			set := t.Warnings.add(trouble.Code, ids)
+			set := t.Warnings.Add(trouble.Code, ids)
 			if trouble.Peer.IsValid() && len(set.Peers) < MaxPeers && !slices.Contains(set.Peers, trouble.Peer) {
 				set.Peers = append(set.Peers, trouble.Peer)
 			}
@@ -78,7 +77,8 @@ func (t *Tally) add(found *wire.Findings) {
 	}
 }
 
-func (s *Sets) add(value string, ids []skipplus.ID) *Set {
+// Add enters gateways under a value.
+func (s *Sets) Add(value string, ids []skipplus.ID) *Set {
 	if *s == nil {
 		*s = Sets{}
 	}

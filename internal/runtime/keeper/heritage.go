@@ -50,8 +50,8 @@ func (k *Keeper) tags() (tags []uint32) {
 	for _, key := range k.keys {
 		tags = append(tags, wire.KeyFingerprint(key))
 	}
-	if k.config.Credentials != nil {
-		tags = append(tags, k.config.Credentials.Trust.Tags()...)
+	if own := k.config.Credentials; own != nil {
+		tags = append(tags, own.Trust.Tags()...)
 	}
 	return tags
 }

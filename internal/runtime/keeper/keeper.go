@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"cmp"
+	"crypto/x509"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -34,7 +35,7 @@ type Config struct {
 	ID      skipplus.ID
 	Network string
 	Keys    []wire.Key
-	// Credentials is nil in a fleet with only a key.
+	// Credentials is nil in a fleet with only a key. A turn may replace it.
 	Credentials *credential.Credentials
 	// Seeds are as the settings give them.
 	Seeds []string
@@ -68,6 +69,9 @@ type Keeper struct {
 	Folder  *Folder
 	// Health may be used at any time.
 	Health store.Health
+
+	// revokers are all that the gateway has trusted.
+	revokers []*x509.Certificate
 
 	config   Config
 	driver   Driver

@@ -18,6 +18,8 @@ import (
 
 // storedKeyring is the data folder's copy.
 type storedKeyring struct {
+	// own are the credentials by which it was last judged.
+	own         *credential.Credentials
 	revocations *store.Register
 	key         keyring.Key
 	// foreign are the stored revocations that keys do not follow, as another authority's.
@@ -28,12 +30,12 @@ type storedKeyring struct {
 }
 
 func (f *Folder) recallKeyring() gateway.Keyring {
-	own := f.k.config.Credentials
+	own := f.k.Credentials()
 	if own == nil {
 		return gateway.Keyring{}
 	}
 	folder, s := f.store, &f.keyring
-	s.endedKeys = folder.LoadEndedKeys()
+	s.own, s.endedKeys = own, folder.LoadEndedKeys()
 	keysEnded := slices.ContainsFunc(f.k.config.Keys, s.hasEnded)
 	f.k.driver.Hold(func() { f.k.keysEnded = keysEnded })
 	s.revocations, s.key = folder.Register(store.RevocationsName, f.saver.Network), folder.LoadGroupKey(own.Number)
@@ -41,7 +43,7 @@ func (f *Folder) recallKeyring() gateway.Keyring {
 		f.k.log.Warn("some revocations are lost: fetching them from the fleet", "error", err)
 	}
 	trust, stored := own.Trust, s.revocations.Table()
-	saved := keyring.Recall(trust, f.recallRevokers(), stored, keysEnded)
+	saved := keyring.Recall(trust, f.recallRevokers(trust), stored, keysEnded)
 	s.authorities = folder.LoadAuthorities()
 	saved.Key, saved.Exposed = s.key, trust.Drops(s.authorities)
 	_ = s.saveAuthorities(folder, trust, saved)     // It is tried again with the revocations.
@@ -50,22 +52,29 @@ func (f *Folder) recallKeyring() gateway.Keyring {
 		stored = saved.All() // What has lapsed would take up the room of new ones.
 		s.revocations.KeepOnly(stored)
 	}
-	s.foreign, _ = s.foreign.With(stored.Since(saved.Revocations))
+	s.foreign, _ = register.Table{}.With(stored.Since(saved.Revocations))
 	if lapsed := stored.Summary().Len - saved.All().Summary().Len; lapsed > 0 {
 		f.k.log.Warn("some stored revocations are by an authority that is not in ca.crt, and do not count", "count", lapsed)
 	}
 	return saved
 }
 
-// recallRevokers returns those that ca.crt has listed before, under a CA that it still lists.
-func (f *Folder) recallRevokers() (former []credential.Signer) {
-	trust, stored := f.k.config.Credentials.Trust, f.store.LoadRevokers()
-	all := slices.Clone(trust.Revokers())
-	for _, c := range stored {
+// revokersUnder returns those of a list, with the earlier ones under a CA that it still has. Former are the signers of those.
+func revokersUnder(trust *credential.Trust, earlier []*x509.Certificate) (all []*x509.Certificate, former []credential.Signer) {
+	all = slices.Clone(trust.Revokers())
+	for _, c := range earlier {
 		if signer, vouched := trust.Vouches(c); vouched && !slices.ContainsFunc(all, c.Equal) {
 			all, former = append(all, c), append(former, signer)
 		}
 	}
+	return all, former
+}
+
+// recallRevokers returns those that ca.crt has listed before, under a CA that it still lists.
+func (f *Folder) recallRevokers(trust *credential.Trust) []credential.Signer {
+	stored := f.store.LoadRevokers()
+	all, former := revokersUnder(trust, stored)
+	f.k.driver.Hold(func() { f.k.revokers = all })
 	if slices.ContainsFunc(all, func(c *x509.Certificate) bool { return !slices.ContainsFunc(stored, c.Equal) }) {
 		f.keyring.unsavedRevokers = all
 		_ = f.keyring.saveRevokers(f.store) // It is tried again with the revocations.
@@ -130,7 +139,7 @@ func (k *Keeper) usableKeys() []wire.Key {
 // rereadKeyring takes in the revocations of a folder that has been mounted over the first, and gives it those that it lacks.
 func (f *Folder) rereadKeyring() {
 	k := f.k
-	if k.config.Credentials == nil {
+	if k.Credentials() == nil {
 		return
 	}
 	saved := f.recallKeyring()
@@ -159,9 +168,10 @@ func (f *Folder) saveKeyring() (err error) {
 	k := f.k
 	var held gateway.Keyring
 	var fileKeys []wire.Key
+	var own *credential.Credentials
 	var unread bool
 	k.driver.Hold(func() {
-		held, fileKeys, unread = k.driver.Core().Keyring(), k.keys, k.opening.loading
+		held, fileKeys, own, unread = k.driver.Core().Keyring(), k.keys, k.config.Credentials, k.opening.loading
 		k.saves.keyring = false
 	})
 	var lost []register.Entry
@@ -169,13 +179,18 @@ func (f *Folder) saveKeyring() (err error) {
 	case !k.HasFolder():
 	case f.store == nil, unread: // It has stopped before its core had what the folder holds.
 		return ErrStopping
+	case f.keyring.own != own: // The disk must not give back what has lapsed with the last ones.
+		f.rereadKeyring()
+		return f.saveKeyring()
 	default:
-		err = k.Health.Note(store.KeyringFile, f.keyring.save(f.store, k.config.Credentials, held, fileKeys))
+		err = k.Health.Note(store.KeyringFile, f.keyring.save(f.store, own, held, fileKeys))
 		lost = f.keyring.beyond(held.All())
 	}
 	k.driver.Turn(func() {
 		k.driver.Drive(func(now base.Time, core *gateway.Gateway) {
-			core.Revoke(now, lost...)
+			if own == k.config.Credentials {
+				core.Revoke(now, lost...)
+			}
 			if err == nil {
 				core.KeyringStored(held)
 			}

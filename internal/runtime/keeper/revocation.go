@@ -49,7 +49,7 @@ type signerPlan struct {
 
 // Keyring returns the one that the gateway holds. It is called outside a turn.
 func (k *Keeper) Keyring() (held gateway.Keyring, _ error) {
-	if k.config.Credentials == nil {
+	if k.Credentials() == nil {
 		return held, errNoCertificate
 	}
 	isLeaf := false
@@ -92,7 +92,7 @@ func (k *Keeper) planRevocations(entries []register.Entry) (plan revocationPlan,
 	if err != nil {
 		return plan, err
 	}
-	own, signers := k.config.Credentials, map[credential.Signer]bool{}
+	own, signers := k.Credentials(), map[credential.Signer]bool{}
 	for _, e := range entries {
 		signers[own.Trust.SignerOf(e)] = true
 	}

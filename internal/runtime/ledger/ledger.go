@@ -153,7 +153,8 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	// Any other up may only be told again, to a new watch.
 	returned := m.phase != up || m.run != event.Run
 	undoes := register.IsRetired(m.version) && (returned || !m.sighted)
-	changed := returned || undoes || m.Pointer != event.Gateway || m.twinAddress() != event.Twin || !m.profile.Equal(event.Profile)
+	revised := !m.profile.Equal(event.Profile)
+	changed := returned || undoes || m.Pointer != event.Gateway || m.twinAddress() != event.Twin || revised
 	// The watch's copy of the profile replaces one from the file, so that memory holds it once.
 	m.listed, m.profile, m.sighted = max(m.listed, w.opened), event.Profile, true
 	if !changed {
@@ -170,7 +171,7 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	if m.phase == suspect {
 		l.noteEndOfSuspicion(m, now)
 	}
-	isNews := !m.living() || m.run != event.Run || m.Pointer != event.Gateway
+	isNews := !m.living() || m.run != event.Run || m.Pointer != event.Gateway || revised
 	if m.phase == dark || m.phase == retired {
 		l.passOver(m.ID, m.aliveAt)
 	}

@@ -51,6 +51,9 @@ type Config struct {
 	Budget    int
 	Logger    *slog.Logger
 
+	// Settings, unless zero, is a digest of the caller's, by which operators compare gateways.
+	Settings uint32
+
 	ExpectGateways int
 	LinkKbit       int
 	Picture        []skipplus.Range
@@ -75,8 +78,15 @@ var discardLogger = slog.New(slog.DiscardHandler)
 
 // Check returns the error that Start would for these settings, without opening anything.
 func (c Config) Check() error {
-	_, err := c.core()
+	_, _, err := c.parse()
 	return err
+}
+
+func (c Config) parse() (core gateway.Config, seeds resolve.Seeds, err error) {
+	if core, err = c.core(); err == nil {
+		seeds, err = resolve.ParseSeeds(c.Seeds, core.Address.Addr())
+	}
+	return core, seeds, err
 }
 
 // core checks the settings, and returns the core's part of them with the defaults filled in.
@@ -90,6 +100,7 @@ func (c Config) core() (core gateway.Config, err error) {
 		Budget:  cmp.Or(c.Budget, c.Leaves.DefaultBudget()),
 
 		Credentials:    c.Credentials,
+		Settings:       c.Settings,
 		ExpectGateways: c.ExpectGateways,
 		Housemates:     c.Housemates,
 		StatedRate:     c.LinkKbit * bytesPerKbit,

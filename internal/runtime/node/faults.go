@@ -63,7 +63,7 @@ func (n *Node) SetFaults(f Faults) {
 func (n *Node) Plant(pointers []contact.Planted, replace bool) {
 	if replace {
 		// Otherwise the next resolution would bring an erased seed back.
-		n.stopResolving()
+		n.hold(func() { n.seeds.stop() })
 	}
 	n.call(func() { n.core.Plant(n.now, pointers, replace) })
 }

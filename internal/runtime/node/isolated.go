@@ -23,7 +23,7 @@ func (n *Node) findAlone(id skipplus.ID) (answer search.Answer, found bool) {
 		return answer, false
 	}
 	own := wire.Pointer{ID: id, Address: n.seen.address}
-	answer = search.Answer{Outcome: search.Found, Gateway: own, Profile: n.profile}
+	answer = search.Answer{Outcome: search.Found, Gateway: own, Profile: n.coreConfig.Profile}
 	for _, warning := range n.role.Status(n.now).Warnings {
 		if warning.Code == base.WarnDuplicateID && warning.Peer.IsValid() {
 			answer.Conflict = []wire.Pointer{own, {ID: id, Address: warning.Peer}}

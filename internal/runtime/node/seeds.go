@@ -2,7 +2,10 @@ package node
 
 import (
 	"net/netip"
+	"slices"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/runtime/resolve"
 )
 
 const (
@@ -12,11 +15,43 @@ const (
 	fleetResolveGap = 10 * time.Millisecond
 )
 
-func (n *Node) setSeeds(all []netip.AddrPort, byName [][]netip.AddrPort) {
-	n.call(func() {
-		n.coreConfig.Seeds, n.coreConfig.SeedNames = all, byName
-		n.role.SetSeeds(n.now, all, byName...)
+// seedList is the seeds as the settings give them, while their names are being resolved.
+type seedList struct {
+	texts []string
+	stop  func()
+}
+
+func (n *Node) followSeeds(texts []string, seeds resolve.Seeds) {
+	list := &seedList{texts: slices.Clone(texts)}
+	n.seeds = list
+	use := func(all []netip.AddrPort, byName [][]netip.AddrPort) {
+		n.call(func() {
+			if n.seeds == list { // An earlier list's lookup may end late.
+				n.setSeeds(all, byName)
+			}
+		})
+	}
+	list.stop = seeds.Follow(resolve.Follower{Log: n.log, Holds: n.resolveAge, Use: use})
+}
+
+// replaceSeeds lets each name that stays keep its addresses, in case DNS is down.
+func (n *Node) replaceSeeds(texts []string, seeds resolve.Seeds) {
+	n.seeds.stop()
+	byName := seeds.Inherit(func(place int) []netip.AddrPort {
+		before := slices.Index(n.seeds.texts, texts[place])
+		if before < 0 || before >= len(n.coreConfig.SeedNames) {
+			return nil
+		}
+		return n.coreConfig.SeedNames[before]
 	})
+	n.setSeeds(seeds.Addresses(), byName)
+	n.keeper.SetSeeds(texts)
+	n.followSeeds(texts, seeds)
+}
+
+func (n *Node) setSeeds(all []netip.AddrPort, byName [][]netip.AddrPort) {
+	n.coreConfig.Seeds, n.coreConfig.SeedNames = all, byName
+	n.role.SetSeeds(n.now, all, byName...)
 }
 
 // resolveAge returns how long the last lookup of a name holds, given its addresses.

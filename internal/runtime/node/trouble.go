@@ -13,8 +13,10 @@ const (
 	WarnCrashLoop base.WarningCode = "crash_loop"
 	// WarnExposedSecret: every user of the machine can read a key or the token. It is raised through Config.Troubles.
 	WarnExposedSecret base.WarningCode = "exposed_secret"
-	// WarnBadFile: a key, token, callers, TLS or inventory file has an error, or cannot be read. It is raised through Config.Troubles.
+	// WarnBadFile: a file of settings, credentials or other secrets has an error, or cannot be read. It is raised through Config.Troubles.
 	WarnBadFile base.WarningCode = "bad_file"
+	// WarnNotReloaded: such a file has a change that waits for a reload or a restart. It is raised through Config.Troubles.
+	WarnNotReloaded base.WarningCode = "not_reloaded"
 	// WarnTLSExpiry: the API's certificate is out of date, or soon will be. It is raised through Config.Troubles.
 	WarnTLSExpiry base.WarningCode = "tls_expiry"
 	// WarnAddressGone: the socket is bound to an IP address, given as Peer, that this machine no longer has.

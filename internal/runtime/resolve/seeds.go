@@ -51,6 +51,16 @@ func ParseSeeds(texts []string, local netip.Addr) (seeds Seeds, err error) {
 	return seeds, nil
 }
 
+// Inherit gives each name the addresses that are known for its place, and returns those of every seed.
+func (s Seeds) Inherit(known func(place int) []netip.AddrPort) [][]netip.AddrPort {
+	for i, seed := range s.endpoints {
+		if seed.name != "" {
+			s.resolved[i] = known(i)
+		}
+	}
+	return slices.Clone(s.resolved)
+}
+
 // Addresses ends with a zero for each name that has none yet, so that a site cut off from its DNS still counts those seeds as silent.
 func (s Seeds) Addresses() []netip.AddrPort {
 	all := interleave(s.resolved...)

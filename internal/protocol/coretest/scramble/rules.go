@@ -117,6 +117,7 @@ var spared = map[string]string{
 	"watch.Publisher.Parts":   wiring,
 	"watch.Publisher.run":     "it is fixed at the start",
 	"watch.Publisher.profile": setting,
+	"watch.Publisher.revised": setting,
 	"watch.Caller.Parts":      wiring,
 	"watch.Watcher.Parts":     wiring,
 	"watch.ownLink.Parts":     wiring,
