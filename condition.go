@@ -31,7 +31,7 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 		Gateway: found.Gateway, Caveats: found.Caveats, Run: far.Boot, Version: far.Version, Joined: far.Joined, Stable: far.Stable,
 		Neighbors: int(far.Neighbors), Reach: Reach{Now: int(far.Reachable), Before: int(far.Remembered), SeedsSilent: far.SeedsSilent},
 		Warnings: make([]Warning, len(far.Troubles)), Keys: make([]string, len(far.Keys)),
-		KeptOut: appendPeers(nil, far.KeptOut),
+		KeptOut: appendPeers(nil, far.KeptOut), Setup: setupOf(far.Traits),
 	}
 	for i, trouble := range far.Troubles {
 		condition.Warnings[i] = explain(base.Warning{Code: base.WarningCode(trouble.Code), Peer: trouble.Peer})

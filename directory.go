@@ -17,6 +17,10 @@ type (
 	Peer                    = directory.Peer
 	Record                  = directory.Record
 	Profile                 = directory.Profile
+	Setup                   = directory.Setup
+	GatewaySetup            = directory.GatewaySetup
+	Reload                  = directory.Reload
+	TagCounts               = directory.TagCounts
 	AddressMarks            = directory.AddressMarks
 	Caveats                 = directory.Caveats
 	Found                   = directory.Found

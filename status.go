@@ -24,6 +24,7 @@ func (g *Gateway) Status() Status {
 		Received: Traffic{Datagrams: core.Counters.ReceivedDatagrams, Bytes: core.Counters.ReceivedBytes},
 		Warnings: make([]Warning, len(core.Warnings)),
 		Keys:     g.node().KeyFingerprints(),
+		Setup:    setupOf(g.node().Traits()),
 		Leaf:     leafStatusOf(&core), Host: hostStatusOf(&core),
 	}
 	for i, neighbor := range core.Neighbors {

@@ -123,9 +123,12 @@ func explainMachine(w base.Warning) Warning {
 		warning.Explanation = "Every user of this gateway's machine can read its private key, fleet key, API token or TLS key."
 		warning.NextStep = "Run 'chmod o= FILE' on the file that the log names. If others use the machine, replace the secret too."
 	case node.WarnBadFile:
-		warning.Explanation = "This gateway's key, token, callers, TLS or inventory file has an error, or cannot be read. " +
+		warning.Explanation = "A file with this gateway's settings, credentials, keys, tokens, TLS certificate or inventory has an error, or cannot be read. " +
 			"Of a callers file only the good lines count. Of the others, the old content is in use, and the agent may not start again."
-		warning.NextStep = "Correct the file that the log names. No restart is needed, but an inventory needs a reload."
+		warning.NextStep = "Correct the file that the log names. No restart is needed, but settings, credentials and an inventory need a reload."
+	case node.WarnNotReloaded:
+		warning.Explanation = "This gateway's settings or credentials have changed on its disk, and it still runs with the old ones."
+		warning.NextStep = "Run 'systemctl reload fernmoor', or send it SIGHUP. Its log and its own status name any setting that needs a restart."
 	case node.WarnTLSExpiry:
 		warning.Explanation = "The TLS certificate of this gateway's API has expired, will within a week, or is not yet valid by its clock. " +
 			"Clients on other machines refuse one that is out of date."

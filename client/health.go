@@ -149,6 +149,14 @@ func addCondition(report *directory.Health, id directory.ID, condition *director
 	report.Answered++
 	join(&report.Versions, condition.Version, id)
 	join(&report.Keys, strings.Join(condition.Keys, ","), id)
+	if condition.Issuer != "" {
+		join(&report.Issuers, condition.Issuer, id)
+	}
+	if condition.Settings != "" {
+		join(&report.Settings, condition.Settings, id)
+	}
+	at, _ := slices.BinarySearchFunc(report.Gateways, id, func(g directory.GatewaySetup, id directory.ID) int { return cmp.Compare(g.ID, id) })
+	report.Gateways = slices.Insert(report.Gateways, at, directory.GatewaySetup{ID: id, Setup: condition.Setup})
 	for _, warning := range condition.Warnings {
 		addWarning(report, id, warning)
 	}
@@ -218,6 +226,7 @@ func (a *agent) health(ctx context.Context, r directory.Range, pause time.Durati
 }
 
 func (a *agent) followHealth(ctx context.Context, r directory.Range, pause time.Duration, tell func(healthLine) bool) error {
+	var gateways []directory.GatewaySetup
 	return a.follow(ctx, stream{
 		call:    call{method: http.MethodGet, path: "v1/health", query: url.Values{"from": {r.From.String()}, "to": {r.To.String()}}},
 		opening: pause, pause: pause,
@@ -226,7 +235,8 @@ func (a *agent) followHealth(ctx context.Context, r directory.Range, pause time.
 			if json.Unmarshal(text, &line) != nil || !slices.Contains([]string{"working", "complete", "retry"}, line.Status) {
 				return errGarbled
 			}
-			if !tell(line) || line.Status != "working" {
+			gateways = append(gateways, line.Gateways...)
+			if line.Gateways = gateways; !tell(line) || line.Status != "working" {
 				return errEnough
 			}
 			return nil

@@ -122,7 +122,7 @@ func (r *roll) tellAlive(m *member, event *directory.Event) {
 func sayTheSame(a, b *directory.Event) bool {
 	sameRun := a.Gateway.Peer == b.Gateway.Peer && a.Gateway.Boot == b.Gateway.Boot
 	sameMarks := slices.Equal(a.Relayed, b.Relayed) && slices.Equal(a.Translated, b.Translated)
-	return a.Kind == b.Kind && sameRun && sameMarks && slices.Equal(a.Conflict, b.Conflict)
+	return a.Kind == b.Kind && sameRun && sameMarks && directory.SameProfile(a.Gateway.Profile, b.Gateway.Profile) && slices.Equal(a.Conflict, b.Conflict)
 }
 
 // lastRan returns a time at which a gateway still ran, by the agents that have had it up, and by lookups.

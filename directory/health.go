@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 )
@@ -17,6 +18,11 @@ type Health struct {
 	// A value of Keys is a gateway's fingerprints with commas between, the sealing key first. A leaf with a certificate has none.
 	Versions []Group `json:"versions"`
 	Keys     []Group `json:"keys"`
+	// Issuers and Settings do so with the gateways whose [Setup] has those.
+	Issuers  []Group `json:"issuers,omitempty"`
+	Settings []Group `json:"settings,omitempty"`
+	// Gateways has each that answered, in id order.
+	Gateways []GatewaySetup `json:"gateways,omitempty"`
 	// Warnings has a group for each code that some gateway reports.
 	Warnings []Group `json:"warnings"`
 	// Unanswered were listed as running, and then did not answer.
@@ -29,7 +35,7 @@ type Health struct {
 	Partitioned bool `json:"partitioned,omitempty"`
 }
 
-// Group is the gateways that share a version, keys or a warning.
+// Group is the gateways that share a value, such as a version or a warning.
 type Group struct {
 	Value string `json:"value"`
 	Count int    `json:"count"`
@@ -37,6 +43,14 @@ type Group struct {
 	IDs []ID `json:"ids,omitempty"`
 	// Peers are up to eight of the other parties to a warning.
 	Peers []netip.AddrPort `json:"peers,omitempty"`
+}
+
+// SortGroups puts the largest first, and leaves the ids out of so many.
+func SortGroups(groups []Group, unnamed int) {
+	slices.SortFunc(groups, func(a, b Group) int { return cmp.Or(b.Count-a.Count, cmp.Compare(a.Value, b.Value)) })
+	for i := range min(unnamed, len(groups)) {
+		groups[i].IDs = nil
+	}
 }
 
 // Stretch is a [Range] as JSON spells it.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"maps"
 	"slices"
 )
 
@@ -21,4 +22,9 @@ type Profile struct {
 // HasTags reports whether the profile has every one of the tags. An empty tag asks for nothing.
 func (p Profile) HasTags(tags ...string) bool {
 	return !slices.ContainsFunc(tags, func(tag string) bool { return tag != "" && !slices.Contains(p.Tags, tag) })
+}
+
+// SameProfile reports whether two say the same.
+func SameProfile(a, b Profile) bool {
+	return a.Name == b.Name && maps.Equal(a.Ports, b.Ports) && slices.Equal(a.Tags, b.Tags)
 }

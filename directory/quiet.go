@@ -185,7 +185,8 @@ func (r *quietRead) sift(event StoredEvent) (_ StoredEvent, passes bool, err err
 		down := r.held.Remove(element).(*heldEvent)
 		// After any other down, the reader may have the gateway as dark from an earlier one.
 		if i == 0 && down.Kind == EventDown && down.Witnessed && event.Kind == EventUp {
-			passes = event.Gateway.Boot != down.Gateway.Boot || event.Gateway.Address != down.Gateway.Address
+			passes = event.Gateway.Boot != down.Gateway.Boot || event.Gateway.Address != down.Gateway.Address ||
+				!SameProfile(event.Gateway.Profile, down.Gateway.Profile)
 			event.Outage = ""
 		}
 	}

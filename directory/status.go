@@ -37,6 +37,9 @@ type Status struct {
 	Warnings []Warning `json:"warnings"`
 	// Keys are the fingerprints of the accepted keys, the sealing key first.
 	Keys []string `json:"keys"`
+	Setup
+	// Reload is nil unless the gateway is an agent's.
+	Reload *Reload `json:"reload,omitempty"`
 	// Leaf and Host are nil unless the gateway is one.
 	Leaf *LeafStatus `json:"leaf,omitempty"`
 	Host *HostStatus `json:"host,omitempty"`
@@ -95,6 +98,7 @@ type Condition struct {
 	Reach     Reach     `json:"reach"`
 	Warnings  []Warning `json:"warnings"`
 	Keys      []string  `json:"keys"`
+	Setup
 	// KeptOut are the first eight of [HostStatus.KeptOut].
 	KeptOut []Peer `json:"kept_out,omitempty"`
 	Caveats
@@ -104,7 +108,7 @@ type Condition struct {
 type Warning struct {
 	// Code is stable: isolated, partitioned, silent_seed, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, translated_address, over_budget, high_degree,
 	// host_missing, no_host, hosts_only, kept_out, host_deaf, one_site, older_members, short_binding,
-	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, bad_file, tls_expiry, address_gone, untrusted_certificate, revoked or fleet_key_in_use.
+	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, bad_file, not_reloaded, tls_expiry, address_gone, untrusted_certificate, revoked or fleet_key_in_use.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`

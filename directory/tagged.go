@@ -6,7 +6,7 @@ import (
 )
 
 // Tagged passes on a watch's events, but none about the gateways that lack any of the tags.
-// One that was listed, and has restarted without them, gets an [EventUntagged].
+// One that was listed, and no longer has them, gets an [EventUntagged].
 func Tagged(tags []string, events iter.Seq2[Event, error]) iter.Seq2[Event, error] {
 	if len(tags) == 0 {
 		return events

@@ -119,7 +119,7 @@ groups:
           summary: "{{ $value }} gateways reach less than half of their fleet. 'fernmoor status 0/0' names them."
 
       - alert: FernmoorFleetTrouble
-        expr: max by (code) (last_over_time(fernmoor_fleet_lasting_warnings{code=~"isolated|revoked|silent_seed|exposed_secret|bad_file|tls_expiry|unreachable_address|translated_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget|host_missing|host_deaf|one_site|older_members|kept_out|hosts_only"}[10m])) > 0
+        expr: max by (code) (last_over_time(fernmoor_fleet_lasting_warnings{code=~"isolated|revoked|silent_seed|exposed_secret|bad_file|not_reloaded|tls_expiry|unreachable_address|translated_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget|host_missing|host_deaf|one_site|older_members|kept_out|hosts_only"}[10m])) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -170,7 +170,7 @@ groups:
           summary: "{{ $labels.instance }} cannot be found. Run 'fernmoor status' there for the cause."
 
       - alert: FernmoorTrouble
-        expr: last_over_time(fernmoor_warning{code=~"isolated|revoked|silent_seed|exposed_secret|bad_file|tls_expiry|unreachable_address|translated_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget|host_missing|host_deaf|one_site|older_members|kept_out|hosts_only"}[10m]) == 1
+        expr: last_over_time(fernmoor_warning{code=~"isolated|revoked|silent_seed|exposed_secret|bad_file|not_reloaded|tls_expiry|unreachable_address|translated_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget|host_missing|host_deaf|one_site|older_members|kept_out|hosts_only"}[10m]) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:

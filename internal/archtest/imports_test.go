@@ -22,7 +22,7 @@ const (
 var layers = [][]string{
 	{"cmd"},
 	{"internal/lab"},
-	{"internal/ways/cli", "internal/ways/agent", "internal/ways/config", "internal/ways/audit", "internal/ways/forward", "internal/ways/outages"},
+	{"internal/ways/cli", "internal/ways/agent", "internal/ways/config", "internal/ways/audit", "internal/ways/forward", "internal/ways/outages", "internal/ways/replacement"},
 	{"internal/ways/api", "internal/ways/answer", "internal/ways/dns", "internal/ways/openapi", "internal/ways/statuspage", "internal/ways/directorytest", "internal/runtime/nodetest"},
 	{"internal/ways/door", "internal/ways/access"},
 	{".", "client"},

@@ -40,3 +40,9 @@ var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 // UnixLines returns text with each line end, be it CRLF or CR, as LF.
 func UnixLines(text string) string { return lineEnds.Replace(text) }
+
+// IsPipe reports whether a file can be read only once, as with --key-file <(command).
+func IsPipe(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && !info.Mode().IsRegular() && !info.IsDir()
+}

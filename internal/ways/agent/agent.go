@@ -1,5 +1,5 @@
 // Package agent is the gateway as a service: a node with its HTTP API and DNS,
-// secrets that follow their files, and reports to the service manager.
+// secrets that follow their files, settings that can be reloaded, and reports to the service manager.
 package agent
 
 import (
@@ -22,9 +22,10 @@ import (
 
 // agent is the process: its gateways, of which there is usually one, and their ways in.
 type agent struct {
-	log     *slog.Logger
-	members []*member
-	secrets *secrets
+	log      *slog.Logger
+	members  []*member
+	secrets  *secrets
+	reloader reloader
 	// inventory has no path if there is none.
 	inventory config.InventoryFile
 	// scale is how many ordinary gateways' worth of requests the doors take.
@@ -69,9 +70,10 @@ func (a *agent) start(settings *config.Settings) error {
 	if err != nil {
 		return err
 	}
-	if a.secrets, err = loadSecrets(settings, gateways, a.log); err != nil {
+	if a.secrets, err = loadSecrets(settings, a.log); err != nil {
 		return err
 	}
+	a.reloader.state.Store(new(fernmoor.Reload))
 	a.scale = scaleOf(settings, len(gateways))
 	makeRoom(settings, gateways)
 	a.mostMemory = debug.SetMemoryLimit(-1)
@@ -80,6 +82,7 @@ func (a *agent) start(settings *config.Settings) error {
 	}
 	a.secrets.followKeys(settings.KeyFile, a.setKeys)
 	a.secrets.checkModes(a.log)
+	a.reloader.begin(a, settings)
 	a.weighGateway()
 	if err = a.openDoors(dnsConfig, settings); err != nil {
 		return errors.Join(err, a.close())

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/textfile"
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
@@ -148,7 +147,7 @@ func TestACertificateWarnsOnceItIsOutOfDateOrInItsLastWeek(t *testing.T) {
 		leaf, issuers, key := chainValid(t, time.Now().Add(span[0]), time.Now().Add(span[1]))
 		s, _ := following(t, leaf+issuers, key)
 		s.noteTroubles()
-		if got := s.troublesOf(1); slices.Contains(got, base.Warning{Code: node.WarnTLSExpiry}) != want {
+		if got := *s.troubled.Load(); slices.Contains(got, node.WarnTLSExpiry) != want {
 			t.Errorf("valid for %v, it warns %v", span, got)
 		}
 	}

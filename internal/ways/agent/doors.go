@@ -145,6 +145,7 @@ func (a *agent) apiOpenings(m *member, process *api.Process, settings *config.Se
 	handler := api.Handler(api.Config{
 		Directory: m.gateway(), Node: m.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token, Callers: a.secrets.callers,
 		DataDir: dataDir, Log: m.log, Tally: &m.tally, Process: process, CertificateExpires: a.secrets.certificateExpires,
+		Reload: a.reloader.state.Load,
 	})
 	for i, wanted := range m.Listeners {
 		served := door.Config{Handler: handler, Gateway: m.turnstile, Scale: a.scale, Elsewhere: a.doors.keptForDNS, Tally: &m.tally, Log: m.log}

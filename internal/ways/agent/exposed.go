@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"fernmoor.example/fernmoor/internal/base/textfile"
 )
 
 const othersRead, othersEnter fs.FileMode = 0o004, 0o001
@@ -13,7 +15,7 @@ const othersRead, othersEnter fs.FileMode = 0o004, 0o001
 // checkMode logs a secret whose mode lets all users read it. That is a standing warning only if no folder above keeps them out.
 func (f *secretFile) checkMode(log *slog.Logger) {
 	path := f.paths[len(f.paths)-1]
-	loose := allows(path, othersRead) && !isPipe(path)
+	loose := allows(path, othersRead) && !textfile.IsPipe(path)
 	if loose && !f.loose {
 		log.Warn("the "+f.what+" is marked readable by all users: run 'chmod o=' on it", "path", path)
 	}

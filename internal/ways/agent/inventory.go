@@ -1,8 +1,10 @@
 package agent
 
+import "fernmoor.example/fernmoor/internal/base/textfile"
+
 // reloadInventory is done only when asked: a file that is half written looks like a smaller fleet, and would hide the dark.
 func (a *agent) reloadInventory() {
-	if a.inventory.Path == "" || isPipe(a.inventory.Path) {
+	if a.inventory.Path == "" || textfile.IsPipe(a.inventory.Path) {
 		return
 	}
 	ids, err := a.inventory.Read()

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,9 +33,10 @@ type member struct {
 	// tally counts for the metrics, at all its doors.
 	tally  door.Tally
 	warned []fernmoor.Warning
+	// keyExposed: all users can read the private key of its credentials.
+	keyExposed atomic.Bool
 }
 
-// startMembers has the others join through the first, unless they have seeds.
 func (a *agent) startMembers(gateways []config.Gateway, settings *config.Settings) error {
 	housemates := make([]fernmoor.ID, len(gateways))
 	for i, g := range gateways {
@@ -46,7 +48,7 @@ func (a *agent) startMembers(gateways []config.Gateway, settings *config.Setting
 		if len(gateways) > 1 {
 			m.log, m.Node.TakeSeat, m.Node.Housemates = a.log.With("gateway", g.Node.ID), loops.TakeSeat, housemates
 		}
-		m.Node.Logger, m.Node.Troubles = m.log, func() []base.Warning { return a.secrets.troublesOf(g.Row) }
+		m.Node.Logger, m.Node.Troubles = m.log, func() []base.Warning { return a.troublesOf(m) }
 		a.members = append(a.members, m)
 	}
 	first := a.members[0]
@@ -56,12 +58,18 @@ func (a *agent) startMembers(gateways []config.Gateway, settings *config.Setting
 	var starts errgroup.Group
 	starts.SetLimit(startsAtOnce)
 	for _, m := range a.members[1:] {
-		if len(m.Node.Seeds) == 0 {
-			m.Node.Seeds = []string{onThisMachine(first.node.Address()).String()}
-		}
+		m.Node.Seeds = a.seedsOf(m, m.Node.Seeds)
 		starts.Go(func() error { return m.start(settings) })
 	}
 	return starts.Wait()
+}
+
+// seedsOf has the others join through the first, unless the settings give seeds.
+func (a *agent) seedsOf(m *member, given []string) []string {
+	if first := a.members[0]; len(given) == 0 && m != first {
+		return []string{onThisMachine(first.node.Address()).String()}
+	}
+	return given
 }
 
 // onThisMachine returns where a socket is reached from its own machine.

@@ -3,7 +3,6 @@ package agent
 import (
 	"errors"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -15,20 +14,15 @@ import (
 // settlePause is how long a changed file must stay the same. Half of a key file may be a valid one.
 const settlePause = 100 * time.Millisecond
 
-var (
-	errNeedsRestart = errors.New("they have changed, which takes a restart")
-	errUnsettled    = errors.New("it is still being written")
-)
+var errUnsettled = errors.New("it is still being written")
 
 // secretFile is the file, or pair of files, that holds one secret.
 type secretFile struct {
 	what string
-	// row is that of the one gateway that it belongs to, or zero if it is the whole agent's.
-	row int
 	// paths ends with the one that must be kept from others. Loose says that its mode does not, and exposed that no folder above does either.
 	paths          []string
 	loose, exposed bool
-	// apply puts the files' texts into use. It is nil if they are read only at the start.
+	// apply puts the files' texts into use.
 	apply func(texts []string) error
 	// withdraw, unless nil, is for a file that cannot be read. Nothing of such a file outlasts an error. Of any other, all does.
 	withdraw func()
@@ -67,7 +61,7 @@ func (f *secretFile) load() (changed bool, err error) {
 		return false, nil
 	}
 	changed, f.tried = f.tried, true
-	if changed && f.apply != nil {
+	if changed {
 		if texts, err = f.readSettled(texts); errors.Is(err, errUnsettled) {
 			return false, err
 		}
@@ -77,15 +71,10 @@ func (f *secretFile) load() (changed bool, err error) {
 			f.withdraw()
 		}
 	}
-	switch {
-	case err != nil:
-		return false, err
-	case f.apply != nil:
-		err = f.apply(texts)
-	case changed:
-		err = errNeedsRestart
-	}
 	if err != nil {
+		return false, err
+	}
+	if err = f.apply(texts); err != nil {
 		return false, invalid.Errorf("%s %s: %w", f.what, strings.Join(f.paths, " and "), err)
 	}
 	f.applied = texts
@@ -113,10 +102,4 @@ func (f *secretFile) read() (texts []string, err error) {
 		}
 	}
 	return texts, nil
-}
-
-// isPipe reports whether a file can be read only once, as with --key-file <(command).
-func isPipe(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && !info.Mode().IsRegular() && !info.IsDir()
 }

@@ -3,7 +3,6 @@ package agent
 import (
 	"crypto/tls"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,7 +10,8 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
-	"fernmoor.example/fernmoor/internal/runtime/authority"
+	"fernmoor.example/fernmoor/internal/base/textfile"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/ways/access"
 	"fernmoor.example/fernmoor/internal/ways/config"
 )
@@ -31,12 +31,12 @@ type secrets struct {
 
 	files []*secretFile
 	// troubled has those that are exposed or bad, as of the last look.
-	troubled atomic.Pointer[[]trouble]
+	troubled atomic.Pointer[[]base.WarningCode]
 	// badInventory: the last reload of that failed, which has the same warning as a bad secret.
 	badInventory atomic.Bool
 }
 
-func loadSecrets(settings *config.Settings, gateways []config.Gateway, log *slog.Logger) (*secrets, error) {
+func loadSecrets(settings *config.Settings, log *slog.Logger) (*secrets, error) {
 	s := &secrets{}
 	if settings.TokenFile != "" {
 		s.followToken(settings.TokenFile)
@@ -46,11 +46,6 @@ func loadSecrets(settings *config.Settings, gateways []config.Gateway, log *slog
 	}
 	if settings.TLSCert != "" {
 		s.followCertificate(settings.TLSCert, settings.TLSKey)
-	}
-	for _, g := range gateways {
-		if g.CredentialsDir != "" {
-			s.followCredentials(g)
-		}
 	}
 	for _, file := range s.files {
 		if file.withdraw != nil {
@@ -93,13 +88,6 @@ func (s *secrets) followCallers(path string) {
 	file.withdraw = func() { current.Store(new(access.List)) }
 }
 
-// followCredentials only tells of a change, and of a key that others can read.
-func (s *secrets) followCredentials(g config.Gateway) {
-	dir := g.CredentialsDir
-	file := s.follow("gateway's identity", nil, filepath.Join(dir, authority.TrustFile), filepath.Join(dir, authority.CertificateFile), filepath.Join(dir, authority.KeyFile))
-	file.row = g.Row
-}
-
 func (s *secrets) followCertificate(certPath, keyPath string) {
 	s.certificate = func() *tls.Certificate { return &s.chain.Load().served }
 	s.follow("TLS certificate", func(texts []string) error {
@@ -125,7 +113,7 @@ func (s *secrets) certificateExpires() time.Time {
 }
 
 func (s *secrets) followKeys(path string, setKeys func([]fernmoor.Key) error) {
-	if path == "" || isPipe(path) {
+	if path == "" || textfile.IsPipe(path) {
 		return
 	}
 	file := s.follow("key file", func(texts []string) error {
@@ -146,7 +134,7 @@ func (s *secrets) reload(log *slog.Logger, asked bool) {
 		if due || file.loose {
 			file.checkMode(log)
 		}
-		if due && !slices.ContainsFunc(file.paths, isPipe) {
+		if due && !slices.ContainsFunc(file.paths, textfile.IsPipe) {
 			file.reload(log, asked)
 		}
 	}

@@ -15,14 +15,29 @@ type stamps struct {
 
 // untouched looks at the files, and reports whether they are as at the last two looks.
 func (s *stamps) untouched(paths []string) bool {
+	seen := stampsOf(paths)
+	same := reflect.DeepEqual(seen, s.last)
+	untouched := same && s.repeated
+	s.last, s.repeated = seen, same
+	return untouched
+}
+
+func stampsOf(paths []string) []any {
 	seen := make([]any, len(paths))
 	for i, path := range paths {
 		if info, err := os.Stat(path); err == nil {
 			seen[i] = info.Sys()
 		}
 	}
-	same := reflect.DeepEqual(seen, s.last)
-	untouched := same && s.repeated
-	s.last, s.repeated = seen, same
-	return untouched
+	return seen
+}
+
+// versionsOf differs after each write or replacement of a file, and unlike a stamp not after a read.
+func versionsOf(paths []string) (versions []int64) {
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			versions = append(versions, info.Size(), info.ModTime().UnixNano())
+		}
+	}
+	return versions
 }

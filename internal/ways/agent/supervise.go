@@ -63,6 +63,8 @@ func (a *agent) followSecrets(ctx context.Context, hangups <-chan os.Signal, loo
 			a.reloadInventory()
 		}
 	}()
+	reloads, settingsLooks := make(chan struct{}, 1), make(chan struct{}, 1)
+	go a.reloader.follow(ctx, reloads, settingsLooks) // So do many revocations to check.
 	for {
 		select {
 		case <-ctx.Done():
@@ -70,8 +72,10 @@ func (a *agent) followSecrets(ctx context.Context, hangups <-chan os.Signal, loo
 		case <-hangups:
 			a.secrets.reload(a.log, true)
 			nudge(inventories)
+			nudge(reloads)
 		case <-looks:
 			a.secrets.reload(a.log, false)
+			nudge(settingsLooks)
 		}
 	}
 }

@@ -9,39 +9,36 @@ import (
 )
 
 // aboutFiles are the warnings that come from here.
-var aboutFiles = []base.WarningCode{node.WarnExposedSecret, node.WarnBadFile, node.WarnTLSExpiry}
-
-// trouble is a warning about a file, and the row that the file belongs to.
-type trouble struct {
-	base.Warning
-	row int
-}
+var aboutFiles = []base.WarningCode{node.WarnExposedSecret, node.WarnBadFile, node.WarnTLSExpiry, node.WarnNotReloaded}
 
 func (s *secrets) noteTroubles() {
-	var found []trouble
+	var found []base.WarningCode
 	for _, file := range s.files {
 		if file.exposed {
-			found = append(found, trouble{base.Warning{Code: node.WarnExposedSecret}, file.row})
+			found = append(found, node.WarnExposedSecret)
 		}
-		if file.complaint != "" && file.apply != nil {
-			found = append(found, trouble{base.Warning{Code: node.WarnBadFile}, file.row})
+		if file.complaint != "" {
+			found = append(found, node.WarnBadFile)
 		}
 	}
 	inUse := s.chain.Load()
 	if inUse != nil && inUse.needsRenewal(time.Now()) {
-		found = append(found, trouble{Warning: base.Warning{Code: node.WarnTLSExpiry}})
+		found = append(found, node.WarnTLSExpiry)
 	}
 	s.troubled.Store(&found)
 }
 
-// troublesOf returns the warnings about the whole agent's files, and about those of one row.
-func (s *secrets) troublesOf(row int) (warnings []base.Warning) {
-	if s.badInventory.Load() {
-		warnings = append(warnings, base.Warning{Code: node.WarnBadFile})
+// troublesOf returns the warnings about the whole agent's files, and about one gateway's private key.
+func (a *agent) troublesOf(m *member) (warnings []base.Warning) {
+	files, ofSecrets := a.reloader.state.Load(), *a.secrets.troubled.Load()
+	holds := map[base.WarningCode]bool{
+		node.WarnExposedSecret: m.keyExposed.Load(),
+		node.WarnBadFile:       a.secrets.badInventory.Load() || files.Error != "",
+		node.WarnNotReloaded:   files.Error == "" && len(notInUse(files)) > 0,
 	}
-	for _, t := range *s.troubled.Load() {
-		if (t.row == 0 || t.row == row) && !slices.Contains(warnings, t.Warning) {
-			warnings = append(warnings, t.Warning)
+	for _, code := range aboutFiles {
+		if holds[code] || slices.Contains(ofSecrets, code) {
+			warnings = append(warnings, base.Warning{Code: code})
 		}
 	}
 	return warnings

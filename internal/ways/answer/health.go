@@ -13,10 +13,19 @@ func Health(report fernmoor.Health, err error) HealthReport {
 	return HealthReport{OutcomeOf(err, "complete"), report}
 }
 
-// Progress returns a line that comes before it.
-func Progress(answered int) any {
+// Tags returns the answer to a request for the counts by a tag.
+func Tags(counts fernmoor.TagCounts, err error) any {
 	return struct {
 		Outcome
-		Answered int `json:"answered"`
-	}{Outcome{Status: "working"}, answered}
+		fernmoor.TagCounts
+	}{OutcomeOf(err, "complete"), counts}
+}
+
+// Progress returns a line that comes before either.
+func Progress(answered int, gateways ...fernmoor.GatewaySetup) any {
+	return struct {
+		Outcome
+		Answered int                     `json:"answered"`
+		Gateways []fernmoor.GatewaySetup `json:"gateways,omitempty"`
+	}{Outcome{Status: "working"}, answered, gateways}
 }

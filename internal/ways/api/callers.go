@@ -36,7 +36,7 @@ var (
 	// A batch checks its own ids.
 	pathsWithNoRange = []string{"/v1/status", "/readyz", "/v1/parse", "/v1/lookups"}
 	pathsWithRanges  = []string{
-		"/v1/gateways", "/v1/watch", "/v1/watch/outage", "/v1/events", "/v1/health",
+		"/v1/gateways", "/v1/watch", "/v1/watch/outage", "/v1/events", "/v1/health", tagsPath,
 		"/v1/picture", "/v1/picture/retire", "/v1/picture/unretire", "/v1/picture/retired", findPath,
 	}
 )

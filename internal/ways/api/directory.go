@@ -152,7 +152,11 @@ func (h *handler) ask(ctx context.Context, timeout time.Duration, kind requestKi
 }
 
 func (h *handler) status(w http.ResponseWriter, _ *http.Request) {
-	reply(w, http.StatusOK, h.Directory.Status())
+	status := h.Directory.Status()
+	if h.Reload != nil {
+		status.Reload = h.Reload()
+	}
+	reply(w, http.StatusOK, status)
 }
 
 func (h *handler) ready(w http.ResponseWriter, _ *http.Request) {

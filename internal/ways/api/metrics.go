@@ -32,7 +32,7 @@ var (
 		base.WarnUntrusted, base.WarnRevoked, base.WarnFleetKey, base.WarnTranslatedAddress,
 		base.WarnUnreachableAddress, base.WarnOverBudget, base.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnBadFile, node.WarnAddressGone,
 		base.WarnRelayed, base.WarnRepliesOnly, base.WarnLinkOutage, base.WarnSlowLink, base.WarnLossyLink, base.WarnShortOfCPU, node.WarnCrashLoop,
-		node.WarnTLSExpiry,
+		node.WarnTLSExpiry, node.WarnNotReloaded,
 		base.WarnNoHost, base.WarnHostsOnly, base.WarnKeptOut,
 		base.WarnHostMissing, base.WarnHostDeaf, base.WarnOneSite, base.WarnOlderMembers, base.WarnShortBinding,
 	}

@@ -55,6 +55,8 @@ type Config struct {
 	Callers func() access.List
 	// CertificateExpires, unless nil, returns the end of the TLS certificate, or the zero time if there is none.
 	CertificateExpires func() time.Time
+	// Reload, unless nil, says how the agent's files differ from what it runs with.
+	Reload func() *fernmoor.Reload
 	// DataDir, unless empty, is the absolute path of a folder whose writers may make changes with no token.
 	DataDir string
 	// Tally, unless nil, is shared with the gateway's doors.
@@ -105,6 +107,7 @@ func Handler(config Config) http.Handler {
 	route(guarded, http.MethodGet, "/v1/parse", h.parse)
 	route(guarded, http.MethodGet, "/v1/status", h.status)
 	route(guarded, http.MethodGet, "/v1/health", h.health)
+	route(guarded, http.MethodGet, tagsPath, h.tags)
 	route(guarded, http.MethodGet, "/readyz", h.ready)
 	route(guarded, http.MethodGet, "/metrics", h.writeMetrics)
 	if config.AllowFaults {

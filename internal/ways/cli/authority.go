@@ -53,7 +53,11 @@ func newAuthorityCommand() *cobra.Command {
 					"Have your CA sign %s. Put that certificate %s %s, and give each gateway a copy.",
 					filepath.Join(dir, authority.RevokerRequestFile), where, filepath.Join(dir, authority.TrustFile))
 			}
-			return tell(cmd, authority.Init(dir, request.network, replaces), "The authority is in %s. Keep it off the gateways, and back it up. Next: fernmoor enroll --help", dir)
+			next := "fernmoor enroll --help"
+			if replaces != "" {
+				next = "fernmoor authority status --dir " + dir
+			}
+			return tell(cmd, authority.Init(dir, request.network, replaces), "The authority is in %s. Keep it off the gateways, and back it up. Next: %s", dir, next)
 		},
 	}
 	command.Flags().StringVar(&dir, "dir", "", "the `FOLDER` to make it in")
@@ -61,9 +65,9 @@ func newAuthorityCommand() *cobra.Command {
 	request.register(command, "make only a key that revokes, and a request for your own CA to sign")
 	_ = command.MarkFlagRequired("dir") // The flag exists.
 	command.MarkFlagsMutuallyExclusive("replaces", "network")
-	parent := &cobra.Command{Use: "authority", Short: "Make the authority that enrolls and revokes gateways", Args: cobra.NoArgs}
+	parent := &cobra.Command{Use: "authority", Short: "Make or replace the authority that enrolls and revokes gateways", Args: cobra.NoArgs}
 	parent.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
-	parent.AddCommand(command)
+	parent.AddCommand(command, newAuthorityStatusCommand())
 	return parent
 }
 

@@ -90,7 +90,7 @@ func (f *enrollFlags) orders(issuer *authority.Authority) (orders []authority.Or
 		id, err := fernmoor.ParseID(f.id)
 		return []authority.Order{{ID: id, Dir: f.out}}, err
 	}
-	ids, err := config.InventoryFile{Path: f.inventory, Column: f.column, ColumnFlag: "--column", MostIDs: audit.MaxRows, MostPipedBytes: audit.MaxFileBytes}.Read()
+	ids, err := inventoryOf(f.inventory, f.column).Read()
 	if slices.Sort(ids); err == nil && len(ids) == 0 {
 		err = usageError(errors.New("the inventory has no gateway"))
 	}
@@ -98,4 +98,8 @@ func (f *enrollFlags) orders(issuer *authority.Authority) (orders []authority.Or
 		orders = append(orders, authority.Order{ID: id, Dir: filepath.Join(f.out, id.String())})
 	}
 	return orders, err
+}
+
+func inventoryOf(path, column string) config.InventoryFile {
+	return config.InventoryFile{Path: path, Column: column, ColumnFlag: "--column", MostIDs: audit.MaxRows, MostPipedBytes: audit.MaxFileBytes}
 }

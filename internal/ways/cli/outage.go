@@ -153,7 +153,7 @@ func (f *outageFlags) listRetired(cmd *cobra.Command, agent *client.Client, ids 
 }
 
 // awaitPicture returns the picture once it is complete, or else the last before the deadline.
-func (f *outageFlags) awaitPicture(ctx context.Context, agent *client.Client, ids fernmoor.Range, deadline time.Time) (picture fernmoor.Picture, err error) {
+func (f *connection) awaitPicture(ctx context.Context, agent *client.Client, ids fernmoor.Range, deadline time.Time) (picture fernmoor.Picture, err error) {
 	for ; ; time.Sleep(fernmoor.HeartbeatEvery / 4) {
 		picture, err = agent.Picture(ctx, fernmoor.PictureRequest{Range: ids, Cursor: picture.Cursor})
 		// Beside an agent that is cut off, another's picture may still be filling.

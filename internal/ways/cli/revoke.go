@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
@@ -34,6 +35,7 @@ type revokeFlags struct {
 	serials                []string
 	fleetKey, force, renew bool
 	adopt, drop, newest    bool
+	replaced               bool
 }
 
 func newRevokeCommand() *cobra.Command {
@@ -48,7 +50,8 @@ func newRevokeCommand() *cobra.Command {
 	}, &f.connection, f.run)
 	flags := command.Flags()
 	flags.StringVar(&f.authority, "authority", "", "the authority's `FOLDER`")
-	flags.StringArrayVar(&f.serials, "serial", nil, "revoke only the id's certificate with this serial `NUMBER` in hex, as your own CA lists it (repeatable)")
+	flags.StringArrayVar(&f.serials, "serial", nil, "revoke only the certificate with this serial `NUMBER` in hex: several for one id, or one for each id in turn")
+	flags.BoolVar(&f.replaced, "replaced", false, "with --serial: the gateways have other certificates by now, and are to run on")
 	flags.BoolVar(&f.fleetKey, "fleet-key", false, "in place of an id: end the key file of a fleet that has moved to certificates")
 	flags.BoolVar(&f.force, "force", false, "even if that shuts out running gateways, which have no certificate or do not trust this authority")
 	flags.BoolVar(&f.renew, "renew", false, "in place of an id: sign the fleet's revocations anew, after the authority has been replaced")
@@ -65,8 +68,10 @@ func (f *revokeFlags) run(cmd *cobra.Command, agent *client.Client, ids []string
 	switch {
 	case (len(ids) == 0) != (f.fleetKey || f.renew):
 		return usageError(errors.New("give the ids to revoke, or else --fleet-key or --renew"))
-	case len(f.serials) > 0 && len(ids) > 1:
-		return usageError(errors.New("--serial goes with one id"))
+	case len(f.serials) > 0 && len(ids) > 1 && len(f.serials) != len(ids):
+		return usageError(fmt.Errorf("there are %d ids and %d serial numbers: give one --serial for each id, in the same order", len(ids), len(f.serials)))
+	case f.replaced && len(f.serials) == 0:
+		return usageError(errors.New("--replaced goes with --serial"))
 	case (f.adopt || f.drop) && !f.renew:
 		return usageError(errors.New("--adopt and --drop go with --renew"))
 	}
@@ -78,7 +83,7 @@ func (f *revokeFlags) run(cmd *cobra.Command, agent *client.Client, ids []string
 	if err != nil {
 		return err
 	}
-	r := revoking{revokeFlags: f, signer: signer, list: list, agent: agent, notes: cmd.ErrOrStderr()}
+	r := revoking{revokeFlags: f, signer: signer, list: list, agent: agent, notes: cmd.ErrOrStderr(), runOn: map[fernmoor.ID]bool{}}
 	var signed []wire.Entry
 	if f.renew {
 		signed, err = r.takeOver(cmd.Context())
@@ -110,6 +115,8 @@ type revoking struct {
 	list   *authority.Revoked
 	agent  *client.Client
 	notes  io.Writer
+	// runOn has the ids whose certificates are known to have been replaced.
+	runOn map[fernmoor.ID]bool
 }
 
 func (r *revoking) note(format string, args ...any) {
@@ -151,6 +158,9 @@ func (r *revoking) revoke(ctx context.Context, texts []string) ([]wire.Entry, er
 	if err != nil {
 		return nil, err
 	}
+	if err := r.checkReplaced(ctx, ids, numbers); err != nil {
+		return nil, err
+	}
 	held, unread := heldBy(ctx, r.agent) // If the first agent fails, the others are still told.
 	if err := r.check(ctx, held, unread); err != nil {
 		return nil, err
@@ -178,7 +188,7 @@ func (r *revoking) revoke(ctx context.Context, texts []string) ([]wire.Entry, er
 	if err != nil {
 		return nil, err
 	}
-	if err := r.confirmGone(ctx, ids); err != nil {
+	if err := r.confirmGone(ctx, slices.DeleteFunc(ids, func(id fernmoor.ID) bool { return r.runOn[id] })); err != nil {
 		return nil, err
 	}
 	if r.signer.Trust.SignerOf(signed[0]) != r.signer.Signer() && r.signer.HasIssuedAny(signed) {
@@ -251,7 +261,7 @@ const hostsLearnWithin = safety.ListGossip
 
 // confirmGone catches a wrong serial number, and a certificate that no cutoff has ended.
 func (r *revoking) confirmGone(ctx context.Context, ids []fernmoor.ID) error {
-	revoked, advice := "that serial number is revoked", "Unless that is its spare, check the number"
+	revoked, advice := "that serial number is revoked", "Check the number. If that one is its spare or has replaced it, all is done, and --replaced says so"
 	if len(r.serials) == 0 {
 		revoked, advice = "the certificates that this folder lists are revoked", "Use the folder that has issued it, or give --serial"
 	}
@@ -292,20 +302,24 @@ func (r *revoking) certificatesOf(ctx context.Context, texts []string) (ids []fe
 	if r.fleetKey {
 		return nil, []credential.Number{credential.FleetKey}, nil
 	}
-	var issued map[fernmoor.ID][]credential.Number
-	if len(r.serials) == 0 {
-		if issued, err = r.signer.Issued(); err != nil {
-			return nil, nil, err
-		}
+	issued, err := r.signer.Issued()
+	if err != nil && len(r.serials) == 0 { // A serial number needs no list.
+		return nil, nil, err
 	}
-	for _, text := range texts {
+	for i, text := range texts {
 		id, err := fernmoor.ParseID(text)
 		if err != nil {
 			return nil, nil, err
 		}
-		numbers, err := r.numbers(issued, id)
-		if err != nil {
-			return nil, nil, err
+		numbers, serials := issued[id], r.serials
+		if len(serials) > 0 && len(texts) > 1 {
+			serials = serials[i : i+1]
+		}
+		if len(serials) > 0 {
+			if numbers, err = numbersOf(id, serials); err != nil {
+				return nil, nil, err
+			}
+			r.noteReplaced(id, numbers, issued[id])
 		}
 		if len(numbers) == 0 && !r.mayHaveEnrolled(ctx, id) {
 			return nil, nil, invalid.Errorf("nothing is revoked: this authority has issued nothing for %v. For a certificate of your own CA, give --serial. "+
@@ -316,16 +330,45 @@ func (r *revoking) certificatesOf(ctx context.Context, texts []string) (ids []fe
 	return ids, all, nil
 }
 
-func (f *revokeFlags) numbers(issued map[fernmoor.ID][]credential.Number, id fernmoor.ID) (numbers []credential.Number, err error) {
-	for _, text := range f.serials {
+// noteReplaced lets a gateway run on if the folder lists each of the certificates, and a later one too. Any other number may be mistyped.
+func (r *revoking) noteReplaced(id fernmoor.ID, numbers, issued []credential.Number) {
+	earlier := issued[:max(len(issued)-1, 0)]
+	replaced := r.replaced || !slices.ContainsFunc(numbers, func(number credential.Number) bool { return !slices.Contains(earlier, number) })
+	soFar, repeated := r.runOn[id]
+	r.runOn[id] = replaced && (soFar || !repeated)
+}
+
+// neighborsLearnWithin is how long a gateway's neighbors may go by its last certificate after a reload. Until then, revoking that would have them drop it.
+const neighborsLearnWithin = 2 * safety.LongestRoundTrip
+
+// checkReplaced keeps --replaced from shutting out a gateway that has yet to take its next certificate.
+func (r *revoking) checkReplaced(ctx context.Context, ids []fernmoor.ID, numbers []credential.Number) error {
+	const atOnce = 16
+	var asking errgroup.Group
+	asking.SetLimit(atOnce)
+	for i := 0; i < len(ids) && r.replaced && !r.force; i++ {
+		asking.Go(func() error {
+			far, _ := r.agent.StatusOf(ctx, ids[i]) // One that does not answer names no serial number.
+			if inUse, err := numbersOf(ids[i], []string{far.Serial}); err == nil && slices.Contains(numbers, inUse[0]) {
+				return invalid.Errorf("nothing is revoked: %v still runs with the serial number %s. Reload it first, or leave out --replaced to shut it out", ids[i], far.Serial)
+			}
+			return nil
+		})
+	}
+	err := asking.Wait()
+	if err == nil && slices.ContainsFunc(ids, func(id fernmoor.ID) bool { return r.runOn[id] }) {
+		time.Sleep(neighborsLearnWithin)
+	}
+	return err
+}
+
+func numbersOf(id fernmoor.ID, serials []string) (numbers []credential.Number, _ error) {
+	for _, text := range serials {
 		serial, ok := new(big.Int).SetString(strings.NewReplacer(":", "", " ", "", "0x", "").Replace(text), 16)
 		if !ok || serial.Sign() < 0 {
 			return nil, invalid.Errorf("serial %.80q is not in hex, as 'openssl x509 -serial' prints it", text)
 		}
 		numbers = append(numbers, credential.NumberOf(id, serial))
-	}
-	if len(numbers) == 0 {
-		numbers = issued[id]
 	}
 	return numbers, nil
 }
@@ -344,7 +387,7 @@ func allCertified(ctx context.Context, agent *client.Client) error {
 	if err := inFleet(ctx, agent); err != nil {
 		return err
 	}
-	health, err := agent.Health(ctx, fernmoor.Range{To: ^fernmoor.ID(0)}, nil)
+	health, err := agent.Health(ctx, wholeFleet, nil)
 	if err != nil {
 		return fmt.Errorf("nothing is revoked, since not every gateway could be asked: %w", err)
 	}

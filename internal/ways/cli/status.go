@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,7 @@ import (
 type statusFlags struct {
 	connection
 	neighbors bool
+	by        string
 }
 
 func newStatusCommand() *cobra.Command {
@@ -25,10 +27,13 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status [ID | PREFIX]",
 		Short: "Show how the agent's gateway, or any other, is doing, and what to do about any trouble",
 		Long: "Show how the agent's gateway, or any other, is doing, and what to do about any trouble.\n" +
-			"With a prefix, count the versions, keys and warnings of all its gateways, and name those that differ or do not answer.",
-		Example:           "  fernmoor status\n  fernmoor status 0101000000000007\n  fernmoor status 0/0",
+			"With a prefix, count the versions, keys, issuers, settings and warnings of all its gateways, and name those that differ or do not answer.",
+		Example:           "  fernmoor status\n  fernmoor status 0101000000000007\n  fernmoor status 0/0\n  fernmoor status 0/0 --by firmware",
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, &f.connection, func(cmd *cobra.Command, agent *client.Client, args []string) error {
+		if cmd.Flags().Changed("by") {
+			return f.showTag(cmd, agent, strings.Join(args, " "))
+		}
 		if len(args) > 0 {
 			return f.showFar(cmd, agent, strings.Join(args, " "))
 		}
@@ -42,6 +47,8 @@ func newStatusCommand() *cobra.Command {
 		return printStatus(cmd.OutOrStdout(), status, f.neighbors)
 	})
 	command.Flags().BoolVar(&f.neighbors, "neighbors", false, "list the neighbors")
+	command.Flags().StringVar(&f.by, "by", "", "with a prefix, count by the value of this `TAG`, such as firmware for firmware=2.1")
+	command.MarkFlagsMutuallyExclusive("by", "neighbors")
 	takeMaxAge(command)
 	return command
 }
@@ -85,6 +92,28 @@ func printCondition(table io.Writer, c fernmoor.Condition) {
 	if len(c.Keys) > 0 { // A leaf with a certificate has none.
 		fmt.Fprintf(table, "keys\t%s\n", strings.Join(c.Keys, ", "))
 	}
+	if c.Issuer != "" {
+		fmt.Fprintf(table, "issuer\t%s\nserial\t%s\n", printable(c.Issuer), printable(c.Serial))
+	}
+	if c.Settings != "" {
+		fmt.Fprintf(table, "settings\t%s\n", printable(c.Settings))
+	}
+}
+
+func printReload(table io.Writer, r *fernmoor.Reload) {
+	if !r.Time.IsZero() {
+		fmt.Fprintf(table, "reloaded\t%s\n", r.Time.Local().Format(time.DateTime))
+	}
+	for _, line := range [...][2]string{
+		{"cannot reload", r.Error},
+		{"needs a reload", strings.Join(r.Waiting, ", ")},
+		{"needs a restart", strings.Join(r.NeedsRestart, ", ")},
+		{"overridden", strings.Join(r.Overridden, ", ")},
+	} {
+		if line[1] != "" {
+			fmt.Fprintf(table, "%s\t%s\n", line[0], printable(line[1]))
+		}
+	}
 }
 
 func printStatus(w io.Writer, status fernmoor.Status, listNeighbors bool) error {
@@ -92,7 +121,11 @@ func printStatus(w io.Writer, status fernmoor.Status, listNeighbors bool) error 
 	printCondition(table, fernmoor.Condition{
 		Gateway: fernmoor.Record{Peer: fernmoor.Peer{ID: status.ID, Address: status.Address}, Profile: status.Profile},
 		Version: status.Version, Joined: status.Joined, Stable: status.Stable, Reach: status.Reach, Warnings: status.Warnings, Keys: status.Keys,
+		Setup: status.Setup,
 	})
+	if status.Reload != nil {
+		printReload(table, status.Reload)
+	}
 	fmt.Fprintf(table, "network\t%s\n", printable(status.Network))
 	if status.Leaf != nil {
 		printLeaf(table, status.Leaf)

@@ -47,14 +47,17 @@ func (s *Settings) Node() (config node.Config, err error) {
 		}
 		config.Picture = append(config.Picture, ids)
 	}
-	if config.Inventory, err = s.InventoryFile().Read(); err != nil {
-		return config, err
-	}
-	if config.Faults, err = s.faults(); err != nil {
-		return config, err
+	config.Settings = s.Digest(s)
+	if !s.again {
+		if config.Inventory, err = s.InventoryFile().Read(); err != nil {
+			return config, err
+		}
+		if config.Faults, err = s.faults(); err != nil {
+			return config, err
+		}
 	}
 	if s.KeyFile != "" {
-		config.Keys, err = fernmoor.ReadKeyFile(s.KeyFile)
+		config.Keys, err = readOnce(s, s.KeyFile, &s.first.keys, fernmoor.ReadKeyFile)
 	}
 	return config, err
 }

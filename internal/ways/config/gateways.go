@@ -41,7 +41,7 @@ func (s *Settings) Gateways() ([]Gateway, error) {
 			return nil, invalid.Errorf("--%s is for a single gateway: with --gateways, leave it out of the flags, the environment and the config file", name)
 		}
 	}
-	rows, err := readGateways(s.GatewaysFile)
+	rows, err := readUnlessPiped(s, s.GatewaysFile, &s.first.rows, readGateways)
 	if err != nil {
 		return nil, invalid.Errorf("gateways file %s: %w", s.GatewaysFile, err)
 	}

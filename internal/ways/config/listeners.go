@@ -29,6 +29,9 @@ type Listener struct {
 	TLS, Token bool
 }
 
+// SpelledAs reports whether the settings give two in the same words.
+func (l Listener) SpelledAs(other Listener) bool { return l.text == other.text }
+
 // Listeners returns where the API is to listen, if it is protected well enough to listen there.
 func (s *Settings) Listeners() ([]Listener, error) {
 	listeners, err := s.parseListeners()

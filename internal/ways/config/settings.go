@@ -60,11 +60,16 @@ type Settings struct {
 	Ignored []string
 
 	flags *pflag.FlagSet
+	// inFile has the config file's value for each setting that a flag or a variable overrides.
+	inFile map[string]string
+	// first is what the start has read. Again says that these settings are of a later reading.
+	first *firstReading
+	again bool
 }
 
 // Declare adds a flag for each setting. Call Resolve once the flags are parsed.
 func Declare(flags *pflag.FlagSet) *Settings {
-	s := &Settings{flags: flags}
+	s := &Settings{flags: flags, inFile: map[string]string{}, first: new(firstReading)}
 	flags.SortFlags = false
 	path := func(value *string, name, byDefault, usage string) {
 		flags.StringVar(value, name, byDefault, usage)

@@ -26,6 +26,9 @@ var clientVariables = []string{"FERNMOOR_AGENT", "FERNMOOR_TOKEN", "FERNMOOR_CA_
 // Resolve fills in what the flags left unset from the environment, and what is
 // still unset from the file. A list comes whole from one of the three.
 func (s *Settings) Resolve(environ []string) error {
+	if !s.again {
+		s.first.noteSources(s.flags, environ)
+	}
 	for _, entry := range environ {
 		name, value, _ := strings.Cut(entry, "=")
 		if !strings.HasPrefix(name, envPrefix) || value == "" || slices.Contains(clientVariables, name) {
@@ -74,7 +77,7 @@ func (s *Settings) setFromEnv(name, value string) error {
 }
 
 func (s *Settings) readFile() error {
-	text, err := textfile.Read(s.File)
+	text, err := readUnlessPiped(s, s.File, &s.first.text, textfile.Read)
 	if err != nil {
 		return err
 	}
@@ -145,6 +148,9 @@ func (s *Settings) setFromFile(key string, value any) error {
 	if _, isPath := flag.Annotations[pathAnnotation]; isPath && texts[0] != "" && !filepath.IsAbs(texts[0]) {
 		texts[0] = filepath.Join(filepath.Dir(s.File), texts[0])
 	}
+	if flag.Changed {
+		s.inFile[flag.Name] = strings.Join(texts, "\n")
+	}
 	return set(flag, texts)
 }
 
@@ -189,6 +195,10 @@ func set(flag *pflag.Flag, texts []string) error {
 	for i := range texts {
 		texts[i] = strings.TrimSpace(texts[i])
 	}
+	return assign(flag, texts)
+}
+
+func assign(flag *pflag.Flag, texts []string) error {
 	if list, ok := flag.Value.(pflag.SliceValue); ok {
 		return list.Replace(texts)
 	}

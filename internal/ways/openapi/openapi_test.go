@@ -191,6 +191,8 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	c.expect(200, "/v1/health?prefix=0/0")
 	c.expect(200, "/v1/health?from=0&to=ff")
 	c.expect(400, "/v1/health")
+	c.expect(200, "/v1/health/tags?prefix=0/0&by=firmware")
+	c.expect(400, "/v1/health/tags?prefix=0/0&by=a=b")
 	c.expect(200, "/v1/watch/outage")
 	c.expect(400, "/v1/watch/outage?prefix=north")
 	for target, code := range map[string]int{

@@ -38,12 +38,15 @@ async function* linesOf(method, path, parameters, token = sessionStorage.getItem
   }
   const control = new AbortController();
   let timer = setTimeout(() => control.abort(), patienceMs);
+  const awaitBody = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => control.abort(), bodyPatienceMs);
+  };
   try {
     const url = parameters ? `${path}?${new URLSearchParams(parameters)}` : path;
     const response = await fetch(url, { method, headers, cache: "no-store", signal: control.signal });
     const added = checkRights(method, response);
-    clearTimeout(timer);
-    timer = setTimeout(() => control.abort(), bodyPatienceMs);
+    awaitBody();
     const reader = response.body.getReader();
     const decoder = new TextDecoder();
     let rest = "";
@@ -51,7 +54,11 @@ async function* linesOf(method, path, parameters, token = sessionStorage.getItem
       const lines = decoder.decode(piece.value, { stream: true }).split("\n");
       lines[0] = rest + lines[0];
       rest = lines.pop();
-      for (const line of lines) yield Object.assign(JSON.parse(line), added);
+      for (const line of lines) {
+        const answer = Object.assign(JSON.parse(line), added);
+        if (answer.status === "working") awaitBody();
+        yield answer;
+      }
     }
     if (rest) yield Object.assign(JSON.parse(rest), added);
   } finally {

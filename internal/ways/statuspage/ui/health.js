@@ -22,9 +22,14 @@ export function showStatus(status) {
   showBudget(status);
 }
 
-function showFacts({ network, name, ports, tags, version, reach, keys, temporary, lost, leaf, host }) {
-  redrawIfChanged(byId("about"), { network, name, ports, tags, version, reach, keys, temporary, lost, leaf, host }, (facts) => terms([
-    ["Network", network], ...profileTerms(facts), ...conditionTerms(facts), ...roleTerms(facts),
+const reloadTerms = ({ error, waiting, needs_restart: needsRestart, overridden } = {}) => [
+  ["Cannot reload", error], ["Needs a reload", waiting?.join(", ")], ["Needs a restart", needsRestart?.join(", ")], ["Overridden", overridden?.join(", ")],
+];
+
+function showFacts({ network, name, ports, tags, version, reach, keys, issuer, serial, settings, reload, temporary, lost, leaf, host }) {
+  const shown = { network, name, ports, tags, version, reach, keys, issuer, serial, settings, reload, temporary, lost, leaf, host };
+  redrawIfChanged(byId("about"), shown, (facts) => terms([
+    ["Network", network], ...profileTerms(facts), ...conditionTerms(facts), ...reloadTerms(reload), ...roleTerms(facts),
     ["In repair", count(temporary, "temporary pointer")],
     ["Lost", count(lost, "silent neighbor")],
   ]));

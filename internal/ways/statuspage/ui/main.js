@@ -3,6 +3,7 @@
 import { Contact, get, hasToken, justWoke, noteTick, setToken, Unauthorized } from "./api.js";
 import { hasChangeToken } from "./change.js";
 import { byId, notice, redrawIfChanged, showTitle } from "./dom.js";
+import "./fleet.js";
 import { showHealth, showStatus } from "./health.js";
 import { search, tickSearch, watchSearch } from "./search.js";
 

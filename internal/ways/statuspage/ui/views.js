@@ -89,10 +89,13 @@ export const profileTerms = ({ name, ports = {}, tags = [] }) => [
   ["Tags", tags.length ? html("span", {}, ...tags.flatMap((tag) => [", ", apart(tag)]).slice(1)) : ""],
 ];
 
-export const conditionTerms = ({ version, reach, keys }) => [
+export const conditionTerms = ({ version, reach, keys, issuer, serial, settings }) => [
   ["Version", version],
   ["Reaches", reach.now ? `about ${count(reach.now, "gateway")}, of the ${reach.before.toLocaleString("en")} that it expects` : ""],
   ["Keys", html("span", { class: "mono" }, keys.join(", "))],
+  ["Issuer", issuer && apart(issuer)],
+  ["Serial", serial && html("span", { class: "mono" }, serial)],
+  ["Settings", settings && html("span", { class: "mono" }, settings)],
 ];
 
 const idLinks = (gateways = []) => (gateways.length ? html("span", {}, ...gateways.map(({ id }) => html("div", {}, idLink(id)))) : "");
