@@ -513,6 +513,7 @@ Some came from the fixes above, and were in no release.
 | [A retirement that was given up while it waited was still made](n-retirement-abandoned-during-its-wait.md) | fixed |
 | [A relayed datagram with no messages crashed a way across a tie](n-empty-relay-crashes-a-way.md) | fixed |
 | [After a heal, `silent_ms` counted the whole cut](n-silence-counted-through-a-cut.md) | fixed |
+| [A gateway that had forgotten its address bridged a shared LAN](n-forgotten-address-bridges-a-lan.md) | fixed |
 | [`silent` gave addresses at which a gateway never ran](n-silent-gives-a-garbage-address.md) | fixed |
 | [A site that started before its name server stayed apart](n-site-before-its-resolver.md) | fixed |
 | [A gateway that could not join flooded its link and its fleet](n-stuck-gateway-floods.md) | fixed |

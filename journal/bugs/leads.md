@@ -2,7 +2,6 @@
 
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- `TestASharedLANIsToldFromAFlatUplink/that_ranks_lower` failed once, on 75238b1f beside all other tests. The fleet took 21 s to be founded, and then an agent found a LAN-only gateway at an address that two sites use. On free cores it passed 30 runs of 30, as it did on 9b88a87e. It is not traced.
 - While simulated gateways saved their peers only once, the luck of all tests shifted. `TestAConflictEndsWithEitherTwinsCleanStop` then had a conflict outlast a clean stop by 10 s, on one seed of 24.
 - A bulk revocation through a slow agent kept the key changing for three minutes, with 1 to 11% retries.
 - Clocks that step have been tried only in [the ledger](n-first-setting-of-the-clock.md) and in [the recorder's search](../recorder.md), and not on a real agent.

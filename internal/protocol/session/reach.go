@@ -67,7 +67,7 @@ type reach struct {
 	routed, shared marks
 	// returned has the links and peers through which claims have come back, and split the links on which they have failed to.
 	returned, split marks
-	// witness is the last peer on a wider link to have shown one to be shared or split.
+	// witness is the last peer on a wider link to have shown one to be shared or split, or to have called since.
 	witness netip.AddrPort
 	// beyondAt is when another machine was last heard of, that is on no side link.
 	beyondAt, testedAt, claimedAt base.Time
@@ -145,7 +145,9 @@ func (p *Port) NoteGateway(address netip.AddrPort) {
 }
 
 func (p *Port) confines(address netip.AddrPort) bool {
-	if !p.onSideLink(address) || (p.self.Now-p.reach.beyondAt).Abs() >= beyondLasts {
+	// A shared link is one even while this gateway has forgotten its address.
+	aside := p.onSideLink(address) || p.reach.witness.IsValid() && p.onSharedLink(address) && p.widened(address) != address
+	if !aside || (p.self.Now-p.reach.beyondAt).Abs() >= beyondLasts {
 		return false
 	}
 	own, ownWidth := p.linkOf(p.address.current)

@@ -258,3 +258,23 @@ func TestAGatewayOfTheSameMachineKeepsNoDeadIPVersionAlive(t *testing.T) {
 		}
 	}
 }
+
+// It forgets its address whenever its neighbors' views are behind, and a site mate may be the next to name one.
+func TestASharedLinkStaysASideLinkWhileTheAddressIsForgotten(t *testing.T) {
+	e, _ := twoLinks()
+	e.LearnAddress(onUplink)
+	e.NoteGateway(far)
+	show := func(sender netip.AddrPort, m wire.Message) {
+		e.source = sender
+		e.Compare(direct(sender), m, func(netip.AddrPort, wire.Message) {})
+	}
+	show(mate, &wire.Claim{Address: onLAN, Shared: true})
+	show(far, &wire.Sync{Neighbor: true})
+	e.ForgetAddress()
+	if _, relays := e.PassOn(direct(far), &wire.Relay{To: mate}); relays || !e.Confined(direct(mate)) {
+		t.Error("it bridges the link")
+	}
+	if e.LearnAddress(onLAN); e.Address() != onUplink {
+		t.Errorf("it takes %v", e.Address())
+	}
+}

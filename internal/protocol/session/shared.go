@@ -61,6 +61,7 @@ func (p *Port) Compare(from *Sender, message wire.Message, post poster) {
 		}
 	case *wire.Sync:
 		p.testOwnAddress(from, m, post)
+		p.noteWitness()
 		switch {
 		case p.onSharedLink(from.Address) && !p.onSharedLink(p.address.current):
 			post(p.source, &wire.Claim{Address: from.Address, Shared: true}) // to the sender, or to a relay that bridges its link
@@ -95,6 +96,18 @@ func (p *Port) onClaim(from *Sender, m *wire.Claim, post poster) {
 	if (p.onSharedLink(m.Address) || p.onSplitLink(m.Address)) && p.wider(p.source, m.Address) {
 		if p.reach.witness = p.source; p.SameLink(m.Address, p.address.current) {
 			p.UnpinAddress()
+		}
+	}
+}
+
+// noteWitness takes the last hop of the datagram being read, if that is wider than a shared link. The proof may have come from a site mate.
+func (p *Port) noteWitness() {
+	if p.reach.shared == (marks{}) {
+		return
+	}
+	for _, link := range p.machine.Links() {
+		if host := hostOn(link); p.onSharedLink(host) && p.wider(p.source, host) {
+			p.reach.witness = p.source
 		}
 	}
 }
