@@ -53,6 +53,14 @@ func (o *Own) slack() base.Time { return o.backlog() + o.statedDelay() }
 
 func inUnits(period base.Time) uint8 { return uint8(min(period/wire.SlackUnit, math.MaxUint8)) }
 
+// SetSteady tells the neighbors of a change, since their verdicts go by it.
+func (o *Own) SetSteady(steady bool) {
+	if o.Steady != steady {
+		o.Steady = steady
+		o.probeAll(func(*overlay.Neighbor) bool { return true })
+	}
+}
+
 // SteadyWays reports whether this gateway and all its neighbors are steady.
 func (o *Own) SteadyWays() bool { return o.Steady && !slices.ContainsFunc(o.table.Neighbors, unsteady) }
 

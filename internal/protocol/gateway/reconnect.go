@@ -26,6 +26,12 @@ func (g *Gateway) Ping(now base.Time, to netip.AddrPort) {
 	}
 }
 
+// SetSteady replaces [Config.Steady], as when an interface is switched on.
+func (g *Gateway) SetSteady(now base.Time, steady bool) {
+	g.setClock(now)
+	g.detector.Own.SetSteady(steady)
+}
+
 // Reconnect has the gateway speak at once, since its way to the others has just returned or changed.
 // Its first datagram also tells its router where it is, which may have forgotten that with the carrier.
 func (g *Gateway) Reconnect(now base.Time) {

@@ -65,6 +65,7 @@ func (n *Node) replaceCore(amend func(*gateway.Config)) {
 // startCore begins a run, in a turn that has a workspace.
 func (n *Node) startCore(config gateway.Config) {
 	config.Entropy, config.Address, config.Workspace = freshEntropy(), n.outlet.Socket().Address(), n.workspace
+	config.Steady = n.outlet.Steady()
 	n.core = gateway.New(n.now, config, (*driver)(n))
 	n.startRole(config)
 }

@@ -7,6 +7,9 @@ import "net/netip"
 // Links returns the networks that the machine is on.
 func (o *Outlet) Links() []netip.Prefix { return o.routes.Network().Links }
 
+// Steady reports whether ARP can add nothing to a fade.
+func (o *Outlet) Steady() bool { return o.routes.Network().Steady(o.socket.Address().Addr()) }
+
 // Owns reports whether an address leads to this socket.
 func (o *Outlet) Owns(address netip.AddrPort) bool {
 	bound := o.socket.Address()

@@ -80,6 +80,9 @@ func (o *Outlet) FollowNetwork(inTurn func(work func()) bool) (stop func()) {
 			if o.routes.SetNetwork(o.gateway.Now(), changed) && !o.paused {
 				o.gateway.Role().Reconnect(o.gateway.Now())
 			}
+			if core := o.gateway.Core(); core != nil {
+				core.SetSteady(o.gateway.Now(), o.Steady())
+			}
 		})
 	})
 	o.routes = transport.NewOutlet(network)

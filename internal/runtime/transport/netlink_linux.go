@@ -50,6 +50,17 @@ func (a *announcements) wait() bool {
 
 func (a *announcements) close() { _ = a.file.Close() } // It holds no data.
 
+// usesARP reports whether an interface may have to ask for link-layer addresses. Its flag covers neighbor discovery too.
+func usesARP(name string) bool {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return true
+	}
+	defer func() { _ = unix.Close(fd) }()
+	request, err := unix.NewIfreq(name)
+	return err != nil || unix.IoctlIfreq(fd, unix.SIOCGIFFLAGS, request) != nil || request.Uint16()&unix.IFF_NOARP == 0
+}
+
 // Route returns the index of the interface that leads to a peer, or zero if there is none, or none by the given way.
 func Route(peer netip.Addr, way Way) int {
 	fd, err := openNetlink()

@@ -18,6 +18,8 @@ type Network struct {
 	Links []netip.Prefix
 
 	addresses map[netip.Addr]bool
+	// withoutARP: some interfaces are switched on, and none of them has link-layer addresses to ask for, as with a cellular modem.
+	withoutARP bool
 }
 
 // Interface is one way out of the machine.
@@ -34,7 +36,7 @@ func ReadNetwork() *Network {
 	if err != nil {
 		return new(Network)
 	}
-	n := &Network{addresses: map[netip.Addr]bool{}}
+	n := &Network{addresses: map[netip.Addr]bool{}, withoutARP: noneUsesARP(all, usesARP)}
 	for _, found := range all {
 		i := Interface{Index: found.Index, Name: found.Name, Carrier: found.Flags&net.FlagRunning != 0}
 		addresses, err := found.Addrs()
@@ -88,7 +90,7 @@ func (n *Network) Interface(index int) Interface {
 
 // Same reports whether the two have the same interfaces, in the same state.
 func (n *Network) Same(other *Network) bool {
-	return len(n.addresses) == len(other.addresses) && slices.EqualFunc(n.Interfaces, other.Interfaces, Interface.same)
+	return n.withoutARP == other.withoutARP && len(n.addresses) == len(other.addresses) && slices.EqualFunc(n.Interfaces, other.Interfaces, Interface.same)
 }
 
 func (i Interface) same(other Interface) bool {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"testing"
 	"testing/fstest"
 )
@@ -18,6 +19,23 @@ func TestAMachineIsSteadyOnlyIfNoIPVersionForgetsWithTheCarrier(t *testing.T) {
 		}
 		if got := keepsNextHops(sysctls); got != c.steady {
 			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func TestAMachineNeedsNoARPOnlyIfNoInterfaceThatIsOnDoes(t *testing.T) {
+	loopback, modem := net.Interface{Name: "lo", Flags: net.FlagUp | net.FlagLoopback}, net.Interface{Name: "wwan0", Flags: net.FlagUp}
+	for name, c := range map[string]struct {
+		all  []net.Interface
+		none bool
+	}{
+		"a modem":                 {[]net.Interface{loopback, modem}, true},
+		"and a port that is off":  {[]net.Interface{loopback, {Name: "eth0"}, modem}, true},
+		"and a port that is on":   {[]net.Interface{loopback, modem, {Name: "eth0", Flags: net.FlagUp}}, false},
+		"before any has appeared": {[]net.Interface{loopback}, false},
+	} {
+		if got := noneUsesARP(c.all, func(name string) bool { return name != modem.Name }); got != c.none {
+			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }
