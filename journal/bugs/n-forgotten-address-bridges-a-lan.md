@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## Found by
-`TestASharedLANIsToldFromAFlatUplink/that_ranks_lower`, once, beside all other tests. At idle priority on full cores it failed in 2 of the first dozen or so runs.
+`TestASharedLANIsToldFromAFlatUplink/that_ranks_lower`, once, beside all other tests. At idle priority on full cores it failed in 2 runs of 72.
 
 ## How it showed
 An agent found a gateway that has only a LAN address, which two sites use.
