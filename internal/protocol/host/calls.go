@@ -40,6 +40,8 @@ type calls struct {
 	tells  agenda.Queue[*asker]
 	askers int
 	serial uint64
+	// behind: the budget has held some ring back for over a round.
+	behind bool
 }
 
 // call is the ringing of one leaf.
@@ -159,6 +161,7 @@ func (h *Host) ringWhatIsDue() {
 		// An answer may come sooner than a repeat is due, and leave those who have asked since.
 		c.ringAt(min(e.rungAt+e.repeatAfter(), now+ringGap), call)
 	}
+	c.behind = c.rings.Earliest() < now-h.Self.Round
 }
 
 func (h *Host) ring(e *entry) {

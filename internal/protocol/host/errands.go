@@ -98,7 +98,7 @@ func (h *Host) OnErrand(from *session.Sender, m *wire.Errand) {
 // swamped reports whether the work in hand already waits for the budget.
 // More would make all answers so late that origins ask more hosts, which adds to it.
 func (h *Host) swamped() bool {
-	return h.calls.rings.Earliest() < h.Self.Now-h.Self.Round || len(h.outcomes) > h.Self.Budget
+	return h.calls.behind || len(h.outcomes) > h.Self.Budget
 }
 
 // shed leaves an errand to the leaf's next try, which goes to the other site.

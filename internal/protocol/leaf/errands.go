@@ -80,7 +80,7 @@ func (l *Leaf) runErrands() base.Time {
 		switch {
 		case now < e.deadline:
 			return false
-		case e.page.Definite: // The link is too narrow for more.
+		case e.page.narrow:
 			l.pass(&e, &e.page.Outcome)
 		default:
 			l.deliver(search.Answer{Tag: e.tag, Reason: l.whyUnanswered()})
@@ -124,6 +124,7 @@ func (l *Leaf) send(e *errand) {
 	left := e.deadline - now
 	e.message.LeftMs = uint16(max(left-s.roundTrip*5/4, left/2) / time.Millisecond)
 	l.port.post(holder.reach(), &e.message, false)
+	e.page.resumed = e.page.Definite
 	e.dueAt = now + s.roundTrip + e.gap()
 	e.tries, e.site, e.underWay = e.tries+1, s.number, false
 }

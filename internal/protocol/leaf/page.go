@@ -12,6 +12,9 @@ type page struct {
 	wire.Outcome
 	// early are those that lie beyond a gap.
 	early []*wire.Outcome
+	// resumed: the rest has been asked for. narrow: and a second answer too has come only in part.
+	// Only then may the page end where the time does, since a command gives the next page as long again.
+	resumed, narrow bool
 }
 
 // take takes in a part, and reports whether the page is whole. If not, it leaves the request asking for the rest.
@@ -29,6 +32,7 @@ func (p *page) take(part *wire.Outcome, rest *wire.Errand) (whole bool) {
 		if !p.Continued {
 			return true
 		}
+		p.narrow = p.narrow || p.resumed
 	}
 }
 

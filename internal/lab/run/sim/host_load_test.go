@@ -181,3 +181,19 @@ func TestAHostIsDeafOnceMostOfItsLeavesAreOverdue(t *testing.T) {
 		t.Errorf("it listens: %+v", f.hosts[0].HostStatus())
 	}
 }
+
+func TestAHostThatMissesAFewTurnsRefusesNoErrand(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 50})
+	calls := f.schedule(time.Second, 300, f.leaves, *LookupCall(f.leaves[0].ID()))
+	f.RunFor(300 * time.Millisecond)
+	f.hosts[0].Pause()
+	f.hosts[1].Pause()
+	f.RunFor(400 * time.Millisecond)
+	f.hosts[0].Resume()
+	f.hosts[1].Resume()
+	for _, call := range f.finish(calls) {
+		if call.Answer.Outcome != search.Found {
+			t.Fatalf("one got %v: %s", call.Answer.Outcome, call.Answer.Reason)
+		}
+	}
+}

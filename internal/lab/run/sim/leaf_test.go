@@ -351,3 +351,23 @@ func TestALeafThatNoHostAnswersSlowsDown(t *testing.T) {
 		t.Errorf("it uses %.2f MB a day", daily)
 	}
 }
+
+func TestOnlyANarrowLinkEndsALeafsPageEarly(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 300})
+	origin := f.leaves[0]
+	f.Degrade(f.leaves[:1], link.Profile{KbitS: 64, QueueMs: 50})
+	call := RangeCall(allLeaves)
+	call.Limit, call.Timeout = 256, 2*time.Second
+	if answer := origin.await(call); answer.Outcome != search.Complete || len(answer.Members) == call.Limit {
+		t.Errorf("on a narrow link, got %v with %d", answer.Outcome, len(answer.Members))
+	}
+	// The hosts get only the first question.
+	call = RangeCall(allLeaves)
+	call.Limit, call.Timeout = 256, 2*time.Second
+	origin.Ask(0, call)
+	f.RunFor(100 * time.Millisecond)
+	f.Block(f.leaves[:1], f.hosts)
+	if f.Await(call); call.Answer.Outcome != search.Retry {
+		t.Errorf("with a part of one answer, got %v with %d", call.Answer.Outcome, len(call.Answer.Members))
+	}
+}
