@@ -32,7 +32,7 @@ type errand struct {
 	// It began and ends at these times, and is next sent at dueAt.
 	began, deadline, dueAt base.Time
 	tries                  int
-	// It was last sent to this site. With underWay, that has answered since.
+	// It was last sent to this site, or is first sent to the other. With underWay, that has answered since.
 	site     int
 	underWay bool
 	// told are the gateways that its stream has named.
@@ -67,8 +67,10 @@ func (l *Leaf) begin(now base.Time, tag uint64, timeout, maxAge base.Time, m wir
 		l.errands.serial++
 		m.Number, m.MaxAgeMs = l.errands.serial, uint32(min(maxAge/time.Millisecond, math.MaxUint32))
 		deadline := now + min(timeout, search.MaxTimeout)
+		// The site that would be asked for a leaf anyway needs no other's help.
+		first := hostid.FirstSite(m.Range.From)
 		l.errands.open = append(l.errands.open, errand{
-			tag: tag, message: m, began: now, deadline: deadline, dueAt: now, site: int(m.Number % hostid.Sites),
+			tag: tag, message: m, began: now, deadline: deadline, dueAt: now, site: (first + 1) % hostid.Sites,
 		})
 	}
 }

@@ -354,8 +354,8 @@ func TestALeafThatNoHostAnswersSlowsDown(t *testing.T) {
 
 func TestOnlyANarrowLinkEndsALeafsPageEarly(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 300})
-	origin := f.leaves[0]
-	f.Degrade(f.leaves[:1], link.Profile{KbitS: 64, QueueMs: 50})
+	origin := f.leaves[299]
+	f.Degrade(f.leaves[299:], link.Profile{KbitS: 64, QueueMs: 50})
 	call := RangeCall(allLeaves)
 	call.Limit, call.Timeout = 256, 2*time.Second
 	if answer := origin.await(call); answer.Outcome != search.Complete || len(answer.Members) == call.Limit {
@@ -366,8 +366,18 @@ func TestOnlyANarrowLinkEndsALeafsPageEarly(t *testing.T) {
 	call.Limit, call.Timeout = 256, 2*time.Second
 	origin.Ask(0, call)
 	f.RunFor(100 * time.Millisecond)
-	f.Block(f.leaves[:1], f.hosts)
+	f.Block(f.leaves[299:], f.hosts)
 	if f.Await(call); call.Answer.Outcome != search.Retry {
 		t.Errorf("with a part of one answer, got %v with %d", call.Answer.Outcome, len(call.Answer.Members))
+	}
+}
+
+func TestALeafsLookupOfAnotherTakesTwoRoundTrips(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 20})
+	for _, n := range f.leaves[1:] {
+		call := LookupCall(n.ID())
+		if f.leaves[0].await(call); call.Ended-call.Began > 200*time.Millisecond {
+			t.Errorf("that of %v took %v", n.ID(), call.Ended-call.Began)
+		}
 	}
 }
