@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"fernmoor.example/fernmoor/internal/base/chains"
 	"fernmoor.example/fernmoor/internal/base/textfile"
 )
 
@@ -61,6 +62,7 @@ func dialTLS(config Config) func(context.Context, string, string) (net.Conn, err
 		if at, err := netip.ParseAddrPort(address); err == nil && settings.ServerName == "" {
 			settings.ServerName = at.Addr().WithZone("").String()
 		}
-		return (&tls.Dialer{NetDialer: dialer, Config: settings}).DialContext(ctx, network, address)
+		conn, err := (&tls.Dialer{NetDialer: dialer, Config: settings}).DialContext(ctx, network, address)
+		return conn, chains.ExplainTLS(err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/base/chains"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -22,7 +23,8 @@ var ErrUntrusted = errors.New("no trusted authority has issued it")
 // Trust is whose word counts in one network. It never changes.
 type Trust struct {
 	network string
-	roots   *x509.CertPool
+	// roots have no dates.
+	roots []*x509.Certificate
 	// issuers has the roots, by the tags of their subjects.
 	issuers map[[serialAt]byte]*issuer
 	// signers are in the order of the list, which has the newest first.
@@ -48,31 +50,31 @@ func (t *Trust) Has(root Root) bool {
 
 // NewTrust takes authorities, which may issue and revoke, and the certificates that they have issued to a [RevokerName].
 func NewTrust(network string, certificates []*x509.Certificate) (*Trust, error) {
-	t := &Trust{network: network, roots: x509.NewCertPool(), issuers: map[[serialAt]byte]*issuer{}}
+	t := &Trust{network: network, issuers: map[[serialAt]byte]*issuer{}}
 	for _, c := range certificates {
 		if err := checkRole(c); err != nil {
 			return nil, err
 		}
-		if c.IsCA {
-			t.roots.AddCert(undated(c))
+		if chains.IsAuthority(c) {
+			t.roots = append(t.roots, undated(c))
 			t.secrets = append(t.secrets, secretOf(c))
 			named := cmp.Or(t.issuers[tagOf(c.RawSubject)], newIssuer(network, c.RawSubject))
 			t.issuers[tagOf(c.RawSubject)], named.authorities = named, append(named.authorities, c)
 		}
 	}
 	if len(t.issuers) == 0 {
-		return nil, errors.New("it has no authority's certificate")
+		return nil, errors.New("it has no authority's certificate: a CA's needs basicConstraints=CA:TRUE, unless it is a root of version 1")
 	}
 	own := map[PublicKey]bool{}
 	for _, c := range certificates {
 		key, err := PublicKeyOf(c.PublicKey)
-		if !c.IsCA {
+		if !chains.IsAuthority(c) {
 			if err = errors.Join(err, t.checkRevoker(c)); err != nil {
 				return nil, fmt.Errorf("the certificate of %.120q: %w", c.Subject, err)
 			}
 			t.revokers = append(t.revokers, c)
 		}
-		if err == nil && c.IsCA && len(t.signers) == 0 {
+		if err == nil && chains.IsAuthority(c) && len(t.signers) == 0 {
 			t.newest = rootOf(secretOf(c))
 		}
 		if err == nil {
@@ -106,27 +108,26 @@ func undated(c *x509.Certificate) *x509.Certificate {
 
 // checkRole refuses a gateway's or a revoker's certificate with which X.509 would let its holder issue others.
 func checkRole(c *x509.Certificate) error {
-	if _, _, err := ParseName(c.Subject); c.IsCA && (err == nil || c.Subject.CommonName == revokerName) {
+	if _, _, err := ParseName(c.Subject); chains.IsAuthority(c) && (err == nil || c.Subject.CommonName == revokerName) {
 		return fmt.Errorf("%.120q is marked as a CA, and could certify any id: issue it with basicConstraints=CA:FALSE", c.Subject)
 	}
 	return nil
 }
 
 func (t *Trust) verify(chain []*x509.Certificate) (Root, error) {
-	for _, c := range chain {
+	always := make([]*x509.Certificate, len(chain))
+	for i, c := range chain {
 		if err := checkRole(c); err != nil {
 			return 0, err
 		}
+		always[i] = undated(c)
 	}
-	options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool(), CurrentTime: lastDay, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
-	for _, c := range chain[1:] {
-		options.Intermediates.AddCert(undated(c))
-	}
-	paths, err := undated(chain[0]).Verify(options)
+	options := x509.VerifyOptions{CurrentTime: lastDay, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	root, err := chains.Verify(always, t.roots, options)
 	if err != nil {
 		return 0, fmt.Errorf("%w: its issuer is %.120q: %w", ErrUntrusted, chain[0].Issuer, err)
 	}
-	return rootOf(secretOf(paths[0][len(paths[0])-1])), nil
+	return rootOf(secretOf(root)), nil
 }
 
 // Roots has a name for each authority that may issue.
@@ -235,7 +236,7 @@ func New(trust *Trust, chain []*x509.Certificate, key crypto.Signer) (*Credentia
 	}
 	if last := chain[len(chain)-1]; trust.issuers[tagOf(last.RawIssuer)] != nil {
 		for _, root := range trust.issuers[tagOf(last.RawIssuer)].authorities {
-			if last.CheckSignatureFrom(root) == nil {
+			if chains.SignedBy(last, root) {
 				c.Secrets = append(c.Secrets, secretOf(root))
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"fernmoor.example/fernmoor/internal/base/chains"
 	"fernmoor.example/fernmoor/internal/base/textfile"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -38,7 +39,7 @@ func newTrust(network string, trusted []*x509.Certificate) (*credential.Trust, e
 	return trust, err
 }
 
-func isRevoker(c *x509.Certificate) bool { return !c.IsCA }
+func isRevoker(c *x509.Certificate) bool { return !chains.IsAuthority(c) }
 
 // networkOf returns that of a list of trusted certificates. A utility's own CA has other things in its name.
 func networkOf(trusted []*x509.Certificate) string {
@@ -223,7 +224,7 @@ func (a *Authority) Signers() (staying, replaced []credential.Signer) {
 	for _, c := range a.trusted {
 		switch key, err := credential.PublicKeyOf(c.PublicKey); {
 		case err != nil || c == a.own:
-		case c.IsCA == a.own.IsCA:
+		case chains.IsAuthority(c) == a.own.IsCA:
 			replaced = append(replaced, credential.Signer(key))
 		default: // It is the utility's own CA.
 			staying = append(staying, credential.Signer(key))

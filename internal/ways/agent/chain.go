@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/chains"
 	"fernmoor.example/fernmoor/internal/base/textfile"
 )
 
@@ -24,8 +28,13 @@ type chain struct {
 
 // parseChain refuses a file that is damaged, which would lock every client out.
 func parseChain(certificates, key string) (*chain, error) {
-	if _, err := textfile.PEMBlocks(certificates); err != nil {
+	blocks, err := textfile.PEMBlocks(certificates)
+	if err != nil {
 		return nil, err
+	}
+	own := slices.IndexFunc(blocks, func(block *pem.Block) bool { return block.Type == "CERTIFICATE" })
+	if own >= 0 && chains.HasPSSKey(blocks[own].Bytes) {
+		return nil, errors.New("its key is RSA-PSS, which many clients and this server cannot use in TLS: make it with a plain RSA, ECDSA or Ed25519 key")
 	}
 	served, err := tls.X509KeyPair([]byte(certificates), []byte(key))
 	if err != nil {
@@ -66,7 +75,7 @@ func (c *chain) replace(inUse *chain, now time.Time) error {
 // issuersOf returns those of the chain that lead from a certificate toward a root, as far as they are valid.
 func (c *chain) issuersOf(last *x509.Certificate, now time.Time) (issuers []*x509.Certificate) {
 	for _, issuer := range c.parsed[1:] {
-		signed := bytes.Equal(issuer.RawSubject, last.RawIssuer) && last.CheckSignatureFrom(issuer) == nil
+		signed := bytes.Equal(issuer.RawSubject, last.RawIssuer) && chains.SignedBy(last, issuer)
 		if signed && validAt(issuer, now) && !isRoot(last) && !isRoot(issuer) {
 			issuers, last = append(issuers, issuer), issuer
 		}

@@ -14,6 +14,8 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
+
+	"fernmoor.example/fernmoor/internal/base/chains"
 )
 
 const (
@@ -52,7 +54,7 @@ func (e *endpoint) dialBroker(ctx context.Context) (net.Conn, error) {
 func connect(ctx context.Context, e endpoint, pingEvery time.Duration) (*link, error) {
 	connection, err := e.dialBroker(ctx)
 	if err != nil {
-		return nil, err
+		return nil, chains.ExplainTLS(err)
 	}
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
 	l := &link{connection: connection, pulse: newPulse(pingEvery), done: life.Done(), ended: func() error { return context.Cause(life) }}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"fernmoor.example/fernmoor/internal/base/chains"
 )
 
 // maxReplyBytes of an answer are read, so that its connection can be used again.
@@ -104,7 +106,7 @@ func (w *webhook) post(ctx context.Context, id string, body []byte) error {
 	}
 	reply, err := w.http.Do(request)
 	if err != nil {
-		return fmt.Errorf("cannot reach the webhook at %s: %w", w.Host, errors.Unwrap(err)) // The whole URL may hold a secret.
+		return fmt.Errorf("cannot reach the webhook at %s: %w", w.Host, chains.ExplainTLS(errors.Unwrap(err))) // The whole URL may hold a secret.
 	}
 	defer reply.Body.Close()
 	answered()
