@@ -20,7 +20,11 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	if err != nil {
 		return Condition{Caveats: found.Caveats}, err
 	}
-	answer, err = g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
+	return g.conditionOf(ctx, found)
+}
+
+func (g *Gateway) conditionOf(ctx context.Context, found Found) (Condition, error) {
+	answer, err := g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
 		return g.node().Inquire(gateway.InquiryRequest{Gateway: wire.Pointer(found.Gateway.Peer), Leaf: len(found.Leaves) > 0, Timeout: timeout}, done)
 	})
 	if err != nil {

@@ -55,6 +55,8 @@ type (
 	FindRequest    = directory.FindRequest
 	Matches        = directory.Matches
 	Match          = directory.Match
+	WhyRequest     = directory.WhyRequest
+	Why            = directory.Why
 
 	Status      = directory.Status
 	Neighbor    = directory.Neighbor

@@ -134,7 +134,11 @@ func explainMachine(w base.Warning) Warning {
 			"Clients on other machines refuse one that is out of date."
 		warning.NextStep = "Check the clock, and replace the files of tls_cert and tls_key. No restart is needed."
 	case node.WarnAddressGone:
-		warning.Explanation = "This gateway listens on " + w.Peer.Addr().String() + ", which its machine no longer has."
+		address := "an address"
+		if w.Peer.IsValid() {
+			address = w.Peer.Addr().String()
+		}
+		warning.Explanation = "This gateway listens on " + address + ", which its machine no longer has."
 		warning.NextStep = "Bring that address back, or restart with another. With only a port in the listen setting, a gateway follows such changes by itself."
 	default:
 		warning.Explanation = "This gateway has trouble that the asking gateway's build does not know."

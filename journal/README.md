@@ -158,6 +158,8 @@ All of these stand, though a batch no longer uses ranges.
 | [twins](twins.md) | An id that two gateways use is a retry |
 | [quiet-feed](quiet-feed.md) | Short outages left out of a feed, and an id for each outage |
 | [find](find.md) | Finding a gateway by a text |
+| [why](why.md) | Saying why a gateway is dark |
+| [chains](chains.md) | Chains that OpenSSL makes and Go refuses |
 
 ## Testing
 

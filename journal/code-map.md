@@ -17,6 +17,7 @@ A test holds imports to pointing downward in these lists.
 | `internal/runtime/...` | Socket, clock and disk around one core, and the loops that serve many |
 | `internal/runtime/recorder`, `keeper` | What is saved when, whose the data folder is, and when a decision is confirmed. Like the core, [they have no goroutine, lock, clock or file](recorder.md). `node` drives them, and so does `lab/run/recorded` in the simulator |
 | `internal/runtime/watches`, `outlet`, `seat`, `resolve`, `clock` | Events for readers and the outage list; the socket and its uplinks; waiting for that and for timers; names of seeds; the machine's clocks |
+| `internal/runtime/why` | What a gateway remembers of the lost and the refused, and [the weighing of that](why.md) |
 | `directory` | The public requests, answers and errors. It imports nothing of the core, so neither does `client` |
 | `internal/protocol/...` | The core: a state machine with no goroutine, lock, clock or socket |
 | `internal/base/...` | Small utilities |

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // Self is what every layer knows of the gateway that it is part of.
@@ -41,6 +42,8 @@ type Self struct {
 	Counters Counters
 	// Notice reports an event to the driver.
 	Notice func(Event)
+	// Claimed, unless nil, is told of a datagram from outside the fleet that claims to be some gateway's.
+	Claimed func(claimant wire.Pointer, kind wire.SignKind)
 	// Trace is nil, except in the lab.
 	Trace    func(Trace)
 	warnings map[WarningCode]raised
@@ -51,6 +54,13 @@ func NewSelf(now Time, id skipplus.ID, network string, round Time, budget int, c
 	return Self{
 		ID: id, Bits: skipplus.BitsOf(network, id), Network: network, Round: round, Budget: budget,
 		Now: now, lateAt: LongAgo, RepairAt: now, Random: *rand.New(chance), Notice: notice, warnings: map[WarningCode]raised{},
+	}
+}
+
+// NoteClaim calls Claimed, if that is set.
+func (s *Self) NoteClaim(claimant wire.Pointer, kind wire.SignKind) {
+	if s.Claimed != nil {
+		s.Claimed(claimant, kind)
 	}
 }
 

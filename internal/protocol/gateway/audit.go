@@ -40,5 +40,6 @@ func (g *Gateway) audit() {
 	g.detector.Watched = g.publisher.HasSubscribers()
 	g.watcher.Audit()
 	g.caller.Audit()
+	g.tellTroubles()
 	g.self.RepairSoon()
 }

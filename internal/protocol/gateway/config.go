@@ -96,6 +96,8 @@ type Config struct {
 	Withholds func() bool
 	// Commissioned, if set, takes requests for findings, to be answered by Gateway.Fulfill. Nor may it call the gateway.
 	Commissioned func(Commission)
+	// Memory, if set, keeps what the gateway sees of others, for [Gateway.Recall].
+	Memory Memory
 	// Repeated, if set, is shown each datagram that opens, and reports whether to drop it as a replay. Nor may it call the gateway.
 	Repeated func(source netip.AddrPort, datagram []byte) bool
 	// Trace, if set, is shown the steps of searches and joins. Nor may it call the gateway.

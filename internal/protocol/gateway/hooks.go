@@ -23,6 +23,7 @@ func (h *hooks) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	if why == overlay.Silent {
 		h.census.NoteVerdict()
 	}
+	(*Gateway)(h).noteRemoval(n, why)
 	h.contacts.KeepLink(n, why)
 	h.tenure.Removed(n, why)
 	h.join.Removed(n, why)

@@ -26,6 +26,9 @@ type InquiryRequest struct {
 	Collect *skipplus.Range
 	// Store, if set, shows it the retirements of this range, and asks it to save them. Its Condition.Retirements says what it has saved so far.
 	Store *skipplus.Range
+	// Recall, if set, asks only for its Condition.Recollection of this id, and of those of With. The gateway's own id need not be known.
+	Recall *skipplus.ID
+	With   skipplus.Range
 }
 
 const (
@@ -42,9 +45,12 @@ type Commission = inquiry.Commission
 func (g *Gateway) Inquire(now base.Time, request InquiryRequest) {
 	g.setClock(now)
 	about := inquiry.Subject{Leaf: request.Leaf}
-	if request.Collect != nil {
+	switch {
+	case request.Collect != nil:
 		about = inquiry.Subject{Collect: true, Range: *request.Collect}
-	} else if request.Store != nil {
+	case request.Recall != nil:
+		about = inquiry.Subject{Recall: true, About: *request.Recall, Range: request.With}
+	case request.Store != nil:
 		about = inquiry.Subject{Store: true, Range: *request.Store}
 		g.retirements.Show(request.Gateway.Address, about.Range)
 	}

@@ -146,4 +146,7 @@ func (g *Gateway) onGoodbye(m *wire.Goodbye) {
 		g.publisher.Departing(n, m)
 	}
 	g.table.Remove(n, overlay.Departed)
+	if news {
+		g.noteGoodbye(n, m)
+	}
 }

@@ -37,6 +37,8 @@ type Hooks interface {
 	HostsOf(leaf skipplus.ID) []wire.Pointer
 	// Store has the retirements saved, and sums up those of a range that already are.
 	Store(ids skipplus.Range) wire.Copy
+	// Recall returns what this gateway remembers of an id, and of those of a range that were lost with it.
+	Recall(id skipplus.ID, with skipplus.Range) wire.Recollection
 	// Detour sends a message through some neighbor.
 	Detour(to netip.AddrPort, message wire.Message)
 	// Commissioned passes on a request for a page. It may be a repeat.
@@ -58,6 +60,9 @@ type Subject struct {
 	Range          skipplus.Range
 	// Leaf: the gateway is one, and its hosts answer for it.
 	Leaf bool
+	// Recall asks whichever other gateway is at the address for its recollection of About.
+	Recall bool
+	About  skipplus.ID
 }
 
 // Inquiries are those that this gateway has under way.
@@ -93,7 +98,7 @@ func (q *Inquiries) Start(tag uint64, to wire.Pointer, about Subject, timeout ba
 	case about.Leaf && hosted:
 		kept.Boot = kept.LeafBoot
 		q.hooks.Inquired(tag, q.self.Now, &kept)
-	case to.ID == q.self.ID && !about.Collect:
+	case to.ID == q.self.ID && !about.Collect && !about.Recall:
 		own := q.hooks.Describe()
 		q.hooks.Inquired(tag, q.self.Now, &own)
 	case len(q.open) >= MaxOpen:
@@ -107,6 +112,7 @@ func (q *Inquiries) Start(tag uint64, to wire.Pointer, about Subject, timeout ba
 
 func (q *Inquiries) try(i *inquiry, again bool) {
 	message := &wire.Inquiry{To: i.to.ID, Nonce: i.nonce, Collect: i.about.Collect, Store: i.about.Store, Range: i.about.Range}
+	message.Recall, message.About = i.about.Recall, i.about.About
 	i.dueAt = q.nextTry(i)
 	if i.about.Leaf {
 		for n, host := range q.hooks.HostsOf(i.to.ID) {
@@ -116,7 +122,7 @@ func (q *Inquiries) try(i *inquiry, again bool) {
 		}
 		return
 	}
-	if i.to.ID == q.self.ID {
+	if i.to.ID == q.self.ID && !i.about.Recall {
 		q.OnInquiry(&session.Sender{Pointer: i.to}, message)
 		return
 	}
@@ -167,6 +173,8 @@ func (q *Inquiries) end(chosen func(inquiry) bool, condition *wire.Condition) {
 // OnInquiry answers, unless the question is for whoever had this address before.
 func (q *Inquiries) OnInquiry(from *session.Sender, m *wire.Inquiry) {
 	switch {
+	case m.Recall:
+		q.pacer.Post(pacer.Queries, from.Address, &wire.Condition{Nonce: m.Nonce, Recollection: q.hooks.Recall(m.About, m.Range)})
 	case m.To != q.self.ID:
 		if kept, hosted := q.hooks.DescribeLeaf(m.To); hosted {
 			kept.Nonce = m.Nonce
@@ -197,10 +205,10 @@ func (q *Inquiries) Fulfill(c Commission, findings wire.Findings) {
 // OnCondition takes in a reply.
 func (q *Inquiries) OnCondition(from *session.Sender, m *wire.Condition) {
 	kept := m.Detach()
-	kept.Boot = cmp.Or(kept.LeafBoot, from.Boot)
+	kept.Boot, kept.Recollection.By = cmp.Or(kept.LeafBoot, from.Boot), from.ID
 	q.end(func(i inquiry) bool {
 		forLeaf := i.about.Leaf && hostid.Serves(from.ID, i.to.ID)
-		return i.nonce == kept.Nonce && (i.to.ID == from.ID || forLeaf)
+		return i.nonce == kept.Nonce && (i.to.ID == from.ID || forLeaf || i.about.Recall)
 	}, kept)
 }
 

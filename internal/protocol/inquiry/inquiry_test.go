@@ -38,6 +38,9 @@ func (a *asker) HostsOf(skipplus.ID) []wire.Pointer  { return nil }
 func (a *asker) DescribeLeaf(skipplus.ID) (wire.Condition, bool) {
 	return wire.Condition{}, false
 }
+func (a *asker) Recall(skipplus.ID, skipplus.Range) wire.Recollection {
+	return wire.Recollection{Given: true}
+}
 func (a *asker) Inquired(tag uint64, _ base.Time, condition *wire.Condition) {
 	a.ended[tag] = condition
 }
@@ -66,6 +69,18 @@ func TestAsksAgainUntilTheRightGatewayAnswers(t *testing.T) {
 	a.OnCondition(&session.Sender{Pointer: coretest.Peer(2)}, reply)
 	if len(reply.Keys) > 0 || a.ended[7] == nil || a.ended[7].Keys[0] != 5 || a.sent(2*tryGap) > 0 {
 		t.Errorf("got %+v", a.ended[7])
+	}
+}
+
+func TestARecollectionMayComeFromWhoeverIsAtTheAddress(t *testing.T) {
+	a := newAsker()
+	a.Start(7, wire.Pointer{Address: coretest.Peer(2).Address}, Subject{Recall: true, About: 9}, time.Second)
+	a.OnCondition(&session.Sender{Pointer: coretest.Peer(2)}, &wire.Condition{Nonce: a.open[0].nonce})
+	if a.sent(0); a.ended[7] == nil || a.ended[7].Recollection.By != 2 {
+		t.Errorf("got %+v", a.ended[7])
+	}
+	if a.OnInquiry(&session.Sender{Pointer: coretest.Peer(2)}, &wire.Inquiry{Recall: true, About: 9}); a.sent(0) != 1 {
+		t.Error("one that does not know this gateway's id gets no answer")
 	}
 }
 

@@ -160,6 +160,7 @@ func (k *Keyring) onKeying(from netip.AddrPort, m *wire.Keying) {
 	case k.Revoked(number):
 		if k.mayCheck(from, m) && k.mayRead(false) {
 			k.Refuse(from, number)
+			k.Self.NoteClaim(wire.Pointer{ID: m.Sender, Address: from}, wire.SignRevoked)
 		}
 	case !k.Certificates.Shown(m.Sender, number, from):
 		if greets && !k.settled(m) {
@@ -187,6 +188,7 @@ func (k *Keyring) onSigned(from netip.AddrPort, m *wire.Keying) {
 	switch {
 	case err != nil && !errors.Is(err, proof.ErrNotShown):
 		k.Self.Warn(base.WarnUntrusted, from)
+		k.Self.NoteClaim(wire.Pointer{ID: m.Sender, Address: from}, wire.SignUntrusted)
 		k.exchange.outbox.Post(from, &wire.Keying{Step: wire.Refusal})
 	case err != nil:
 	case k.Revoked(credential.Number(m.Number)):
@@ -285,6 +287,9 @@ func (k *Keyring) heedRefusals() {
 }
 
 func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
+	if !k.isNeighbor(from) {
+		k.Self.NoteClaim(wire.Pointer{ID: m.Sender, Address: from}, wire.SignGreeting)
+	}
 	if r := &k.ring; r.current.Rank == lone && m.Key.Rank == lone && m.Key.ID != r.current.ID {
 		r.current.Rank = shared // or a seed would take the key of every second caller
 	}

@@ -92,6 +92,7 @@ func (o *own) agree(self *base.Self, from wire.Pointer, chain []byte, m *wire.Ba
 	holder, err := o.credentials.Trust.Check(from.ID, chain)
 	if err != nil || !o.statement(from.ID, m).SignedBy(holder.Key, m.Signature) {
 		self.Warn(base.WarnUntrusted, from.Address)
+		self.NoteClaim(from, wire.SignUntrusted)
 		return holder, wire.Key{}, false
 	}
 	key, err := o.derive(from.ID, m.Public)

@@ -52,6 +52,8 @@ func (l *Leaves) attend(source netip.AddrPort, header wire.Header, datagram []by
 	from := wire.Pointer{ID: header.Sender, Address: source}
 	_, payload, err := l.own.greeter.Open(nil, datagram)
 	if err != nil {
+		// A greeting under another authority looks like a datagram under a key that this host has lost. Only the latter ends at the prompt.
+		l.Self.NoteClaim(from, wire.SignWrongKey)
 		if l.desk.prompts.open(l.Self) {
 			l.Prompt(from, header.Boot)
 		}
@@ -100,6 +102,7 @@ func (l *Leaves) admit(from wire.Pointer, chain []byte, m *wire.Badge) bool {
 		return false
 	}
 	if ending := l.Revocations().Ending(holder); len(ending) > 0 {
+		l.Self.NoteClaim(from, wire.SignRevoked)
 		l.reply(share, from.Address, pack(&wire.Badge{Boot: m.Boot, Ending: ending}))
 		return false
 	}

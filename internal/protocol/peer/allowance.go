@@ -76,6 +76,9 @@ func (a *said) Flooded() bool { return a.flooded }
 // Returned reports whether it last said that its link has only just come back.
 func (a *said) Returned() bool { return a.returned }
 
+// StatedLoss is the percentage of its tries that it has said it is losing.
+func (a *said) StatedLoss() uint8 { return a.loss }
+
 // Lossy reports whether it has said that it is losing tries.
 func (a *said) Lossy() bool { return a.loss > 0 }
 

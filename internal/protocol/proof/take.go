@@ -61,6 +61,7 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 		g.Self.Warn(base.WarnUntrusted, from)
 	}
 	if errors.Is(err, credential.ErrUntrusted) && m.Step == wire.Answered && m.Address == from {
+		g.Self.NoteClaim(m.Pointer, wire.SignUntrusted)
 		g.untrusted.Put(answer{Pointer: m.Pointer, boot: m.Boot}, g.Self.Now, aFew)
 		g.outbox.Post(from, &wire.Keying{Step: wire.Refusal})
 	}

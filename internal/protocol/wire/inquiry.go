@@ -18,14 +18,18 @@ type Inquiry struct {
 	// Store asks it to save its retirements, and to say in its Condition which of Range it has saved.
 	Store bool
 	Range skipplus.Range
+	// Recall asks only for its Recollection of the id About, whichever gateway it is.
+	Recall bool
+	About  skipplus.ID
 }
 
 func (m *Inquiry) fields(c *codec) {
 	c.id(&m.To)
 	integer(c, &m.Nonce, 4)
-	c.flags(&m.Collect, &m.Store)
+	c.flags(&m.Collect, &m.Store, &m.Recall)
 	c.id(&m.Range.From)
 	c.id(&m.Range.To)
+	c.id(&m.About)
 }
 
 // Condition is how a gateway is doing, for an operator at another.
@@ -48,6 +52,8 @@ type Condition struct {
 	LeafBoot uint64
 	// KeptOut are some of the gateways that call a host as members, and cannot join.
 	KeptOut []Pointer
+	// Recollection is all that answers an Inquiry with Recall.
+	Recollection Recollection
 	// Boot is its sender's, which travels in the header.
 	Boot uint64
 }
@@ -124,6 +130,7 @@ func (m *Condition) fields(c *codec) {
 			c.label(&group.Serials[j])
 		}
 	}
+	c.recollection(&m.Recollection)
 }
 
 func (c *codec) copy(of *Copy) {

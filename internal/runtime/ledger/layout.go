@@ -21,14 +21,24 @@ type shape struct {
 	groups [65]int
 }
 
-func shapeOf(members []*member) (s shape) {
-	s.ids = len(members)
-	for i, m := range members {
-		s.used |= m.ID
+func shapeOf(members []*member) shape {
+	return shapeOfIDs(len(members), func(i int) skipplus.ID { return members[i].ID })
+}
+
+// FeederBits guesses the length of a feeder's prefix from some ids, which must be in order.
+func FeederBits(ids []skipplus.ID) int {
+	s := shapeOfIDs(len(ids), func(i int) skipplus.ID { return ids[i] })
+	return s.complete(Layout{}).Feeder
+}
+
+func shapeOfIDs(count int, id func(int) skipplus.ID) (s shape) {
+	s.ids = count
+	for i := range count {
+		s.used |= id(i)
 		if i == 0 {
 			s.groups[0]++
 		} else {
-			s.groups[1+bits.LeadingZeros64(uint64(m.ID^members[i-1].ID))]++
+			s.groups[1+bits.LeadingZeros64(uint64(id(i)^id(i-1)))]++
 		}
 	}
 	for length := 1; length < len(s.groups); length++ {

@@ -56,7 +56,7 @@ type Outlet struct {
 
 	flows transport.StaleFlows
 	// aside, unless nil, is sent from in place of the gateway's own socket.
-	aside *transport.Socket
+	aside sender
 }
 
 // New returns one that has yet to be bound. The seat will serve its sockets.

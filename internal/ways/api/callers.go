@@ -75,7 +75,7 @@ func keepsWithin(caller access.Caller, r *http.Request) bool {
 		return err != nil || caller.Excludes(id)
 	}
 	if id, isLookup := strings.CutPrefix(r.URL.Path, "/v1/gateways/"); isLookup {
-		return !outside(strings.TrimSuffix(id, "/status"))
+		return !outside(strings.TrimSuffix(strings.TrimSuffix(id, "/status"), "/why"))
 	}
 	if !slices.Contains(pathsWithRanges, r.URL.Path) {
 		return slices.Contains(pathsWithNoRange, r.URL.Path)

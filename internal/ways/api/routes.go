@@ -38,6 +38,7 @@ type Directory interface {
 	UnretireUnless(r fernmoor.Range, abandoned func() bool) (int, error)
 	RetiredPage(start fernmoor.ID, limit int, ranges ...fernmoor.Range) fernmoor.Retirements
 	StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error)
+	Why(ctx context.Context, request fernmoor.WhyRequest) (fernmoor.Why, error)
 	Health(ctx context.Context, r fernmoor.Range, progress func(answered int)) (fernmoor.Health, error)
 	Status() fernmoor.Status
 	Revocations(start fernmoor.ID) (fernmoor.Revocations, error)
@@ -92,6 +93,7 @@ func Handler(config Config) http.Handler {
 	guarded := http.NewServeMux()
 	route(guarded, http.MethodGet, lookupPath+"{id...}", h.lookup)
 	guarded.HandleFunc("GET /v1/gateways/{id}/status", h.statusOf)
+	guarded.HandleFunc("GET /v1/gateways/{id}/why", h.why)
 	route(guarded, http.MethodGet, "/v1/gateways", h.list)
 	route(guarded, http.MethodPost, "/v1/lookups", h.lookups)
 	route(guarded, http.MethodGet, "/v1/watch", h.watch)

@@ -14,6 +14,7 @@ func commands() []*cobra.Command {
 		newLookupsCommand(),
 		newRangeCommand(),
 		newFindCommand(),
+		newWhyCommand(),
 		newWatchCommand(),
 		newOutageCommand(),
 		newForwardCommand(),

@@ -55,7 +55,14 @@ func explainMiss(typed string, id fernmoor.ID, caveats fernmoor.Caveats, err err
 		return withRemarks(err, remarks(caveats, answer.Advice{}))
 	}
 	err = fmt.Errorf("%s %w in this part of the network: it may be off, or only cut off", id, err)
-	return missOf(caveats, withRemarks(err, remarks(caveats, answer.ForAbsent(typed))))
+	return missOf(caveats, withRemarks(err, remarks(caveats, answer.ForAbsent(typed))+nextStepFor(id, caveats)))
+}
+
+func nextStepFor(id fernmoor.ID, caveats fernmoor.Caveats) string {
+	if len(caveats.Silent) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("For what the fleet knows of it: fernmoor why %s\n", id)
 }
 
 func printProgress(w io.Writer, path []fernmoor.ID) {

@@ -14,9 +14,12 @@ import { recall } from "./recall.js";
 import { retiredView } from "./retired.js";
 import { streamRange } from "./stream.js";
 import { absentNameView, conditionView, followedView, halvesView, lookupView, moreProblem, namesView, rangeView, unknownName, unreadableView } from "./views.js";
+import { whyLink, whyView } from "./why.js";
 
 const refreshMs = 5000;
 const retryMs = 1000;
+// The page waits 10 s for an answer to begin.
+const whyTimeout = "8s";
 const fillingLooks = 5;
 // To ask for a picture keeps its range watched. So a search for a name asks for few that are not always watched.
 const maxPassingPictures = 4;
@@ -69,7 +72,7 @@ async function offerWatched(s) {
 
 export function search() {
   const { query, layout } = readLink();
-  const [, verb, text] = query.match(/^(?:(status|watch|retired)\s+)?([^]*)$/);
+  const [, verb, text] = query.match(/^(?:(status|why|watch|retired)\s+)?([^]*)$/);
   // place is where the reader was when last here, until the view is back there.
   const place = history.state;
   current = { hash: location.hash, query, layout, verb, text, place, seen: new Map(), expanded: new Set(place?.expanded), pages: 1, answers: 0, askedAt: -Infinity };
@@ -194,6 +197,7 @@ async function answerTo(s) {
   const named = s.question && !s.nameMayCome ? undefined : await followName(s);
   if (named) return named.answer;
   if (s.verb === "status") return ask(s, `v1/gateways/${encodeURIComponent(s.text)}/status`);
+  if (s.verb === "why") return ask(s, `v1/gateways/${encodeURIComponent(s.text)}/why`, { timeout: whyTimeout, ...s.layout.feeder && { feeder: s.layout.feeder } });
   if (!s.question) {
     const parsed = await ask(s, "v1/parse", { text: s.text });
     if (!parsed?.range) return parsed;
@@ -291,6 +295,7 @@ function answerView(s) {
   if (answer.places) return namesView(answer);
   if (s.unknownName && answer.status === "error") return unreadableView(s.text, answer, matches);
   if (verb === "status") return conditionView(answer);
+  if (verb === "why") return whyView(answer);
   if (verb === "retired" && question) return retiredView(answer);
   const [dark] = follower?.inState("dark", "retired") ?? [];
   if (s.unknownName && answer.status === "not_found" && !dark) return absentNameView(s.text, answer, matches);
@@ -342,7 +347,8 @@ function draw(s) {
   const { time, cursor, kept_until: keptUntil, ...picture } = follower?.picture ?? {};
   const followed = follower && [follower.version, picture, follower.refusal, follower.contact.lost && [justWoke()], Boolean(s.followedAt), new Date().getDate()];
   byId("result").setAttribute("aria-live", verb === "watch" ? "off" : "polite");
-  redrawIfChanged(byId("result"), [query, layout, s.answers, s.early, Boolean(s.failure), followed, [...s.expanded]], () => [...resultView(s), ...halvesView(question?.id, verb ? `${verb} ` : "")]);
+  redrawIfChanged(byId("result"), [query, layout, s.answers, s.early, Boolean(s.failure), followed, [...s.expanded]], () => [...resultView(s), ...halvesView(question?.id, verb ? `${verb} ` : ""),
+    ...answer && !verb && !s.unknownName ? whyLink(answer, question?.id) : []]);
   drawAge(s);
   showTitle({ summary: verb === "watch" ? titleOf(follower) : "" });
 

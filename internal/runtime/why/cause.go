@@ -1,0 +1,129 @@
+package why
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/directory"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// A cause is named only if nothing that came later could be another. All else is a guess.
+
+const (
+	// skew is how far the dates of two witnesses may be out.
+	skew = safety.LongestRoundTrip
+	// lateWord is how much older than its death a gateway's last word at a far neighbor may be.
+	lateWord = 3 * time.Minute
+	// A gateway that nobody answers says so about every 8 s. It still runs if it did within lately.
+	lately = 30 * time.Second
+	// A fade can make a gateway say that it hears nobody, and so can the last seconds of a storm that then takes it too.
+	deafFor = 5 * time.Second
+)
+
+var refusalWarnings = []base.WarningCode{base.WarnUntrusted, base.WarnRevoked, base.WarnWrongKey}
+
+// trial weighs the facts.
+type trial struct {
+	*Facts
+	all signs
+	// lastRun has the signs of the last run that was heard at all, and lastMember those of the last that was a neighbor or had a lease.
+	lastRun, lastMember signs
+	// claim is the last refusal, and greeting the last that was answered, if they came after all its words as a neighbor.
+	claim, greeting *sign
+}
+
+func newTrial(f *Facts) *trial {
+	t := &trial{Facts: f, all: f.signs()}
+	word := t.all.newest(isWord)
+	t.lastRun, t.lastMember = t.all.ofRun(t.all.newest(isProved)), t.all.ofRun(word)
+	since := t.all.those(func(s *sign) bool { return word == nil || s.at.After(word.at) })
+	t.claim, t.greeting = since.newest(isRefusal), since.newest(isGreeting)
+	return t
+}
+
+// cause returns the one that is shown, and in what words.
+func (t *trial) cause() (directory.Cause, string) {
+	denied := t.Undecided == "" && (!t.Partitioned || t.HostsHeard)
+	switch farewell := t.farewell(); {
+	case denied && t.revoked():
+		return directory.CauseRevoked, "The certificate that it last ran with is revoked, so it is shut out."
+	case denied && t.Retired:
+		return directory.CauseRetired, "It is dark on purpose: an operator has retired it."
+	case t.unreachable():
+		return directory.CauseUnreachable, "It runs and its calls arrive, but it says that no gateway answers it."
+	case !denied || t.claim != nil || t.greeting != nil:
+	case farewell == directory.CausePowerCut:
+		return farewell, "Its power failed: it sent a last gasp, and has not been heard since."
+	case farewell == directory.CauseStopped:
+		return farewell, "It was stopped: it said goodbye, and has not been heard since."
+	}
+	return directory.CauseUnknown, ""
+}
+
+// listShowsRunAfter reports whether the outage list has seen the gateway run well after a time. A death is noticed up to some time late.
+func (f *Facts) listShowsRunAfter(at time.Time, noticed time.Duration) bool {
+	if f.Outage == nil {
+		return false
+	}
+	if f.Outage.Witnessed {
+		return f.Outage.Time.After(at.Add(noticed))
+	}
+	return f.Outage.After.After(at.Add(noticed))
+}
+
+func (t *trial) revoked() bool {
+	seenNear := t.lastMember.newest(func(s *sign) bool { return isWord(s) && s.from.Near && s.from.Revoked }) != nil
+	return seenNear && !t.listShowsRunAfter(t.lastMember[0].at, lateWord)
+}
+
+// farewell returns the cause that its last word gave. It returns none if another run may have followed.
+func (t *trial) farewell() directory.Cause {
+	said := t.lastRun.newest(func(s *sign) bool { return isFarewell(s) && s.from.Near })
+	if said == nil {
+		return t.listedFarewell()
+	}
+	if t.listShowsRunAfter(said.at, directory.NoticeWithin) {
+		return ""
+	}
+	if said.Kind == wire.SignLastGasp {
+		return directory.CausePowerCut
+	}
+	return directory.CauseStopped
+}
+
+// listedFarewell is for a gateway whose neighbors have gone with it, or have forgotten it.
+func (t *trial) listedFarewell() directory.Cause {
+	if t.Outage == nil || !t.Watched || len(t.lastRun) > 0 && t.lastRun[0].at.After(t.Outage.Time.Add(-skew)) {
+		return ""
+	}
+	switch t.Outage.Reason {
+	case watch.ReasonPower:
+		return directory.CausePowerCut
+	case watch.ReasonLeft:
+		return directory.CauseStopped
+	}
+	return ""
+}
+
+func (t *trial) isRecent(s *sign) bool { return s != nil && t.Now.Sub(s.at) <= lately }
+
+func (t *trial) unreachable() bool {
+	told := t.lastRun.newest(func(s *sign) bool { return s.Kind == wire.SignTroubles })
+	if t.claim != nil || told != nil && slices.ContainsFunc(refusalWarnings, told.warns) {
+		return false // It is not answered since it is refused.
+	}
+	deaf := t.lastRun.those(func(s *sign) bool { return !isWord(s) && s.warns(base.WarnIsolated) })
+	if len(deaf) == 0 || !t.isRecent(deaf[0]) || t.lastRun.newest(isFarewell) != nil {
+		return false
+	}
+	// Any time as a neighbor begins the count anew.
+	word := t.lastRun.newest(isWord)
+	if word != nil && deaf[0].at.Sub(word.at) < deafFor {
+		return false
+	}
+	return deaf.newest(func(s *sign) bool { return deaf[0].at.Sub(s.since()) >= deafFor }) != nil
+}

@@ -1,0 +1,195 @@
+package why
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/directory"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+var (
+	now  = time.Date(2027, 1, 8, 14, 0, 0, 0, time.UTC)
+	pole = netip.MustParseAddrPort("10.0.0.7:7470")
+)
+
+// ago is a sign of a run, so many seconds ago.
+func ago(seconds uint64, kind wire.SignKind, boot uint64, warnings ...string) wire.Sign {
+	return wire.Sign{Kind: kind, Address: pole, Boot: boot, AgeMs: 1000 * seconds, Warnings: warnings}
+}
+
+func lasting(seconds uint64, s wire.Sign) wire.Sign {
+	s.ForMs = 1000 * seconds
+	return s
+}
+
+func near(signs ...wire.Sign) Testimony {
+	return Testimony{Recollection: wire.Recollection{Given: true, Signs: signs}, At: now, Near: true}
+}
+
+func far(signs ...wire.Sign) Testimony {
+	return Testimony{Recollection: wire.Recollection{Given: true, Signs: signs}, At: now}
+}
+
+func revoking(t Testimony) Testimony {
+	t.Revoked = true
+	return t
+}
+
+func told(all ...Testimony) Facts { return Facts{Testimonies: all} }
+
+func (f Facts) with(change func(*Facts)) Facts {
+	change(&f)
+	return f
+}
+
+func listed(seconds time.Duration, reason string, watched bool) func(*Facts) {
+	return func(f *Facts) {
+		f.Outage = &directory.Dark{Reason: reason, Date: directory.Date{Time: now.Add(-seconds * time.Second), Witnessed: true}}
+		f.Watched = watched
+	}
+}
+
+func TestACauseIsNamedOnlyIfNothingLaterCouldBeAnother(t *testing.T) {
+	const unknown = directory.CauseUnknown
+	gasp, heard := near(ago(600, wire.SignLastGasp, 1)), near(ago(600, wire.SignHeard, 1))
+	deaf := lasting(20, ago(3, wire.SignTroubles, 1, "isolated"))
+	lossy := ago(60, wire.SignHeard, 1)
+	lossy.Loss = 45
+	for name, c := range map[string]struct {
+		facts        Facts
+		cause, guess directory.Cause
+	}{
+		"nothing":                       {told(), unknown, ""},
+		"silence":                       {told(heard), unknown, ""},
+		"a closed port":                 {told(heard).with(func(f *Facts) { f.PortClosed = true }), unknown, directory.CauseCrash},
+		"loss, which a crash may end":   {told(near(lossy)), unknown, directory.CauseWeakSignal},
+		"a last gasp":                   {told(gasp, near(ago(599, wire.SignHeard, 1))), directory.CausePowerCut, ""},
+		"a goodbye":                     {told(near(ago(9, wire.SignGoodbye, 1))), directory.CauseStopped, ""},
+		"a gasp and a later run":        {told(gasp, near(ago(300, wire.SignHeard, 2))), unknown, ""},
+		"a gasp and a later call":       {told(gasp, far(ago(300, wire.SignCall, 2))), unknown, ""},
+		"a gasp and a listed later run": {told(gasp).with(listed(100, "silent", true)), unknown, ""},
+		"a gasp that the list missed":   {told(gasp).with(listed(595, "silent", true)), directory.CausePowerCut, ""},
+		"a gasp at a former neighbor":   {told(far(ago(600, wire.SignLastGasp, 1))), unknown, ""},
+		"a gasp before a cut":           {told(gasp).with(func(f *Facts) { f.Partitioned = true }), unknown, directory.CauseCutOff},
+		"a gasp at all its hosts":       {told(gasp).with(func(f *Facts) { f.Partitioned, f.HostsHeard = true, true }), directory.CausePowerCut, ""},
+		"a gasp and no denial":          {told(gasp).with(func(f *Facts) { f.Undecided = "timed out" }), unknown, directory.CausePowerCut},
+		"a gasp and a greeting":         {told(gasp, far(lasting(60, ago(5, wire.SignGreeting, 0)))), unknown, directory.CausePowerCut},
+		"a gasp and a claim":            {told(gasp, far(ago(5, wire.SignUntrusted, 0))), unknown, directory.CauseWrongAuthority},
+		"a claim and then a gasp":       {told(gasp, far(ago(900, wire.SignUntrusted, 0))), directory.CausePowerCut, ""},
+		"a claim with another key":      {told(far(ago(5, wire.SignWrongKey, 0))), unknown, directory.CauseWrongKey},
+		"a listed gasp":                 {told().with(listed(600, "power", true)), directory.CausePowerCut, ""},
+		"a listed gasp, unwatched":      {told().with(listed(600, "power", false)), unknown, ""},
+		"a listed gasp and a short run": {told(near(ago(599, wire.SignHeard, 2))).with(listed(600, "power", true)), unknown, ""},
+		"a revocation":                  {told(revoking(heard)), directory.CauseRevoked, ""},
+		"a revocation and a spare":      {told(revoking(heard), near(ago(60, wire.SignHeard, 2))), unknown, ""},
+		"a revocation, a listed spare":  {told(revoking(heard)).with(listed(60, "silent", true)), unknown, ""},
+		"a revocation that nobody saw":  {told().with(func(f *Facts) { f.RevokedBefore = now }), unknown, directory.CauseRevoked},
+		"a retirement":                  {told(gasp).with(listed(600, "power", true)).with(func(f *Facts) { f.Retired = true }), directory.CauseRetired, ""},
+		"deafness":                      {told(heard, near(deaf)), directory.CauseUnreachable, directory.CauseFirewall},
+		"deafness after loss":           {told(near(lossy, deaf)), directory.CauseUnreachable, directory.CauseWeakSignal},
+		"deafness for a moment":         {told(heard, near(ago(3, wire.SignCall, 1, "isolated"))), unknown, ""},
+		"deafness long ago":             {told(heard, near(lasting(60, ago(300, wire.SignCall, 1, "isolated")))), unknown, directory.CauseFirewall},
+		"deafness and then a return":    {told(near(ago(1, wire.SignHeard, 1)), near(deaf)), unknown, ""},
+		"deafness and a claim":          {told(near(deaf, ago(2, wire.SignWrongKey, 0))), unknown, directory.CauseWrongKey},
+		"a sign of a later release":     {told(gasp, near(ago(5, 200, 0))), directory.CausePowerCut, ""},
+	} {
+		c.facts.Now = now
+		why, guess := Explain(&c.facts), directory.Cause("")
+		if len(why.Guesses) > 0 {
+			guess = why.Guesses[0].Cause
+		}
+		if why.Cause != c.cause || guess != c.guess || why.Summary == "" {
+			t.Errorf("%s: want %q and the guess %q, got %+v", name, c.cause, c.guess, why)
+		}
+	}
+}
+
+func TestOnlyThoseThatWentWithItAndAreStillDarkCountSo(t *testing.T) {
+	witness := near(ago(600, wire.SignHeard, 1))
+	witness.LostWith = []skipplus.ID{2, 3, 4, 5}
+	f := told(witness).with(listed(598, "silent", true))
+	dark := func(id skipplus.ID, seconds time.Duration) (outage directory.Dark) {
+		outage.Gateway.ID, outage.Date = id, directory.Date{Time: now.Add(-seconds * time.Second), Witnessed: true}
+		return outage
+	}
+	// 2 has returned, 3 is retired and 4 has gone again. Only a witness dates 5, and only the list 6. 7 went long before, and nobody knows when 8 did.
+	f.ID, f.Feeder = 1, Feeder{
+		Complete: true, Known: []skipplus.ID{1, 2, 3, 4, 5, 6, 7, 8}, Running: []skipplus.ID{2}, Retired: []skipplus.ID{3},
+		Outages: []directory.Dark{dark(4, 10), dark(6, 590), dark(7, 9000)},
+	}
+	if got, want := *Explain(&f).Feeder, (directory.FeederLoss{Running: 1, Dark: 5, WithIt: 2, Undated: 1, Complete: true}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestAFloodOfClaimsDisplacesNothingThatWasProvedAndTheMemoryHasACap(t *testing.T) {
+	var m Memory
+	for id := range skipplus.ID(10 * maxLost) {
+		m.Note(time.Second, gateway.Seen{ID: id, Lost: true})
+	}
+	const last = 10*maxLost - 1
+	m.Note(time.Second, gateway.Seen{ID: last, Sign: wire.Sign{Kind: wire.SignTroubles}})
+	for id := range skipplus.ID(100_000) {
+		m.Note(time.Second, gateway.Seen{ID: id, Sign: wire.Sign{Kind: wire.SignWrongKey}})
+	}
+	if r, _ := m.Recall(time.Minute, last, skipplus.Only(last-1)); len(r.Signs) != 2 || len(r.LostWith) != 1 || len(m.lost) != maxLost {
+		t.Errorf("of %d, it recalls %+v", len(m.lost), r)
+	}
+}
+
+func TestANeighborThatIsOnlyDisplacedLeavesNoOldGoodbye(t *testing.T) {
+	var m Memory
+	m.Note(time.Second, gateway.Seen{ID: 1, Lost: true, Sign: wire.Sign{Kind: wire.SignGoodbye}})
+	m.Note(time.Minute, gateway.Seen{ID: 1})
+	if r, _ := m.Recall(time.Hour, 1, skipplus.WholeLine); len(r.Signs) > 0 {
+		t.Errorf("it recalls %+v", r)
+	}
+}
+
+func randomIDs(random *rand.Rand, count int) (ids []skipplus.ID) {
+	for range count {
+		ids = append(ids, skipplus.ID(random.Uint64()))
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func TestAWitnessIsANeighborWhicheverOthersRun(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 100 {
+		ids := randomIDs(random, 1+random.IntN(300))
+		id := ids[random.IntN(len(ids))]
+		witnesses := Witnesses("grid", id, ids)
+		if len(witnesses) > 2*nearestAsked+kinAsked || len(witnesses) < min(len(ids)-1, nearestAsked) {
+			t.Fatalf("%d of %d are asked", len(witnesses), len(ids))
+		}
+		for _, witness := range witnesses {
+			between := slices.DeleteFunc(slices.Clone(ids), func(other skipplus.ID) bool {
+				return !skipplus.Between(id, other, witness) || random.IntN(2) == 0
+			})
+			if witness < id {
+				slices.Reverse(between)
+			}
+			walk := skipplus.NewWalk(skipplus.BitsOf("grid", id))
+			for _, other := range between {
+				walk.Pass(skipplus.BitsOf("grid", other))
+			}
+			if witness == id || !walk.Wants(skipplus.BitsOf("grid", witness)) {
+				t.Fatalf("%v is no neighbor of %v", witness, id)
+			}
+		}
+	}
+}
+
+func BenchmarkWitnessesAmong60000(b *testing.B) {
+	ids := randomIDs(rand.New(rand.NewPCG(1, 2)), 60_000)
+	for b.Loop() {
+		Witnesses("grid", ids[len(ids)/2], ids)
+	}
+}
