@@ -85,6 +85,9 @@ func (g *Gateway) RecallKeyring(now base.Time, saved Keyring) {
 // KeyringStored takes the driver's word that its disk has what Keyring returned, or that it has no disk. The gateway must have credentials.
 func (g *Gateway) KeyringStored(saved Keyring) { g.identity.stored = keyring.CopyOf(saved.Revocations) }
 
+// RevocationsFetching reports whether it is known to lack some. The gateway must have credentials.
+func (g *Gateway) RevocationsFetching() bool { return g.identity.keyring.Fetching() }
+
 // RevocationsHeld is [keyring.Keyring.Held]. The gateway must have credentials.
 func (g *Gateway) RevocationsHeld() wire.Copy { return g.identity.keyring.Held() }
 

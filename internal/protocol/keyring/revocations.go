@@ -179,10 +179,17 @@ func (k *Keyring) followTable() {
 	}
 }
 
+// Fetching reports whether revocations are known to be lacking.
+func (k *Keyring) Fetching() bool { return k.revocations.Fetching() || k.aside.Fetching() }
+
 // followFetch lets a long fetch go on for a while between two reviews, each of which reads the whole table.
+// A newcomer has no neighbor to shut out meanwhile, so it waits longer.
 func (k *Keyring) followFetch() {
-	const pauseEach = 5 * time.Microsecond
-	if !k.revocations.Fetching() && !k.aside.Fetching() || (k.Self.Now-k.reviewedAt).Abs() >= min(base.Time(k.set.count)*pauseEach, time.Second) {
+	pauseEach := 5 * time.Microsecond
+	if !k.Self.Joined {
+		pauseEach = time.Millisecond
+	}
+	if !k.Fetching() || (k.Self.Now-k.reviewedAt).Abs() >= min(base.Time(k.set.count)*pauseEach, time.Second) {
 		k.followTable()
 	}
 }

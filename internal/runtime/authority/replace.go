@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 
 	"fernmoor.example/fernmoor/internal/base/chains"
 	"fernmoor.example/fernmoor/internal/base/textfile"
@@ -28,15 +27,6 @@ func replacesNote(dir, replaces string) file {
 	replaces, _ = filepath.Abs(replaces)
 	relative, _ := filepath.Rel(dir, replaces)
 	return file{name: replacesFile, content: []byte(relative + "\n" + replaces + "\n")}
-}
-
-// newTrust spends memory on who has signed what only while an authority is being replaced.
-func newTrust(network string, trusted []*x509.Certificate) (*credential.Trust, error) {
-	trust, err := credential.NewTrust(network, trusted)
-	if err == nil && trust.Changing() {
-		trust.Remember(new(sync.Map))
-	}
-	return trust, err
 }
 
 func isRevoker(c *x509.Certificate) bool { return !chains.IsAuthority(c) }

@@ -16,6 +16,9 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
+// fetchSavedEvery is how much of a newcomer's fetch a power cut may lose.
+const fetchSavedEvery = 30 * time.Second
+
 // storedKeyring is the data folder's copy.
 type storedKeyring struct {
 	// own are the credentials by which it was last judged.
@@ -158,9 +161,17 @@ func (k *Keeper) noticeKeyring(pause time.Duration) {
 		pause = 0
 	}
 	k.saves.keyring = true
-	k.after(pause, func() {
-		k.driver.Write(func() { _ = k.Folder.saveKeyring() }) // It is logged.
-	})
+	latest := k.driver.Clock() + fetchSavedEvery
+	k.after(pause, func() { k.saveKeyringBy(latest) })
+}
+
+// saveKeyringBy waits while a newcomer fetches, since each save writes the whole table, and nobody waits for that one's.
+func (k *Keeper) saveKeyringBy(latest base.Time) {
+	if core := k.driver.Core(); k.HasFolder() && !core.Joined() && core.RevocationsFetching() && k.driver.Clock() < latest {
+		k.after(recorder.FirstSavePause, func() { k.saveKeyringBy(latest) })
+		return
+	}
+	k.driver.Write(func() { _ = k.Folder.saveKeyring() }) // It is logged.
 }
 
 // saveKeyring also gives the core back any revocation that its memory has lost. With no data folder, what it holds counts as stored.

@@ -1,0 +1,46 @@
+package authority
+
+import (
+	"crypto/x509"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+)
+
+// checks has who has signed each revocation, under one list of trusted certificates.
+type checks struct {
+	network string
+	trusted []*x509.Certificate
+	signers sync.Map
+	// kept: that is worth its memory, since an authority is being replaced, or several gateways of this process would check the same.
+	kept atomic.Bool
+}
+
+func (c *checks) Load(entry any) (signer any, found bool) { return c.signers.Load(entry) }
+
+func (c *checks) Store(entry, signer any) {
+	if c.kept.Load() {
+		c.signers.Store(entry, signer)
+	}
+}
+
+// lastChecks are those of the last list that was read, which the rows of one agent mostly share.
+var lastChecks atomic.Pointer[checks]
+
+func newTrust(network string, trusted []*x509.Certificate) (*credential.Trust, error) {
+	trust, err := credential.NewTrust(network, trusted)
+	if err != nil {
+		return nil, err
+	}
+	c := lastChecks.Load()
+	shared := c != nil && c.network == network && slices.EqualFunc(c.trusted, trusted, (*x509.Certificate).Equal)
+	if !shared {
+		c = &checks{network: network, trusted: trusted}
+		lastChecks.Store(c)
+	}
+	c.kept.Store(shared || trust.Changing())
+	trust.Remember(c)
+	return trust, nil
+}
