@@ -19,6 +19,7 @@ type client struct {
 	ranges  idSet
 	emit    func(Event)
 	recount func(id skipplus.ID, run, returns uint32)
+	silent  func(id skipplus.ID, lasted base.Time)
 	// since is when it was opened. It hears of a member once that has answered a later question.
 	since base.Time
 	// doubtedAt is when its list came into doubt, or never.
@@ -32,7 +33,7 @@ type client struct {
 // Open starts a watch. Members that other watches know of are asked again, since they may have just died.
 func (w *Watcher) Open(request Request) error {
 	now := w.Self.Now
-	c := &client{tag: request.Tag, emit: request.Emit, recount: request.Recount, since: now, doubtedAt: now}
+	c := &client{tag: request.Tag, emit: request.Emit, recount: request.Recount, silent: request.Silent, since: now, doubtedAt: now}
 	covered := slices.Clone(w.covered)
 	for _, r := range request.Ranges {
 		c.ranges.add(r)

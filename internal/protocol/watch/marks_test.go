@@ -1,12 +1,12 @@
 package watch_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -62,5 +62,8 @@ func TestASuspicionOnPoorLinksSaysHowLongTheSilenceHasLasted(t *testing.T) {
 			shown = append(shown, fmt.Errorf("%v is no suspect from early enough: %+v", n.ID(), v.events))
 		}
 	}
-	knownbug.AtMost(t, "n-long-suspicion-leaves-no-gap", knownbug.Rate{Most: 2, Of: 12}, shown)
+	// The neighbors tell of the rest afterwards, which the recorder's tests demand.
+	if len(shown) > 2 {
+		t.Error(errors.Join(shown...))
+	}
 }

@@ -52,6 +52,8 @@ type Publisher struct {
 	toldRelayed bool
 	// departed is the adjacent neighbor on each side that last said goodbye, until it is back.
 	departed [2]wire.Departure
+	// silent is the silence that goes on at each side, and longSilence the last long one that has ended.
+	silent, longSilence [2]silence
 	// repeats counts the rounds since the last change. The next is due at repeatAt.
 	repeats  uint8
 	repeatAt base.Time
@@ -162,6 +164,7 @@ func (p *Publisher) Advance() base.Time {
 		return base.Never
 	}
 	p.followRelays()
+	p.followSilences()
 	p.startRound()
 	for p.pending {
 		if p.limiter.opensAt > p.Self.Now {
@@ -251,6 +254,8 @@ func (p *Publisher) update(question *wire.Subscribe) wire.Update {
 	for _, side := range base.BothSides {
 		if n := p.Table.Adjacent(side); n != nil && n.Doubted() && n.Probing() {
 			m.Missed[side] = wire.SpanOf(p.Self.Now - n.Challenge().FirstAt)
+		} else if n != nil && !n.Doubted() {
+			m.Missed[side] = p.missed(side, n.ID)
 		}
 	}
 	m.Senior = p.Self.Joined && p.joinedAt < p.Self.Now-seniorAfter

@@ -44,7 +44,7 @@ type Update struct {
 	Returns uint32
 	// Marks are of At. News has only Relayed.
 	Marks AddressMarks
-	// Missed is for how long the gateway on each side has not answered, if it is doubted.
+	// Missed is for how long the gateway on each side has not answered, if it is doubted. If not, it is the length of a long silence that has just ended.
 	Missed [2]Span
 	// Revised is the digest of its profile, or zero if that is still the one with which this run began.
 	Revised uint32

@@ -7,16 +7,13 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
 // This file tells the history for which times it may lack events.
 
-const (
-	// maxSingleLapses are kept apart. Any more become one range.
-	maxSingleLapses = 256
-	// longSuspicion is longer than a verdict takes on good links, where such a silence would have been stored as an outage.
-	longSuspicion = 5 * time.Second
-)
+// maxSingleLapses are kept apart. Any more become one range.
+const maxSingleLapses = 256
 
 // enterGap follows the end of a break in the watching of a range.
 func (l *Ledger) enterGap(r skipplus.Range, from, now instant) {
@@ -81,8 +78,17 @@ func (l *Ledger) enterUnseen(reason string, r skipplus.Range, from, now instant)
 
 // noteEndOfSuspicion is for a suspect that answers again. On poor links a verdict can take 20 s, so it may have had an outage with no down.
 func (l *Ledger) noteEndOfSuspicion(m *member, now instant) {
-	if m.at.ofThisBoot() && now.since(m.at) >= longSuspicion {
+	if m.at.ofThisBoot() && now.since(m.at) >= watch.LongSilence {
 		l.noteUnseen(m, m.at.lessNotice(), &l.chronicle.undecided)
+	}
+}
+
+// NoteSilence is the same for a silence of which the gateways beside one tell only after its end.
+func (l *Ledger) NoteSilence(id skipplus.ID, lasted time.Duration, t time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i, found := l.search(id); found && l.members[i].living() {
+		l.noteUnseen(l.members[i], instantOf(t).add(-lasted).lessNotice(), &l.chronicle.undecided)
 	}
 }
 

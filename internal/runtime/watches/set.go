@@ -68,7 +68,7 @@ func (s *Set) Open(ranges []skipplus.Range, hasReader bool) (*Feed, error) {
 	ranges = slices.Clone(ranges)
 	s.Post(func() { f.notes = s.ledger.Open(ranges) })
 	s.open = append(s.open, f)
-	if err := s.driver.Watch(watch.Request{Tag: f.tag, Ranges: ranges, Emit: f.add, Recount: s.recount}); err != nil {
+	if err := s.driver.Watch(watch.Request{Tag: f.tag, Ranges: ranges, Emit: f.add, Recount: s.recount, Silent: s.silent}); err != nil {
 		f.end(err)
 	}
 	return f, f.err
@@ -137,4 +137,9 @@ func (s *Set) outageOf(event *watch.Event) ledger.OutageID {
 
 func (s *Set) recount(id skipplus.ID, run, returns uint32) {
 	s.Post(func() { s.ledger.Recount(id, run, returns) })
+}
+
+func (s *Set) silent(id skipplus.ID, lasted base.Time) {
+	now := s.now()
+	s.Post(func() { s.ledger.NoteSilence(id, lasted, now) })
 }

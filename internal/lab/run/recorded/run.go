@@ -105,7 +105,8 @@ func (r *run) Hold(work func()) {
 }
 
 func (r *run) Watch(request watch.Request) (err error) {
-	emit, recount := request.Emit, request.Recount
+	emit, recount, silent := request.Emit, request.Recount, request.Silent
+	request.Silent = func(id skipplus.ID, lasted base.Time) { r.Node.Later(func() { silent(id, lasted) }) }
 	request.Emit = func(event watch.Event) { r.Node.Later(func() { emit(event) }) }
 	request.Recount = func(id skipplus.ID, run, returns uint32) { r.Node.Later(func() { recount(id, run, returns) }) }
 	r.Drive(func(now base.Time, core *gateway.Gateway) { err = core.Watch(now, request) })

@@ -1,0 +1,48 @@
+package recorded_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/run/recorded"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/link"
+	"fernmoor.example/fernmoor/internal/runtime/store"
+)
+
+// Round trips are 0.7 s, with 12% loss. A verdict then takes longer than the cut, and often a suspicion does too.
+// The first probe is missed within 3 s, which leaves the 5 s that the manual names.
+func TestEachLongSilenceOnPoorLinksIsInTheHistory(t *testing.T) {
+	search(t, func(t *testing.T, seed uint64) {
+		const size, cut = 16, 8 * time.Second
+		f := recorded.NewFleet(seed)
+		for i := range skipplus.ID(size) {
+			f.Add(1+i, sim.FieldLink, i == 0)
+		}
+		center := f.Agents[0]
+		f.Seeds = append(f.Seeds, center.Node.Address())
+		for _, a := range f.Agents {
+			a.Start()
+		}
+		f.Degrade(f.Nodes(), link.Profile{DelayMs: 175, Loss: 0.06})
+		f.RunFor(3 * time.Minute)
+		for i := 2; i < size-2; i++ {
+			before, _ := center.History()
+			heal, id := f.Partition(f.Nodes()[i:i+1]), f.Agents[i].Node.ID()
+			f.RunFor(cut)
+			heal()
+			f.RunFor(time.Minute)
+			events, err := center.History()
+			shows := func(e store.Event) bool {
+				isNew := e.Noted.After(before[len(before)-1].Noted)
+				return isNew && e.IDs.Contains(id) && (e.Kind == ledger.KindGap || e.Kind == ledger.KindDown)
+			}
+			if err != nil || !slices.ContainsFunc(events, shows) {
+				t.Errorf("the silence of %d is in no event and no gap: %v", id, err)
+			}
+		}
+	})
+}
