@@ -497,7 +497,7 @@ Some came from the fixes above, and were in no release.
 | [A watch with `down_after` panicked in a storm](n-held-down-panics-beside-a-suspect.md) | fixed |
 | [`outage --history` never crossed a link that keeps breaking](n-history-command-does-not-resume.md) | fixed |
 | [A merged outage list omitted a gateway that was unretired beyond a cut](n-merged-list-omits-the-unretired.md) | fixed |
-| [On poor links, a cut of 9 s was in no event and no gap](n-long-suspicion-leaves-no-gap.md) | open |
+| [On poor links, a cut of 9 s was in no event and no gap](n-long-suspicion-leaves-no-gap.md) | fixed |
 | [The page undid retirements that it had not named](n-page-undoes-the-unnamed.md) | fixed |
 | [The page denied names that its agent knew, or was about to](n-page-denies-a-known-name.md) | fixed |
 | [The forwarder stayed with a webhook's old address](n-webhook-stays-at-its-old-address.md) | fixed |
@@ -527,8 +527,11 @@ Some came from the fixes above, and were in no release.
 | [A host with a new disk denies the leaves that had lost its site](n-new-disk-forgets-a-lost-site.md) | fixed |
 | [A stranger's refusals kept a gateway out for good](n-strangers-refusals-keep-a-gateway-out.md) | fixed |
 | [A leaf that is long dead gets `retry` in the first 5 s of a host's failure](n-dead-leaf-waits-for-a-failed-host.md) | fixed |
-| [An undoing from a folder in doubt sets a later retirement aside, and gives no reason](n-undoing-in-doubt-beats-a-retirement.md) | open |
-| [A storm casts doubt on a retirement that follows it within seconds](n-storm-casts-doubt-on-a-retirement.md) | open |
+| [An undoing from a folder in doubt sets a later retirement aside, and gives no reason](n-undoing-in-doubt-beats-a-retirement.md) | fixed |
+| [A storm casts doubt on a retirement that follows it within seconds](n-storm-casts-doubt-on-a-retirement.md) | fixed |
+| [Of two retirements, the merge kept the one that a sighting could end](n-merge-keeps-the-weaker-retirement.md) | fixed |
+| [A center that loses power as it retires hides a run beyond the cut](n-center-dies-before-its-word.md) | fixed |
+| [An undoing that only the outage file had lists an id that was never installed](n-recalled-undoing-is-bare.md) | fixed |
 | [A carrier that loses under half of the leaves gets them denied](n-carrier-loses-some-leaves.md) | limit |
 | [A leaf with a long keep-alive cannot be called until its next, once its hosts have restarted](n-slow-leaf-after-its-hosts-restart.md) | open |
 | [A command that lists a feeder through a leaf outlasted its timeout](n-short-page-outlasts-a-timeout.md) | fixed |

@@ -16,8 +16,7 @@ By reading: the site has not yet saved that it is cut off. The center is on the 
 A site misses the fleet as soon as the fleet misses the site, and a suspicion comes seconds before a denial. So a gateway saves its sightings at once when three neighbors, or half of them, are suspects while others answer. It says that the next save is due in 12 s, which is all that the doubt for a small side needs. If it was no cut, that next save takes the doubt back.
 
 ## Cost
-Two more saves for each storm near a gateway, and at most two in 12 s.
-A witness that loses power between those two [undoes a good retirement](n-storm-casts-doubt-on-a-retirement.md).
+Two more saves for each storm near a gateway. A witness that lost power between those two [undid a good retirement](n-storm-casts-doubt-on-a-retirement.md), until it learned to ask.
 
 ## Tried in vain
 On paper: any center could say since when it has missed a gateway that it retires within seconds. But the site's last save may be hours old, so any unended sighting would have to count. If a feeder died and was retired at once, the first of it to return would then undo the rest.

@@ -27,6 +27,7 @@ func (h *hooks) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	h.contacts.KeepLink(n, why)
 	h.tenure.Removed(n, why)
 	h.join.Removed(n, why)
+	h.retirements.Removed(n, why)
 }
 
 func (h *hooks) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {

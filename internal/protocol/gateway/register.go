@@ -62,6 +62,12 @@ func (g *Gateway) WriteAgedRetirements(now base.Time, entries ...wire.AgedEntry)
 	g.retirements.WriteAged(entries...)
 }
 
+// PlaceDecision dates one that is being made, and that is held back from the register for now.
+func (g *Gateway) PlaceDecision(now base.Time, e register.Entry) register.Entry {
+	g.setClock(now)
+	return g.retirements.Place(e)
+}
+
 // SetDate gives the time of day, in Unix milliseconds, for the notes of that register.
 func (g *Gateway) SetDate(now base.Time, date int64) { g.retirements.SetDate(now, date) }
 

@@ -60,7 +60,7 @@ func (r *Retirements) listBeside() {
 		held := r.table.Get(s.ID)
 		made, placed := momentOf(held)
 		e := r.beside.table.Get(skipplus.ID(made.Timeline))
-		if !placed || !IsRetired(held.Version) || e.Version != endedBeside {
+		if s.Spent || !placed || !IsRetired(held.Version) || e.Version != endedBeside {
 			continue
 		}
 		note := []byte(e.Note)

@@ -13,7 +13,7 @@ import (
 // A retirement that follows an undoing must stand, however old the disk that brings that undoing back. One that has only crossed it must not,
 // unless a clock shows it to be the later. Their counts do not tell the two apart, and a note has no room left.
 //
-// So each entry names the last undoings that came before it, beside its note. A retirement that does not name an undoing may have crossed it.
+// So each entry names the last decisions that came before it, beside its note. One that does not name another may have crossed it.
 //
 // Release 0.6.1 drops those names. For entries that it has handled, each undoing by an operator also sets a few bits of its version, its marks,
 // and every later version keeps them. A retirement that lacks any has surely crossed that undoing, but one may have them all by chance.
@@ -45,14 +45,17 @@ func withMarks(version, other uint64) uint64 {
 
 func lacksMarks(version, other uint64) bool { return withMarks(version, other) != version }
 
-// An entry has up to mostNames. A disk that has missed more undoings of one id, and a blackout, has that gateway listed.
-const nameBytes, mostNames = 4, 16
+// An entry has up to mostNames. A disk that has missed more decisions about one id, and a blackout, has that gateway listed.
+const nameBytes, mostNames = 4, 32
 
-// nameOf returns that of an operator's undoing, which is the end of its date. Any other entry has none.
+// nameOf returns that of an operator's decision, which is the end of its date. Any other entry has none.
 func nameOf(e Entry) []byte {
 	d := Read(e)
-	if d.Kind != Unretired || d.Date == 0 || d.Form == Imported {
+	if d.Kind == Returned || d.Date == 0 || d.Form == Imported {
 		return nil
+	}
+	if d.Kind == Retired {
+		d.Date = ^d.Date // A doubt has the date of the retirement that it undoes.
 	}
 	return binary.BigEndian.AppendUint32(nil, uint32(d.Date))
 }
@@ -76,7 +79,10 @@ func after(earlier, e Entry) Entry {
 // hasCrossed reports whether the higher of two entries may have been made with no knowledge of the lower.
 func hasCrossed(lower, higher Entry) bool {
 	name := nameOf(lower)
-	unnamed := IsRetired(higher.Version) && higher.Follows != "" && name != nil && !hasName([]byte(higher.Follows), name)
+	if _, placed := momentOf(lower); !placed && IsRetired(lower.Version) {
+		name = nil // It may be a copy from an outage file, whose dates follow that agent's clock.
+	}
+	unnamed := higher.Follows != "" && name != nil && !hasName(append(nameOf(higher), higher.Follows...), name)
 	return unnamed || lacksMarks(higher.Version, lower.Version)
 }
 

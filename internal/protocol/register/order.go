@@ -17,6 +17,9 @@ const beyondDates = 0xf800_0000
 // Following returns a decision that is known to be later than another, in a form that outlasts that one whatever their dates say.
 func Following(earlier, e Entry) Entry {
 	date := DateOf(e)
+	if Read(e).Form != Imported {
+		e = after(earlier, e)
+	}
 	datesAgree := date == 0 || date >= DateOf(earlier)
 	if datesAgree && !undatedAgainst(earlier, e) {
 		return e
@@ -109,12 +112,12 @@ func settleUnordered(lower, higher item) (Entry, item) {
 	case !crossed && !later:
 		return higher.Entry, higher
 	}
-	undoing := lower
+	undoing, retirement := lower, higher
 	if IsRetired(lower.Version) {
-		undoing = higher
+		undoing, retirement = higher, lower
 	}
 	both := pastDates(withMarks(higher.Version, lower.Version))
-	return above(Entry{Version: both}, unordered(undoing.Entry)), undoing
+	return above(Entry{Version: both}, after(retirement.Entry, unordered(undoing.Entry))), undoing
 }
 
 // isLaterUnderEarlierRelease reports whether the lower of two entries is the later, where release 0.5.0 has left only dates.

@@ -123,14 +123,15 @@ func TestOfDecisionsThatNoClockOrdersTheUndoingStandsAndSaysWhy(t *testing.T) {
 		skew      int64
 		unordered bool
 	}{
-		"a_later_retirement":                    {first: 2, last: 1, unordered: true},
-		"a_later_undoing":                       {first: 3, last: 2, unordered: true},
-		"a_later_undoing_with_an_early_date":    {first: 3, last: 2, skew: -day, unordered: true},
-		"the_same_after_many_decisions":         {first: 5, last: 2, skew: -day, unordered: true},
-		"the_same_against_a_lower_retirement":   {first: 1, last: 2, skew: -day, unordered: true},
-		"the_same_with_all_marks_used_up":       {shared: 10, first: 3, last: 2, skew: -day, unordered: true},
-		"the_same_after_many_more":              {shared: 10, first: 9, last: 2, skew: -day, unordered: true},
-		"a_later_undoing_that_nothing_disputes": {first: 1, last: 2},
+		"a_later_retirement":                  {first: 2, last: 1, unordered: true},
+		"a_later_undoing":                     {first: 3, last: 2, unordered: true},
+		"a_later_undoing_with_an_early_date":  {first: 3, last: 2, skew: -day, unordered: true},
+		"the_same_after_many_decisions":       {first: 5, last: 2, skew: -day, unordered: true},
+		"the_same_against_a_lower_retirement": {first: 1, last: 2, skew: -day, unordered: true},
+		"the_same_with_all_marks_used_up":     {shared: 10, first: 3, last: 2, skew: -day, unordered: true},
+		"the_same_after_many_more":            {shared: 10, first: 9, last: 2, skew: -day, unordered: true},
+		"a_later_undoing_with_a_later_date":   {first: 1, last: 2, unordered: true},
+		"an_undoing_that_nothing_has_crossed": {shared: 1, last: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachFleet(t, func(f fleet) {

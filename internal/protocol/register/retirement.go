@@ -72,6 +72,13 @@ func Recalled(id skipplus.ID, version uint64, date int64, run uint32) Entry {
 	return Copied(Retirement(id, version, date))
 }
 
+// StillUnproven returns such an entry for an id that only an inventory has named.
+func StillUnproven(e Entry) Entry {
+	d := Read(e)
+	d.Form, d.Unproven = Unplaced, true
+	return d.Entry()
+}
+
 // DateOf returns a decision's date, or zero.
 func DateOf(e Entry) int64 { return Read(e).Date }
 

@@ -34,6 +34,10 @@ type Retirements struct {
 	ranAlone base.Checked[bool]
 	// Each of outlived is kept until there is a newer sighting.
 	outlived []outlived
+	// companions still answered when the last run saved that it might be cut off. askAt is when to ask again about a doubt, and askNext whom.
+	companions []skipplus.ID
+	askAt      base.Time
+	askNext    uint16
 	// compared: this copy has, in this run, had all that another had.
 	compared bool
 	// dateOffset is the Unix time in milliseconds at which this run's clock read zero, or zero if that is not known.
@@ -44,6 +48,21 @@ type Retirements struct {
 type Sighting struct {
 	ID skipplus.ID
 	Moment
+	Facts
+}
+
+// Facts are what else is known of a sighting. A newer one has none of them.
+type Facts struct {
+	// SawEnd: its gateway then said goodbye, or had its verdict.
+	SawEnd bool
+	// Spent: a retirement has surely followed it. So it ends no other, though a merge may keep one that is earlier, or that it cannot date.
+	Spent bool
+	// The rest is only for a disk. Answering: its gateway has been heard since any suspect was first missed.
+	// Missed, which no disk keeps, says that it is a suspect.
+	Answering, Missed bool
+	// Carried: an earlier run has left it as unended, with CarriedNextSave for its [Witnessed.NextSave], in seconds.
+	Carried         bool
+	CarriedNextSave uint16
 }
 
 // Witnessed is what a gateway leaves for its next run.
@@ -72,7 +91,14 @@ type sighting struct {
 }
 
 func (s sighting) hash() uint16 {
-	return uint16(hashOf(Entry{Key: s.ID ^ skipplus.ID(s.Timeline), Version: uint64(s.Seconds)<<32 | uint64(uint32(s.at))}))
+	check := uint16(hashOf(Entry{Key: s.ID ^ skipplus.ID(s.Timeline), Version: uint64(s.Seconds)<<32 | uint64(uint32(s.at))}))
+	if s.SawEnd {
+		check++
+	}
+	if s.Spent {
+		check += 2
+	}
+	return check
 }
 
 // NewRetirements is [New] for that register. It admits no version above the ceiling. A center is a gateway at which the first retirement may be made.
@@ -81,7 +107,7 @@ func NewRetirements(parts Parts, saved Table, earlier Witnessed, center bool, ce
 		return len(e.Note) <= placedNote && len(e.Follows) <= mostNames*nameBytes && e.Version <= ceiling()
 	}
 	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), center: center, timeline: timeline{toldAt: base.LongAgo}}
-	r.unseen, r.beside = newUnseen(parts), newBeside(parts)
+	r.unseen, r.beside, r.askAt = newUnseen(parts), newBeside(parts), base.Never
 	r.Recall(earlier)
 	return r
 }
@@ -90,13 +116,12 @@ func NewRetirements(parts Parts, saved Table, earlier Witnessed, center bool, ce
 func (r *Retirements) Recall(earlier Witnessed) {
 	for _, seen := range earlier.Sightings {
 		if r.sightingOf(seen.ID) == nil {
+			seen.Facts = Facts{SawEnd: seen.SawEnd, Spent: seen.Spent}
 			s := r.addSighting(sighting{Sighting: seen, at: -maxTicks})
 			s.check = s.hash()
 		}
 	}
-	for _, seen := range earlier.Unended {
-		r.outlived = append(r.outlived, outlived{seen, earlier.NextSave})
-	}
+	r.recallUnended(earlier)
 	t := &r.timeline
 	switch {
 	case earlier.Timeline != 0 && earlier.Began <= r.Self.Now && (!t.exists() || t.name != earlier.Timeline && earlier.Began < t.began):
@@ -120,17 +145,20 @@ func (r *Retirements) inUse() bool { return r.center || len(r.table.pieces) > 0 
 
 // Witnessed returns what is for the disk.
 func (r *Retirements) Witnessed() (w Witnessed) {
+	missedAt := r.lastMissedAt()
 	for _, s := range slices.SortedStableFunc(slices.Values(r.sightings), byTime) {
 		if s.check != s.hash() {
 			continue
 		}
-		w.Sightings = append(w.Sightings, s.Sighting)
-		if r.mayStillRun(s.Sighting) {
-			w.Unended = append(w.Unended, s.Sighting)
+		seen := Sighting{s.ID, s.Moment, Facts{SawEnd: s.SawEnd, Spent: s.Spent}}
+		if o := r.outlivedOf(seen); o != nil {
+			seen.Carried, seen.CarriedNextSave = true, uint16(min(o.nextSave, LongestSavePause)/time.Second)
+			w.Unended = append(w.Unended, seen)
+		} else if n := r.Overlay.Neighbors.Find(s.ID); n != nil {
+			seen.Answering, seen.Missed = !n.Doubted() && !n.Probing() && n.HeardAt() > missedAt, n.Doubted()
+			w.Unended = append(w.Unended, seen)
 		}
-	}
-	for _, o := range r.outlived {
-		w.NextSave = max(w.NextSave, min(o.nextSave, LongestSavePause))
+		w.Sightings = append(w.Sightings, seen)
 	}
 	if w.Past = r.timeline.soundPast(); r.timeline.exists() {
 		w.Timeline, w.Began = r.timeline.name, r.timeline.began
@@ -167,6 +195,8 @@ func (r *Retirements) WriteAged(entries ...wire.AgedEntry) {
 		if Read(e.Entry).Form == Fresh {
 			entries[i].Entry = after(made[e.Key], r.placed(e.Entry, r.present()))
 			made[e.Key] = entries[i].Entry
+		} else {
+			entries[i].Age = max(e.Age, r.ageByMoment(e.Entry))
 		}
 	}
 	rivals := r.rivals(r.aged(entries))
@@ -174,6 +204,24 @@ func (r *Retirements) WriteAged(entries ...wire.AgedEntry) {
 		r.spread(r.merge(r.aged(entries)))
 		r.reinstate(rivals)
 	})
+}
+
+// Place dates a decision that is being made, and leaves any other entry as it is.
+func (r *Retirements) Place(e Entry) Entry {
+	if Read(e).Form != Fresh {
+		return e
+	}
+	return withMoment(e, r.present())
+}
+
+// ageByMoment is zero unless this run has known the entry's timeline.
+func (r *Retirements) ageByMoment(e Entry) uint64 {
+	made, _ := momentOf(e)
+	at, known := r.timeOf(made)
+	if !known {
+		return 0
+	}
+	return uint64(max(r.Self.Now-at-timelineMargin, 0) / wire.AgeUnit)
 }
 
 // AgeAtBirth returns the age with which an entry starts, if its maker knows that gateway to have been dark for so long.
@@ -236,7 +284,7 @@ func (r *Retirements) Synced(n *overlay.Neighbor) {
 		since = min(likely, r.askedAt(s))
 	}
 	r.Sighted(since, n.Pointer)
-	if at, seen := r.tickAt(since), (Sighting{n.ID, r.timeline.momentOf(likely)}); s == nil {
+	if at, seen := r.tickAt(since), (Sighting{ID: n.ID, Moment: r.timeline.momentOf(likely)}); s == nil {
 		s = r.addSighting(sighting{Sighting: seen, at: at})
 	} else if at > s.at || s.check != s.hash() {
 		s.Sighting, s.at = seen, at
@@ -293,6 +341,8 @@ func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 		entries = m.Entries
 	} else if m, is := message.(*wire.Timeline); is {
 		r.onTimeline(from.ID, m)
+	} else if m, is := message.(*wire.Ends); is {
+		r.onEnds(from, m)
 	}
 	rivals, source := r.rivals(r.aged(entries)), r.pull.source
 	r.asOneChange(func() {
@@ -302,6 +352,7 @@ func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 		for _, e := range entries {
 			if s := r.sightingOf(e.Key); s != nil && s.check == s.hash() {
 				r.holdAgainst(*s, e)
+				r.spend(s)
 			}
 		}
 	})
@@ -313,7 +364,7 @@ func (r *Retirements) holdAgainst(s sighting, heard wire.AgedEntry) {
 	if held.Entry == heard.Entry {
 		held.madeBy = min(held.madeBy, r.madeBy(heard.Age))
 	}
-	if !IsRetired(held.Version) || !r.follows(s, held) {
+	if !IsRetired(held.Version) || s.Spent || !r.follows(s, held) {
 		return
 	}
 	date := r.dateAt(r.Self.Now)
@@ -323,6 +374,29 @@ func (r *Retirements) holdAgainst(s sighting, heard wire.AgedEntry) {
 		date = DateOf(held.Entry) + int64(s.Seconds-made.Seconds)*time.Second.Milliseconds()
 	}
 	r.undo(held.Entry, s.Moment, date)
+}
+
+// spend notes that the retirement which is held is surely later than a sighting.
+func (r *Retirements) spend(s *sighting) {
+	held := r.table.Get(s.ID)
+	if s.Spent || !IsRetired(held.Version) || r.Overlay.Neighbors.Find(s.ID) != nil {
+		return
+	}
+	made, _ := momentOf(held)
+	heardBy := r.timeAt(s.at) + safety.LongestRoundTrip
+	if s.at == -maxTicks {
+		heardBy = r.began
+	}
+	at, known := r.timeOf(made)
+	afterBlackout := known && made.Timeline != s.Timeline && at-timelineMargin > heardBy
+	if afterBlackout { // No doubt about that run's end could touch this retirement.
+		r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool { return o.ID == s.ID })
+	}
+	if afterBlackout || made.surelyAfter(s.Moment) {
+		s.Spent = true
+		s.check = s.hash()
+		r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
+	}
 }
 
 // follows goes by the timeline if that is sure, as it is even after all who shared it have lost power, or a clock has leapt. Otherwise it goes by the age.
@@ -342,7 +416,7 @@ func (r *Retirements) Ran(id skipplus.ID, at base.Time) {
 	if at -= safety.LongestRoundTrip; at < r.timeline.leaptAt {
 		at -= max(r.timeline.leapt, 0)
 	}
-	r.holdAgainst(sighting{Sighting: Sighting{id, r.timeline.momentOf(at)}, at: r.tickAt(at)}, wire.AgedEntry{})
+	r.holdAgainst(sighting{Sighting: Sighting{ID: id, Moment: r.timeline.momentOf(at)}, at: r.tickAt(at)}, wire.AgedEntry{})
 }
 
 // runs ends the retirement of a gateway that runs now.
@@ -360,12 +434,15 @@ func (r *Retirements) undo(retirement Entry, ran Moment, date int64) {
 // Advance also undoes this gateway's own retirement, since it runs.
 func (r *Retirements) Advance() base.Time {
 	r.runs(r.Self.ID)
+	if r.askAt <= r.Self.Now {
+		r.listUnseen()
+	}
 	r.askNeighbor()
 	next := r.Register.Advance()
 	if r.askNeighbor() {
 		next = r.Register.Advance()
 	}
-	return min(next, r.unseen.Advance(), r.beside.Advance())
+	return min(next, r.askAt, r.unseen.Advance(), r.beside.Advance())
 }
 
 // Audit also drops junk sightings.
@@ -373,6 +450,9 @@ func (r *Retirements) Audit() {
 	r.Register.Audit()
 	r.auditTimeline()
 	r.sightings = slices.DeleteFunc(r.sightings, func(s sighting) bool { return s.check != s.hash() })
+	for i := range r.sightings {
+		r.spend(&r.sightings[i])
+	}
 	r.unseen.Audit()
 	r.listUnseen()
 	r.beside.Audit()

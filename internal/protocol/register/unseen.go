@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -62,48 +61,50 @@ func (r *Retirements) unseenSince(retirement Entry) (since Moment, known bool) {
 	return since, note == noteOfUnseen(made, since.Seconds)
 }
 
-// outlived is a sighting that an earlier run has left as unended.
-type outlived struct {
-	Sighting
-	// nextSave is as in [Witnessed].
-	nextSave time.Duration
-}
-
-// mayStillRun reports whether this gateway has not seen the end of the run that a sighting is of.
-func (r *Retirements) mayStillRun(s Sighting) bool {
-	isNeighbor := slices.ContainsFunc(r.Overlay.Neighbors, func(n *overlay.Neighbor) bool { return n.ID == s.ID })
-	return isNeighbor || slices.ContainsFunc(r.outlived, func(o outlived) bool { return o.Sighting == s })
-}
-
 // listUnseen undoes each retirement that a run may have outlasted, which outlived one of this gateway's. All who do so write the same entry.
+// It first asks whether another has seen that run's end: see ends.go.
 func (r *Retirements) listUnseen() {
 	r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool {
 		s := r.sightingOf(o.ID)
-		return s == nil || s.Sighting != o.Sighting
+		return s == nil || s.Moment != o.Moment
 	})
-	for _, o := range r.outlived {
-		held := r.table.Get(o.ID)
-		if r.mayHaveOutlasted(o, held) {
+	var open []wire.Run
+	for i := range r.outlived {
+		o := &r.outlived[i]
+		switch held := r.table.Get(o.ID); {
+		case !r.Self.Joined || !r.beforeNextSave(*o, held) && !r.unseenByMaker(*o, held):
+			o.asked = 0
+		case o.asked < askTimes:
+			o.asked++
+			open = append(open, wire.Run{ID: o.ID, Timeline: o.Timeline, Seconds: o.Seconds})
+		default:
 			r.listAgain(held)
 		}
 	}
+	r.askAboutEnds(open)
 }
 
 // listAgain undoes a retirement for want of an order.
 func (r *Retirements) listAgain(retirement Entry) {
-	retirement.Version = Reversed(retirement.Version)
-	r.Register.Write(unordered(retirement))
+	doubt := retirement
+	doubt.Version = Reversed(doubt.Version)
+	r.Register.Write(after(retirement, unordered(doubt)))
 }
 
-func (r *Retirements) mayHaveOutlasted(o outlived, retirement Entry) bool {
+// beforeNextSave is the doubt on the small side.
+func (r *Retirements) beforeNextSave(o outlived, retirement Entry) bool {
 	made, placed := momentOf(retirement)
-	if !IsRetired(retirement.Version) || !placed || made.Timeline != o.Timeline {
+	onItsTimeline := IsRetired(retirement.Version) && placed && made.Timeline == o.Timeline
+	return onItsTimeline && o.nextSave > 0 && made.since(o.Moment) <= o.nextSave+timelineMargin
+}
+
+// unseenByMaker is the doubt on the large side.
+func (r *Retirements) unseenByMaker(o outlived, retirement Entry) bool {
+	lost, known := r.unseenSince(retirement)
+	if !known || lost.Timeline != o.Timeline {
 		return false
 	}
-	if o.nextSave > 0 && made.since(o.Moment) <= o.nextSave+timelineMargin {
-		return true
-	}
-	lost, known := r.unseenSince(retirement)
+	made, _ := momentOf(retirement)
 	beforeSecondSave := o.since(lost) > -cutShowsWithin && made.since(lost) <= SecondSaveWithin
-	return known && (o.surelyAfter(lost) || beforeSecondSave)
+	return o.surelyAfter(lost) || beforeSecondSave
 }

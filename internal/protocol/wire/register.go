@@ -24,7 +24,7 @@ type Entry struct {
 	// Version is never zero.
 	Version uint64
 	Note    Note
-	// Follows is only for retirements, and names the last undoings that came before this entry. No digest covers it, and release 0.6.1 drops it.
+	// Follows is only for retirements, and names the last decisions that came before this entry. No digest covers it, and release 0.6.1 drops it.
 	Follows Note
 }
 
@@ -115,6 +115,27 @@ func (m *Timeline) fields(c *codec) {
 	for i := range m.Past {
 		integer(c, &m.Past[i].Timeline, 4)
 		integer(c, &m.Past[i].Seconds, 4)
+	}
+}
+
+// Ends asks whether the receiver has seen some runs end, each at about its moment or later. The answer has those that it has, and when it last heard each.
+type Ends struct {
+	Asks bool
+	Runs []Run
+}
+
+// Run says that a gateway ran at a second of a [Timeline].
+type Run struct {
+	ID                skipplus.ID
+	Timeline, Seconds uint32
+}
+
+func (m *Ends) fields(c *codec) {
+	c.flags(&m.Asks)
+	for i := range count(c, &m.Runs) {
+		c.id(&m.Runs[i].ID)
+		integer(c, &m.Runs[i].Timeline, 4)
+		integer(c, &m.Runs[i].Seconds, 4)
 	}
 }
 

@@ -45,12 +45,26 @@ func (f *Folder) Share(entries []register.Entry) (table register.Table) {
 	k := f.k
 	if len(entries) > 0 {
 		aged := k.Ledger.Aged(entries, k.steady())
+		// That goes out with the retirement, since the power may fail before the next tick.
+		unseen := recorder.LostSight(k.Ledger, k.driver.Steady(0))
 		share := func() {
 			held := k.retirements()
 			entries = slices.DeleteFunc(slices.Clone(entries), func(e register.Entry) bool { return overtaken(e, held) })
 			aged = slices.DeleteFunc(aged, func(e wire.AgedEntry) bool { return overtaken(e.Entry, held) })
+			if k.heritage.doubt != nil && !k.stopped {
+				k.driver.Drive(func(now base.Time, core *gateway.Gateway) {
+					for i, e := range entries {
+						entries[i] = core.PlaceDecision(now, e)
+					}
+				})
+			}
 			if !k.heritage.holdBack(entries) && !k.stopped {
-				k.driver.Drive(func(now base.Time, core *gateway.Gateway) { core.WriteAgedRetirements(now, aged...) })
+				k.driver.Drive(func(now base.Time, core *gateway.Gateway) {
+					core.WriteAgedRetirements(now, aged...)
+					for _, tell := range unseen {
+						tell(now, core)
+					}
+				})
 			}
 		}
 		k.always(share)

@@ -224,9 +224,15 @@ func (l *Ledger) Decisions() (entries []register.Entry) {
 		return nil
 	}
 	for _, m := range l.members {
-		if m.version > 0 && m.version > l.register.Get(m.ID).Version {
-			entries = append(entries, register.Recalled(m.ID, m.version, l.clock.unixMilli(m.retiredAt), m.run))
+		held := l.register.Get(m.ID)
+		if m.version <= held.Version {
+			continue
 		}
+		e := register.Recalled(m.ID, m.version, l.clock.unixMilli(m.retiredAt), m.run)
+		if register.Read(held).Unproven && l.unproven(m) { // The outage file does not keep that.
+			e = register.StillUnproven(e)
+		}
+		entries = append(entries, e)
 	}
 	l.unshared = len(entries) > 0
 	return entries

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -18,6 +19,8 @@ const (
 	// The large side of a cut cannot tell that from an outage. It saves again so long after it has lost a neighbor, which shows that the rest outlived that.
 	// The third is for slow links, on which the other side takes longer to know that it is cut off.
 	secondSavePause, thirdSavePause = 30 * time.Second, 90 * time.Second
+	// retractPause is the least time between a save and one that takes some of it back.
+	retractPause = time.Second
 )
 
 type sightingSaves struct {
@@ -29,6 +32,9 @@ type sightingSaves struct {
 	cutAt base.Time
 	// alarmAt is when to save them at the first sign of a cut, and calmAt when to say that it was none.
 	alarmAt, calmAt base.Time
+	// saved is what was last given to the disk, at writtenAt.
+	saved     register.Witnessed
+	writtenAt base.Time
 }
 
 func newSightingSaves() sightingSaves {
@@ -58,9 +64,15 @@ func (r *Recorder) noticeLoss() {
 
 // noticeSuspects comes seconds before this gateway can know that it is cut off, and so before the other side can retire anybody here.
 func (r *Recorder) noticeSuspects() {
-	if r.HasFolder && r.sightings.calmAt == base.Never && r.sightings.cutAt == 0 {
-		r.sightings.alarmAt, r.sightings.calmAt = r.now, r.now+cutOffSightingPause
+	s := &r.sightings
+	if !r.HasFolder {
+		return
 	}
+	// A second alarm may be a cut that follows a storm. The disk must then promise a save that is far enough off, and say who still answers.
+	if s.cutAt == 0 && (s.calmAt == base.Never || s.calmAt-r.now < cutOffSightingPause/2) {
+		s.alarmAt, s.calmAt = r.now, r.now+cutOffSightingPause
+	}
+	s.lookAt = min(s.lookAt, max(r.now, s.writtenAt+retractPause))
 }
 
 func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
@@ -75,19 +87,28 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 		}
 	}
 	unfit := situation.Paused || situation.Loading || situation.Doubted != nil
-	due := !unfit && (promised || s.maySave(r.now, core.CutOff()))
-	if !due {
-		s.lookAt = r.now + firstSightingPause
+	s.lookAt = r.now + firstSightingPause
+	if unfit {
 		return nil
 	}
-	s.lookAt = base.Never
 	witnessed := core.Witnessed()
+	switch {
+	case promised || s.maySave(r.now, core.CutOff()):
+		s.lookAt = base.Never
+	case witnessed.Retracts(s.saved):
+		// Such a save calls no further run unended, so neighbors that come and go cannot chain them.
+		witnessed.Unended = slices.DeleteFunc(witnessed.Unended, func(is register.Sighting) bool {
+			return !slices.ContainsFunc(s.saved.Unended, func(was register.Sighting) bool { return was.ID == is.ID })
+		})
+	default:
+		return nil
+	}
 	neighbors, _ := core.TableSize()
 	if core.CutOff() && neighbors > 0 {
 		// The other side may retire a neighbor that runs, and all here may then lose power.
 		s.cutAt = cmp.Or(s.cutAt, r.now)
-		s.lookAt = r.now + min(max((r.now-s.cutAt)/cutPerPause, cutOffSightingPause), lastSightingPause)
-		witnessed.NextSave = max(witnessed.NextSave, s.lookAt-r.now)
+		witnessed.NextSave = min(max((r.now-s.cutAt)/cutPerPause, cutOffSightingPause), lastSightingPause)
+		s.lookAt = min(s.lookAt, r.now+witnessed.NextSave)
 	} else {
 		s.cutAt = 0
 	}
@@ -97,6 +118,7 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 	if witnessed.Timeline == 0 {
 		return nil // No other run could use them.
 	}
+	s.saved, s.writtenAt = witnessed, r.now
 	return &witnessed
 }
 

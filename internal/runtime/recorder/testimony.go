@@ -22,6 +22,11 @@ func Testimony(l *ledger.Ledger, zero time.Time) (turns []func(base.Time, *gatew
 			}
 		})
 	}
+	return append(turns, LostSight(l, zero)...)
+}
+
+// LostSight returns those of them that say since when an agent that is cut off has not seen the gateways which it has retired.
+func LostSight(l *ledger.Ledger, zero time.Time) (turns []func(base.Time, *gateway.Gateway)) {
 	for losses := range slices.Chunk(l.RetiredBeyondCut(), idsInATurn) {
 		turns = append(turns, func(now base.Time, core *gateway.Gateway) {
 			for _, lost := range losses {

@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // The sightings file is sealed. Its second line has the machine's boot number, the timeline, and when that began, in nanoseconds after the boot.
 // Each later line has an id, and the timeline and second at which that gateway last ran. It needs no network's name, since no other fleet has that timeline.
 // The unended come first, then endOfUnended, and then all. Release 0.6.1 takes that line for a sighting that shows nothing, and skips the repeats.
+// So it does with the lines of facts, which come next. It takes the last line for the latest sighting, so that one is repeated after them.
 const (
 	sightingsName   = "sightings"
 	sightingsHeader = "fernmoor sightings 1\n"
@@ -27,6 +29,50 @@ func endOfUnended(nextSave time.Duration) register.Sighting {
 }
 
 func isEndOfUnended(s register.Sighting) bool { return s.Timeline == 0 && s.Seconds > math.MaxInt32 }
+
+// A line of facts is on no timeline either. In place of a second it has these bits, and above them the seconds of a carried sighting.
+const (
+	sawEndBit = 1 << iota
+	spentBit
+	answeringBit
+	carriedBit
+	carriedShift = 8
+)
+
+func factsLine(s register.Sighting) register.Sighting {
+	bits := uint32(s.CarriedNextSave) << carriedShift
+	for bit, set := range map[uint32]bool{sawEndBit: s.SawEnd, spentBit: s.Spent, answeringBit: s.Answering, carriedBit: s.Carried} {
+		if set {
+			bits |= bit
+		}
+	}
+	return register.Sighting{ID: s.ID, Moment: register.Moment{Seconds: bits}}
+}
+
+func isFactsLine(s register.Sighting) bool {
+	return s.Timeline == 0 && s.Seconds != 0 && !isEndOfUnended(s)
+}
+
+// withFacts takes those lines out, and gives the others what they say.
+func withFacts(lines []register.Sighting) []register.Sighting {
+	first := slices.IndexFunc(lines, isFactsLine)
+	if first < 0 {
+		return lines
+	}
+	facts := map[skipplus.ID]register.Facts{}
+	for _, line := range lines[first:] {
+		if bits := line.Seconds; isFactsLine(line) {
+			facts[line.ID] = register.Facts{
+				SawEnd: bits&sawEndBit != 0, Spent: bits&spentBit != 0, Answering: bits&answeringBit != 0,
+				Carried: bits&carriedBit != 0, CarriedNextSave: uint16(bits >> carriedShift),
+			}
+		}
+	}
+	for i, line := range lines[:first] {
+		lines[i].Facts = facts[line.ID]
+	}
+	return lines[:first]
+}
 
 // MachineClock is a steady clock that outlasts the process.
 type MachineClock struct {
@@ -51,6 +97,7 @@ func (f *Folder) LoadSightings(clock MachineClock) (w register.Witnessed) {
 	if stored != string(formatSightings(w, MachineClock{Boot: boot})) {
 		return register.Witnessed{}
 	}
+	w.Sightings = withFacts(w.Sightings)
 	if end := slices.IndexFunc(w.Sightings, isEndOfUnended); end >= 0 {
 		w.NextSave = time.Duration(math.MaxUint32-w.Sightings[end].Seconds) * time.Second
 		// Release 0.6.1 writes the file again with no repeats.
@@ -75,6 +122,15 @@ func formatSightings(w register.Witnessed, clock MachineClock) []byte {
 	lines := w.Sightings
 	if len(w.Unended) > 0 {
 		lines = slices.Concat(w.Unended, []register.Sighting{endOfUnended(w.NextSave)}, w.Sightings)
+	}
+	var facts []register.Sighting
+	for _, s := range w.Sightings {
+		if line := factsLine(s); isFactsLine(line) {
+			facts = append(facts, line)
+		}
+	}
+	if len(facts) > 0 {
+		lines = slices.Concat(lines, facts, lines[len(lines)-1:])
 	}
 	for _, s := range lines {
 		text = fmt.Appendf(text, sightingFormat, uint64(s.ID), s.Timeline, s.Seconds)

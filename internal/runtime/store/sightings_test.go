@@ -3,10 +3,12 @@ package store
 import (
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 func TestSightingsAreReadWholeOrNotAtAll(t *testing.T) {
@@ -63,5 +65,22 @@ func TestUnendedSightingsOutlastAPowerCutAndARollback(t *testing.T) {
 		if !whole || w.NextSave != time.Minute || !slices.Equal(w.Unended, []register.Sighting{unended}) {
 			t.Errorf("after a save by %s it has %+v", name, w)
 		}
+	}
+}
+
+func TestWhatIsKnownOfASightingOutlastsAPowerCut(t *testing.T) {
+	folder := openFolder(t, t.TempDir())
+	saved := register.Witnessed{Timeline: 7}
+	for i, facts := range []register.Facts{{SawEnd: true}, {Spent: true}, {}, {Carried: true, CarriedNextSave: 900}, {Answering: true}} {
+		saved.Sightings = append(saved.Sightings, register.Sighting{ID: skipplus.ID(i), Moment: register.Moment{Timeline: 7, Seconds: uint32(i)}, Facts: facts})
+	}
+	saved.Unended = saved.Sightings[3:]
+	must(t, folder.SaveSightings(saved, MachineClock{Boot: 1}))
+	if got := folder.LoadSightings(MachineClock{Boot: 1}); !reflect.DeepEqual(got, saved) {
+		t.Errorf("got %+v, want %+v", got, saved)
+	}
+	// Release 0.6.1 dates the disk by the last line.
+	if lines := strings.Split(string(formatSightings(saved, MachineClock{})), "\n"); lines[len(lines)-2] != "0000000000000004 00000007 4" {
+		t.Errorf("it has %q", lines)
 	}
 }

@@ -58,7 +58,7 @@ func (p *play) moveTo(s *site, a *recorded.Agent) {
 func TestNoRecordCrossesBetweenTwoFleets(t *testing.T) {
 	search(t, func(t *testing.T, seed uint64) {
 		const moves, visitorID = 6, 50
-		p := &play{Fleet: recorded.NewFleet(seed), t: t, random: rand.New(rand.NewPCG(seed, 0))}
+		p := &play{Fleet: recorded.NewFleet(seed), t: t, random: rand.New(rand.NewPCG(seed, 0)), truth: newTruth()}
 		sites := []*site{p.newSite(1), p.newSite(ghost)}
 		visitor := p.Add(visitorID, sim.FieldLink, true)
 		var at *site

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/run/memdisk"
 	"fernmoor.example/fernmoor/internal/lab/run/recorded"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 )
 
 // The search excuses a hidden outage only with every condition of its proof in docs/limits.md and the bug r001.
@@ -25,14 +26,20 @@ type truth struct {
 	// cutAt is when that cut began, and clockLost has when each center's side has lost its timeline in it.
 	cutAt     time.Duration
 	clockLost map[*recorded.Agent][]time.Duration
+	// startedAt has when each last started or got other keys, and clockBack when each center's side first ran after its last such loss.
+	startedAt, clockBack map[*recorded.Agent]time.Duration
+	// replacedAt has when each last got a backup or a new disk.
+	replacedAt map[*recorded.Agent]time.Duration
 }
 
 // decided is a decision that has changed something.
 type decided struct {
 	by *recorded.Agent
 	at time.Duration
-	// undated: its agent's folder was in doubt, so it is on no timeline.
-	undated bool
+	// inDoubt: so was its agent's folder, which then keeps no clock for the next run.
+	inDoubt bool
+	// sideRanFor is how long its side had run since it last lost its timeline in this cut.
+	sideRanFor time.Duration
 }
 
 // cutHistory is what has happened to a target in the present cut.
@@ -41,6 +48,8 @@ type cutHistory struct {
 	retired, ranAfter bool
 	// unended: a gateway on its side has lost power before it could have saved that this one's run was over.
 	unended bool
+	// retiredBeside: since its end and any undoing, a center on its own side has retired it, and had that confirmed.
+	retiredBeside bool
 	// undoings are all that were taken, and retirement is the last.
 	undoings   []decided
 	retirement decided
@@ -48,7 +57,19 @@ type cutHistory struct {
 
 func newTruth() truth {
 	type times = map[*recorded.Agent]time.Duration
-	return truth{lostPower: times{}, unable: times{}, able: times{}, ableBeforeLoss: times{}, clockLost: map[*recorded.Agent][]time.Duration{}}
+	return truth{
+		lostPower: times{}, unable: times{}, able: times{}, ableBeforeLoss: times{}, startedAt: times{}, clockBack: times{}, replacedAt: times{},
+		clockLost: map[*recorded.Agent][]time.Duration{},
+	}
+}
+
+func (p *play) noteStart(a *recorded.Agent) {
+	for center, losses := range p.clockLost {
+		if !p.apart(a, center) && p.clockBack[center] < losses[len(losses)-1] {
+			p.clockBack[center] = p.Now()
+		}
+	}
+	p.startedAt[a] = p.Now()
 }
 
 func (p *play) noteDisks() {
@@ -112,11 +133,25 @@ func (p *play) lostClock(d decided) (before, after bool) {
 	return len(times) > 0 && times[0] < d.at, len(times) > 0 && times[len(times)-1] >= d.at
 }
 
+// earliest is the time before which a retirement between two blackouts is known not to lie: its side's last save, plus its own clock's reading.
+// That save is no older than the cut, if the side had the time and the disks for it.
+func (p *play) earliest(d decided) time.Duration {
+	sound := func(a *recorded.Agent) bool { return p.unable[a] < p.cutAt && p.replacedAt[a] < p.cutAt }
+	if p.clockLost[d.by][0] < p.cutAt+register.SecondSaveWithin || !sound(d.by) || !p.allBeside(d.by, sound) {
+		return p.cutAt
+	}
+	return max(p.cutAt, p.cutAt+d.sideRanFor-apart)
+}
+
+func (p *play) undated(d decided) bool { return d.inDoubt && p.startedAt[d.by] > d.at }
+
 // excuseListing is for a retirement that was the last decision in a cut.
 func (p *play) excuseListing(g *target, cut cutHistory) {
 	before, after := p.lostClock(cut.retirement)
-	// Its timeline has begun and ended in the cut, so the other side cannot date its own last sighting against it.
-	g.mayBeUnordered = g.mayBeUnordered || before && after && g.endedAt >= p.cutAt
+	// Its timeline has begun and ended in the cut, so the other side cannot date a late sighting against it.
+	if before && after && p.apart(cut.retirement.by, g.agent) && !cut.retiredBeside {
+		g.mayBeUnordered = g.mayBeUnordered || g.endedAt >= p.earliest(cut.retirement)
+	}
 	for _, undoing := range cut.undoings {
 		if undoing.by == cut.retirement.by {
 			continue
@@ -124,7 +159,7 @@ func (p *play) excuseListing(g *target, cut cutHistory) {
 		// A loss before either puts them on two timelines, and one after either takes its age.
 		otherBefore, otherAfter := p.lostClock(undoing)
 		crossed := (before || otherBefore) && (after || otherAfter)
-		g.mayBeUnordered = g.mayBeUnordered || crossed || undoing.undated || cut.retirement.undated
+		g.mayBeUnordered = g.mayBeUnordered || crossed || p.undated(undoing) || p.undated(cut.retirement)
 	}
 }
 
@@ -138,7 +173,7 @@ func (p *play) excuse(g *target) {
 	if !cut.retired {
 		return
 	}
-	g.mayBeUnordered = g.mayBeUnordered || cut.unended
+	g.mayBeUnordered = g.mayBeUnordered || cut.unended && !cut.retiredBeside
 	if !cut.ranAfter || g.agent.Running() {
 		return
 	}

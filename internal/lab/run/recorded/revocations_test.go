@@ -18,7 +18,7 @@ import (
 func TestNoConfirmedRevocationIsLost(t *testing.T) {
 	search(t, func(t *testing.T, seed uint64) {
 		const gateways, revocations = 5, 10
-		p := &play{Fleet: recorded.NewFleet(seed), t: t, random: rand.New(rand.NewPCG(seed, 0))}
+		p := &play{Fleet: recorded.NewFleet(seed), t: t, random: rand.New(rand.NewPCG(seed, 0)), truth: newTruth()}
 		authority := issuer.New("fleet")
 		for id := range skipplus.ID(gateways) {
 			a := p.Add(1+id, sim.FieldLink, false)

@@ -115,6 +115,7 @@ func (p *play) start(agents ...*recorded.Agent) {
 		if a.Running() {
 			continue
 		}
+		p.noteStart(a)
 		a.Start()
 		p.mustBeUndamaged(a)
 	}
@@ -187,7 +188,7 @@ func (p *play) comeOrGo(g *target) {
 	}
 	// Either way it has run until now, or from now.
 	g.mayBeRetired, g.mayBeDark, g.endedAt = false, true, p.Now()
-	g.inCut.ranAfter, g.unconfirmed.retirement = g.inCut.retired, false
+	g.inCut.ranAfter, g.inCut.retiredBeside, g.unconfirmed.retirement = g.inCut.retired, false, false
 }
 
 func (p *play) has(center *recorded.Agent, state ledger.State, id skipplus.ID) (death ledger.Death, has bool) {
@@ -237,13 +238,14 @@ func (p *play) noteDecision(g *target, center *recorded.Agent, q *recorded.Reque
 	taken := !q.Done || q.Err != nil
 	g.unconfirmed.retirement = taken && (g.unconfirmed.retirement || !undo)
 	g.unconfirmed.undoing = taken && (g.unconfirmed.undoing || undo)
-	d := decided{center, p.Now(), strings.Contains(fmt.Sprint(q.Err), "whether its data folder is this fleet's")}
+	d := decided{center, p.Now(), strings.Contains(fmt.Sprint(q.Err), "whether its data folder is this fleet's"), p.Now() - p.clockBack[center]}
 	switch {
 	case p.heal == nil:
 	case undo:
-		g.inCut.undoings = append(g.inCut.undoings, d)
+		g.inCut.undoings, g.inCut.retiredBeside = append(g.inCut.undoings, d), false
 	default:
 		g.inCut.retirement = d
+		g.inCut.retiredBeside = g.inCut.retiredBeside || !taken && !p.apart(center, g.agent)
 	}
 }
 
@@ -332,6 +334,7 @@ func (p *play) restore(center *recorded.Agent) {
 		center.ReplaceDisk()
 	}
 	p.noteClockLost(center)
+	p.replacedAt[center] = p.Now()
 	for _, g := range p.targets {
 		g.mayBeRetired, g.mayBeDark = g.mayBeRetired || g.unconfirmed.retirement, g.mayBeDark || g.unconfirmed.undoing
 	}
@@ -342,7 +345,7 @@ func (p *play) restore(center *recorded.Agent) {
 func (p *play) loseDisk(center *recorded.Agent) {
 	if !p.lostDisk {
 		p.say("%d loses its disk", center.Node.ID())
-		p.lostDisk = true
+		p.lostDisk, p.replacedAt[center] = true, p.Now()
 		center.PowerCut()
 		center.ReplaceDisk()
 		p.start(center)

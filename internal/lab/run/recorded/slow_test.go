@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/memdisk"
 	"fernmoor.example/fernmoor/internal/lab/run/recorded"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -25,11 +24,15 @@ var diskWaits = []time.Duration{0, 50 * time.Millisecond, 300 * time.Millisecond
 func TestNorWithSlowDisksAndFoldersInDoubt(t *testing.T) {
 	search(t, func(t *testing.T, seed uint64) {
 		p := newPlay(t, seed)
-		p.faults = append(p.faults, p.slowDisk, p.slowDisk, p.slowDisk, p.decideAsDiskHangs, p.decideOnSlowDisks)
-		p.faults = append(p.faults, p.wrongKey, p.newKeyForAll, p.crashLoop, p.keepPicture)
-		p.requestTakes += keeper.HungAfter
+		p.addSlowFaults()
 		p.run()
 	})
+}
+
+func (p *play) addSlowFaults() {
+	p.faults = append(p.faults, p.slowDisk, p.slowDisk, p.slowDisk, p.decideAsDiskHangs, p.decideOnSlowDisks)
+	p.faults = append(p.faults, p.wrongKey, p.newKeyForAll, p.crashLoop, p.keepPicture)
+	p.requestTakes += keeper.HungAfter
 }
 
 func (p *play) slowDisk(center *recorded.Agent) {
@@ -67,6 +70,7 @@ func (p *play) giveKeys(a *recorded.Agent, keys ...wire.Key) {
 		a.Stop()
 	}
 	a.SetKeys(keys...)
+	p.startedAt[a] = p.Now()
 	if restarts {
 		p.start(a)
 	}
@@ -161,38 +165,60 @@ func TestAReturnThatAHungDiskHeldUpUndoesNoLaterRetirement(t *testing.T) {
 	}
 }
 
-func TestAnUndoingFromAFolderInDoubtSetsNoLaterRetirementAsideInSilence(t *testing.T) {
+// The cut-off center has a backup from before a new key, so its folder is in doubt until the heal. Only a restart takes the clock of its decisions.
+func TestAnUndoingFromAFolderInDoubtIsOrderedLikeAnyOther(t *testing.T) {
 	t.Parallel()
-	if err := undoInDoubt(t, 0); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestNorDoesOneByAClockThatIsAhead(t *testing.T) {
-	t.Parallel()
-	knownbug.Always(t, "n-undoing-in-doubt-beats-a-retirement", undoInDoubt(t, time.Hour))
-}
-
-// undoInDoubt gives the cut-off center a backup from before a new key, so that its folder is in doubt until the heal.
-func undoInDoubt(t *testing.T, clockError time.Duration) error {
-	p := newPlay(t, 0)
-	near, far, g := p.centers[0], p.centers[1], p.targets[0]
-	far.ClockError = clockError
-	decide := func(center *recorded.Agent, undo bool) func() {
-		return func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id), Undo: undo}) }
-	}
-	for _, step := range []func(){
-		g.agent.PowerCut, func() { p.backUp(far) }, func() { p.newKeyForAll(far) }, func() { p.cutOff(1) },
-		func() { p.restore(far) }, decide(far, false), decide(far, true), decide(near, false),
+	for name, c := range map[string]struct {
+		clockError     time.Duration
+		last, restarts bool
+	}{
+		"earlier": {}, "earlier_by_a_clock_that_is_ahead": {clockError: time.Hour},
+		"later": {last: true}, "later_by_a_clock_that_is_behind": {last: true, clockError: -time.Hour},
+		"no_order": {restarts: true}, "no_order_and_a_clock_that_is_ahead": {restarts: true, clockError: time.Hour},
 	} {
-		step()
-		p.RunFor(time.Minute)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlay(t, 0)
+			near, far, g := p.centers[0], p.centers[1], p.targets[0]
+			far.ClockError = c.clockError
+			decide := func(center *recorded.Agent, undo bool) func() {
+				return func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id), Undo: undo}) }
+			}
+			steps := []func(){
+				g.agent.PowerCut, func() { p.backUp(far) }, func() { p.newKeyForAll(far) }, func() { p.cutOff(1) },
+				func() { p.restore(far) }, decide(far, false), decide(far, true), decide(near, false),
+			}
+			if last := len(steps) - 1; c.last {
+				steps[last-1], steps[last] = steps[last], steps[last-1]
+			}
+			if c.restarts {
+				steps = append(steps, far.PowerCut, far.Start)
+			}
+			for _, step := range steps {
+				step()
+				p.RunFor(time.Minute)
+			}
+			p.settle()
+			for _, center := range p.centers {
+				if death, dark := p.has(center, ledger.Dark, g.id); dark != (c.last || c.restarts) || death.Unordered != c.restarts {
+					t.Errorf("%d has it as dark: %t, for want of an order: %t", center.Node.ID(), dark, death.Unordered)
+				}
+			}
+		})
 	}
-	p.settle()
-	for _, center := range p.centers {
-		if death, dark := p.has(center, ledger.Dark, g.id); dark && !death.Unordered {
-			return fmt.Errorf("%d lists it again, with no reason", center.Node.ID())
-		}
+}
+
+// Each of these once lost a retirement, but the last two. One of those listed an id that was never installed, and the other hid an outage.
+func TestSeedsThatHaveFailed(t *testing.T) {
+	t.Parallel()
+	for seed, slow := range map[uint64]bool{321767: true, 321835: true, 330343: false, 331163: false, 410135: false, 410494: true} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p := newPlay(t, seed)
+			if slow {
+				p.addSlowFaults()
+			}
+			p.run()
+		})
 	}
-	return nil
 }

@@ -2,7 +2,6 @@ package recorded_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -118,59 +117,99 @@ func TestARunWhoseWitnessesAreAllDestroyedIsOnNoDisk(t *testing.T) {
 // The site has yet to learn that it is cut off, and the center is on the large side. The gateway is retired as soon as it can be.
 func TestARunInASiteThatLosesPowerInACutsFirstSecondsIsListed(t *testing.T) {
 	t.Parallel()
-	const site, step = 3, 100 * time.Millisecond
 	for seed := range uint64(12) {
 		p := newPlay(t, seed)
-		p.RunFor(10*time.Minute + time.Duration(seed)*2*step)
-		center, g, cutAt := p.centers[0], p.targets[2], p.Now()
-		p.cutOff(site)
-		if !p.RunUntil(time.Minute, func() bool { _, dark := p.has(center, ledger.Dark, g.id); return dark }) {
-			t.Fatal("it never goes dark")
-		}
-		center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
-		if !p.RunUntil(time.Minute, func() bool { _, retired := p.has(center, ledger.Retired, g.id); return retired }) {
-			t.Fatal("it is never retired")
-		}
-		p.RunFor(step)
-		after := p.Now() - cutAt
-		for _, a := range p.Agents[fleetSize-site:] {
-			a.PowerCut()
-		}
-		p.RunFor(time.Minute)
-		p.settle()
-		if _, dark := p.has(center, ledger.Dark, g.id); !dark {
-			t.Errorf("seed %d: it has run after its retirement %v into the cut, and stays retired", seed, after)
-		}
+		p.RunFor(10*time.Minute + time.Duration(seed)*2*instant)
+		p.mustListRunInSite(seed)
+	}
+}
+
+const instant = 100 * time.Millisecond
+
+// mustListRunInSite cuts a site off, retires one of it as soon as that can be done, and takes the site's power an instant later.
+func (p *play) mustListRunInSite(seed uint64) {
+	const site = 3
+	center, g, cutAt := p.centers[0], p.targets[2], p.Now()
+	p.cutOff(site)
+	if !p.RunUntil(time.Minute, func() bool { _, dark := p.has(center, ledger.Dark, g.id); return dark }) {
+		p.t.Fatal("it never goes dark")
+	}
+	center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+	if !p.RunUntil(time.Minute, func() bool { _, retired := p.has(center, ledger.Retired, g.id); return retired }) {
+		p.t.Fatal("it is never retired")
+	}
+	p.RunFor(instant)
+	after := p.Now() - cutAt
+	for _, a := range p.Agents[fleetSize-site:] {
+		a.PowerCut()
+	}
+	p.RunFor(time.Minute)
+	p.settle()
+	if _, dark := p.has(center, ledger.Dark, g.id); !dark {
+		p.t.Errorf("seed %d: it has run after its retirement %v into the cut, and stays retired", seed, after)
 	}
 }
 
 // There is no cut. A storm has a witness save that it may be cut off, and it loses power with the gateway before it can take that back.
 func TestARetirementSoonAfterAStormOutlastsItsWitnessesReturn(t *testing.T) {
 	t.Parallel()
-	const seeds, secondBlow, retiredAfter = 12, 5 * time.Second, 7 * time.Second
-	var shown []error
-	for seed := range uint64(seeds) {
+	const second = time.Second
+	for name, c := range map[string]struct {
+		victims    []int
+		secondBlow time.Duration
+		// rollout has every survivor restart before the witness returns.
+		rollout bool
+	}{
+		"after_5_s":         {victims: []int{4, 5, 8}, secondBlow: 5 * second},
+		"after_3_s":         {victims: []int{4, 5, 8}, secondBlow: 3 * second},
+		"after_10_s":        {victims: []int{4, 5, 8}, secondBlow: 10 * second},
+		"half_of_the_fleet": {victims: []int{4, 5, 8, 10}, secondBlow: 5 * second},
+		"and_a_rollout":     {victims: []int{4, 5, 8}, secondBlow: 5 * second, rollout: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(12) {
+				p := newPlay(t, seed)
+				p.RunFor(10 * time.Minute)
+				center, g, witness := p.centers[0], p.targets[1], p.Agents[7]
+				for _, i := range c.victims {
+					p.Agents[i].PowerCut()
+				}
+				p.RunFor(c.secondBlow)
+				g.agent.PowerCut()
+				witness.PowerCut()
+				p.RunFor(7 * second)
+				p.RunUntil(time.Minute, func() bool { _, dark := p.has(center, ledger.Dark, g.id); return dark })
+				q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+				if !p.RunUntil(time.Minute, func() bool { return q.Done }) || q.Err != nil || q.Count != 1 {
+					t.Fatalf("seed %d: %d are retired, with %v", seed, q.Count, q.Err)
+				}
+				for _, a := range p.Agents {
+					if c.rollout && a.Running() {
+						p.RunFor(apart)
+						p.restart(a)
+					}
+				}
+				p.start(witness)
+				p.RunFor(settles)
+				if _, dark := p.has(center, ledger.Dark, g.id); dark {
+					t.Errorf("seed %d: its confirmed retirement is undone", seed)
+				}
+			}
+		})
+	}
+}
+
+// Those who still answered at the storm's alarm lose the gateway at the cut. Their word must not pass for that of witnesses on its side.
+func TestARunInASiteThatIsCutOffJustAfterAStormIsListed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
 		p := newPlay(t, seed)
 		p.RunFor(10 * time.Minute)
-		center, g, witness := p.centers[0], p.targets[1], p.Agents[7]
-		for _, i := range []int{4, 5, 8} {
+		for _, i := range []int{2, 4, 5} {
 			p.Agents[i].PowerCut()
 		}
-		p.RunFor(secondBlow)
-		g.agent.PowerCut()
-		witness.PowerCut()
-		p.RunFor(retiredAfter)
-		q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
-		if !p.RunUntil(time.Minute, func() bool { return q.Done }) || q.Err != nil || q.Count != 1 {
-			t.Fatalf("seed %d: %d are retired, with %v", seed, q.Count, q.Err)
-		}
-		p.start(witness)
-		p.RunFor(settles)
-		if death, dark := p.has(center, ledger.Dark, g.id); dark && death.Unordered {
-			shown = append(shown, fmt.Errorf("seed %d: its confirmed retirement is undone", seed))
-		} else if dark {
-			t.Errorf("seed %d: it is listed again, with no reason", seed)
-		}
+		p.RunFor(time.Duration(1+seed) * time.Second / 2)
+		p.mustListRunInSite(seed)
 	}
-	knownbug.Always(t, "n-storm-casts-doubt-on-a-retirement", errors.Join(shown...))
 }
