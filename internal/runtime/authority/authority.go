@@ -64,7 +64,7 @@ func Open(dir string) (*Authority, error) {
 	if i < 0 {
 		return nil, invalid.Errorf("%s has no certificate for the key in %s, with the network as its OU", trustPath, authorityKeyFile)
 	}
-	trust, err := newTrust(trusted[i].Subject.OrganizationalUnit[0], trusted)
+	trust, err := newTrust(trusted[i].Subject.OrganizationalUnit[0], trusted, 0)
 	if err != nil {
 		return nil, invalid.Errorf("%s: %w", trustPath, err)
 	}

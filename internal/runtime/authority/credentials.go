@@ -25,11 +25,11 @@ func ReadCredentials(dir string) (*credential.Credentials, error) {
 	if err := cmp.Or(mustHold(dir, KeyFile, "the folder that 'fernmoor enroll' has made for this gateway"), chainErr, keyErr, trustErr); err != nil {
 		return nil, err
 	}
-	network, _, err := credential.ParseName(chain[0].Subject)
+	network, id, err := credential.ParseName(chain[0].Subject)
 	if err != nil {
 		return nil, invalid.Errorf("%s: %w", chainPath, err)
 	}
-	trust, err := newTrust(network, trusted)
+	trust, err := newTrust(network, trusted, id)
 	if err != nil {
 		return nil, invalid.Errorf("%s: %w", trustPath, err)
 	}

@@ -7,12 +7,15 @@ import (
 	"sync/atomic"
 
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // checks has who has signed each revocation, under one list of trusted certificates.
 type checks struct {
 	network string
 	trusted []*x509.Certificate
+	// first is the gateway that has read it first, and may do so again at each reload.
+	first   skipplus.ID
 	signers sync.Map
 	// kept: that is worth its memory, since an authority is being replaced, or several gateways of this process would check the same.
 	kept atomic.Bool
@@ -29,18 +32,19 @@ func (c *checks) Store(entry, signer any) {
 // lastChecks are those of the last list that was read, which the rows of one agent mostly share.
 var lastChecks atomic.Pointer[checks]
 
-func newTrust(network string, trusted []*x509.Certificate) (*credential.Trust, error) {
+func newTrust(network string, trusted []*x509.Certificate, reader skipplus.ID) (*credential.Trust, error) {
 	trust, err := credential.NewTrust(network, trusted)
 	if err != nil {
 		return nil, err
 	}
 	c := lastChecks.Load()
-	shared := c != nil && c.network == network && slices.EqualFunc(c.trusted, trusted, (*x509.Certificate).Equal)
-	if !shared {
-		c = &checks{network: network, trusted: trusted}
+	if c == nil || c.network != network || !slices.EqualFunc(c.trusted, trusted, (*x509.Certificate).Equal) {
+		c = &checks{network: network, trusted: trusted, first: reader}
 		lastChecks.Store(c)
 	}
-	c.kept.Store(shared || trust.Changing())
+	if reader != c.first || trust.Changing() {
+		c.kept.Store(true)
+	}
 	trust.Remember(c)
 	return trust, nil
 }

@@ -9,8 +9,11 @@ import (
 func TestTheGatewaysOfAProcessCheckEachRevocationOnce(t *testing.T) {
 	dir, a := enrolled(t)
 	revocation := a.Revocation(9, 1)
+	if err := a.Enroll(t.Context(), Order{ID: 8, Dir: filepath.Join(dir, "second")}); err != nil {
+		t.Fatal(err)
+	}
 	lastChecks.Store(nil)
-	for i, name := range []string{"own", "other"} {
+	for _, name := range []string{"own", "own", "second"} {
 		own, err := ReadCredentials(filepath.Join(dir, name))
 		if err != nil {
 			t.Fatal(err)
@@ -20,8 +23,8 @@ func TestTheGatewaysOfAProcessCheckEachRevocationOnce(t *testing.T) {
 		if !own.Trust.Admits(revocation) || own.Trust.Admits(forged) {
 			t.Errorf("%s goes by the wrong signatures", name)
 		}
-		if _, kept := lastChecks.Load().Load(revocation); kept != (i > 0) {
-			t.Errorf("with %d gateways the check is kept: %t", i+1, kept)
+		if _, kept := lastChecks.Load().Load(revocation); kept != (name == "second") {
+			t.Errorf("after %s the check is kept: %t", name, kept)
 		}
 	}
 	elsewhere, _ := enrolled(t)
