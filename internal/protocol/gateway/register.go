@@ -34,6 +34,12 @@ func (g *Gateway) Joined() bool { return g.self.Joined }
 // CutOff reports whether it marks its answers by its own count or its neighbors'.
 func (g *Gateway) CutOff() bool { return g.mark.CutOff() }
 
+// LacksMajority is also true on each side of a cut into exact halves, where neither marks its answers.
+func (g *Gateway) LacksMajority() bool {
+	reach := g.census.Reach()
+	return g.CutOff() || 2*reach.Now <= reach.Before
+}
+
 // RetirementsCaughtUp reports whether it has joined, and that copy has been compared with another or it has no neighbor.
 func (g *Gateway) RetirementsCaughtUp() bool { return g.retirements.CaughtUp() }
 

@@ -91,9 +91,9 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 	if unfit {
 		return nil
 	}
-	witnessed := core.Witnessed()
+	witnessed, cutOff := core.Witnessed(), core.LacksMajority()
 	switch {
-	case promised || s.maySave(r.now, core.CutOff()):
+	case promised || s.maySave(r.now, cutOff):
 		s.lookAt = base.Never
 	case witnessed.Retracts(s.saved):
 		// Such a save calls no further run unended, so neighbors that come and go cannot chain them.
@@ -104,7 +104,7 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 		return nil
 	}
 	neighbors, _ := core.TableSize()
-	if core.CutOff() && neighbors > 0 {
+	if cutOff && neighbors > 0 {
 		// The other side may retire a neighbor that runs, and all here may then lose power.
 		s.cutAt = cmp.Or(s.cutAt, r.now)
 		witnessed.NextSave = min(max((r.now-s.cutAt)/cutPerPause, cutOffSightingPause), lastSightingPause)

@@ -104,6 +104,24 @@ func TestARunInASiteThatLosesPowerBetweenTwoSavesIsListed(t *testing.T) {
 	}
 }
 
+// Neither half takes itself for cut off.
+func TestARunBeyondACutIntoHalvesIsListed(t *testing.T) {
+	t.Parallel()
+	p := newPlay(t, 0)
+	center, g := p.centers[1], p.targets[0]
+	p.cutOff(fleetSize / 2)
+	p.RunFor(5 * time.Minute)
+	if q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id)}); !p.RunUntil(apart, func() bool { return q.Done }) || q.Count != 1 {
+		t.Fatal("it is not retired")
+	}
+	p.RunFor(time.Minute)
+	p.blackOut(p.centers[0])
+	p.settle()
+	if _, dark := p.has(center, ledger.Dark, g.id); !dark {
+		t.Error("it has run after its retirement, and stays retired")
+	}
+}
+
 // All that is left is as after a storm that destroys the site at the cut, after which the retirement must stand.
 func TestARunWhoseWitnessesAreAllDestroyedIsOnNoDisk(t *testing.T) {
 	t.Parallel()
