@@ -62,11 +62,14 @@ func (p *Publisher) missed(side base.Side, id skipplus.ID) wire.Span {
 	return wire.SpanOf(s.endedAt - s.since)
 }
 
-// tellSilence takes in such word about a member.
-func (w *Watcher) tellSilence(id skipplus.ID, lasted wire.Span) {
+// tellSilence tells a client if what a gateway says of the member beside it is new word of one.
+func (w *Watcher) tellSilence(id skipplus.ID, before, now sight) {
+	if now.missed == 0 || now.doubted || !before.doubted && before.missed == now.missed {
+		return
+	}
 	for _, c := range w.clients {
 		if c.silent != nil && c.ranges.contains(id) {
-			c.silent(id, lasted.Duration())
+			c.silent(id, now.missed.Duration())
 			return
 		}
 	}

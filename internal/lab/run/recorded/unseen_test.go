@@ -172,49 +172,56 @@ func (p *play) mustListRunInSite(seed uint64) {
 func TestARetirementSoonAfterAStormOutlastsItsWitnessesReturn(t *testing.T) {
 	t.Parallel()
 	const second = time.Second
-	for name, c := range map[string]struct {
-		victims    []int
-		secondBlow time.Duration
-		// rollout has every survivor restart before the witness returns.
-		rollout bool
-	}{
-		"after_5_s":         {victims: []int{4, 5, 8}, secondBlow: 5 * second},
-		"after_3_s":         {victims: []int{4, 5, 8}, secondBlow: 3 * second},
-		"after_10_s":        {victims: []int{4, 5, 8}, secondBlow: 10 * second},
-		"half_of_the_fleet": {victims: []int{4, 5, 8, 10}, secondBlow: 5 * second},
-		"and_a_rollout":     {victims: []int{4, 5, 8}, secondBlow: 5 * second, rollout: true},
+	for name, c := range map[string]secondBlow{
+		"after_5_s":         {victims: []int{4, 5, 8}, after: 5 * second},
+		"after_3_s":         {victims: []int{4, 5, 8}, after: 3 * second},
+		"after_10_s":        {victims: []int{4, 5, 8}, after: 10 * second},
+		"half_of_the_fleet": {victims: []int{4, 5, 8, 10}, after: 5 * second},
+		"and_a_rollout":     {victims: []int{4, 5, 8}, after: 5 * second, rollout: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(12) {
-				p := newPlay(t, seed)
-				p.RunFor(10 * time.Minute)
-				center, g, witness := p.centers[0], p.targets[1], p.Agents[7]
-				for _, i := range c.victims {
-					p.Agents[i].PowerCut()
-				}
-				p.RunFor(c.secondBlow)
-				g.agent.PowerCut()
-				witness.PowerCut()
-				p.RunFor(7 * second)
-				p.RunUntil(time.Minute, func() bool { _, dark := p.has(center, ledger.Dark, g.id); return dark })
-				q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
-				if !p.RunUntil(time.Minute, func() bool { return q.Done }) || q.Err != nil || q.Count != 1 {
-					t.Fatalf("seed %d: %d are retired, with %v", seed, q.Count, q.Err)
-				}
-				for _, a := range p.Agents {
-					if c.rollout && a.Running() {
-						p.RunFor(apart)
-						p.restart(a)
-					}
-				}
-				p.start(witness)
-				p.RunFor(settles)
-				if _, dark := p.has(center, ledger.Dark, g.id); dark {
-					t.Errorf("seed %d: its confirmed retirement is undone", seed)
-				}
+				c.play(t, seed)
 			}
 		})
+	}
+}
+
+// secondBlow is a storm, and then the death of a gateway and of a witness.
+type secondBlow struct {
+	victims []int
+	after   time.Duration
+	// rollout has every survivor restart before the witness returns.
+	rollout bool
+}
+
+func (c secondBlow) play(t *testing.T, seed uint64) {
+	p := newPlay(t, seed)
+	p.RunFor(10 * time.Minute)
+	center, g, witness := p.centers[0], p.targets[1], p.Agents[7]
+	for _, i := range c.victims {
+		p.Agents[i].PowerCut()
+	}
+	p.RunFor(c.after)
+	g.agent.PowerCut()
+	witness.PowerCut()
+	p.RunFor(7 * time.Second)
+	p.RunUntil(time.Minute, func() bool { _, dark := p.has(center, ledger.Dark, g.id); return dark })
+	q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+	if !p.RunUntil(time.Minute, func() bool { return q.Done }) || q.Err != nil || q.Count != 1 {
+		t.Fatalf("seed %d: %d are retired, with %v", seed, q.Count, q.Err)
+	}
+	for _, a := range p.Agents {
+		if c.rollout && a.Running() {
+			p.RunFor(apart)
+			p.restart(a)
+		}
+	}
+	p.start(witness)
+	p.RunFor(settles)
+	if _, dark := p.has(center, ledger.Dark, g.id); dark {
+		t.Errorf("seed %d: its confirmed retirement is undone", seed)
 	}
 }
 
