@@ -1,3 +1,18 @@
+# A storm casts doubt on a retirement that follows it within seconds
+
+Status: fixed. It came with [the fix for a cut's first seconds](n-retired-in-a-cuts-first-seconds.md). Release 0.6.1 keeps this retirement, and hides that outage.
+
+## Found by
+A tester, a model, with real agents.
+
+## How it showed
+There is no partition. 6 of 20 gateways lose power, and 5 s later a gateway and its neighbor do. The gateway is retired 7 s after that, which is confirmed.
+The neighbor returns, and the gateway is listed again, with `order_unknown`. No outage is hidden.
+
+## Cause
+The storm gave the neighbor several suspects, which is also how a cut begins. So it saved its sightings, and said that the next save was due in 12 s. It lost power before that one could take the doubt back.
+Its disk is as after a cut. `beforeNextSave` in `register/unseen.go` then doubts any retirement within 17 s of the sighting: those 12 s, and the timeline's margin of 5 s.
+
 ## Fix
 The disk cannot tell the two apart, but the fleet can. So the witness asks before it raises a doubt: see `register/ends.go`.
 
