@@ -51,10 +51,13 @@ func (c *chronicler) rewrite(change func([]byte) []byte) {
 	must(c.t, os.WriteFile(c.path, change(stored), 0o600))
 }
 
-// upsOf counts a gateway's ups. Those of all must have their profiles.
+// upsOf counts a gateway's ups, but for its renaming. Those of all must have their profiles.
 func (c *chronicler) upsOf(id skipplus.ID) (count int) {
 	c.t.Helper()
 	for _, e := range c.events(Cursor{}) {
+		if string(e.Profile) == renamed {
+			continue
+		}
 		if e.Kind == ledger.KindUp && !bytes.Equal(e.Profile, longProfile(e.IDs.From)) {
 			c.t.Errorf("event %v has %d bytes of its profile", e.Cursor, len(e.Profile))
 		}
@@ -65,7 +68,7 @@ func (c *chronicler) upsOf(id skipplus.ID) (count int) {
 	return count
 }
 
-const victim = 0x61
+const victim, renamed = 0x61, "renamed"
 
 func spoilVictim(stored []byte) []byte {
 	return bytes.Replace(stored, []byte(" 6161616161"), []byte(" 6061616161"), 1)
@@ -75,7 +78,7 @@ func spoilVictim(stored []byte) []byte {
 func TestOneDamagedLineTakesNoProfileFromOthers(t *testing.T) {
 	dir := t.TempDir()
 	c := startChronicler(t, dir, noon).restartOften(firstIDs(100))
-	c.watch.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: victim}, Run: runsEach}, c.now)
+	c.watch.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: victim}, Run: runsEach, Profile: alike.Of([]byte(renamed))}, c.now)
 	c.store().rewrite(spoilVictim)
 	if left := startChronicler(t, dir, c.now).upsOf(victim); left != runsEach-1 {
 		t.Errorf("%d of that gateway's events are left", left)
