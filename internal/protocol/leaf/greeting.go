@@ -53,8 +53,7 @@ func (l *Leaf) onGreeting(from wire.Pointer, opened leafkey.Opened) {
 	switch {
 	case known && s.state == held:
 		if opened.Forgotten && s.holder == from.ID {
-			s.told = wire.Terms{}
-			l.renew(s)
+			l.restate(s)
 		}
 		return
 	case !opened.Again:

@@ -243,8 +243,7 @@ func (l *Leaf) Reconnect(now base.Time) {
 	defer l.seal()
 	l.seedAt = now
 	for i := range l.sites {
-		l.sites[i].told = wire.Terms{}
-		l.renew(&l.sites[i])
+		l.restate(&l.sites[i])
 	}
 }
 

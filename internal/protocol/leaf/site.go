@@ -28,6 +28,8 @@ const (
 	// A leaf tries a lost site every strandedGap, which is three times before L4 wants it back.
 	// After a long time it slows down.
 	strandedGap, strandedSlowing = 9 * time.Second, 100
+	// An answer may still come for the last recentTurns renewals.
+	recentTurns = 8
 	// unlistedGap is the time between renewals while the members are being told of this leaf.
 	unlistedGap = 4 * time.Second
 	// longestBetterGap is what the time between tries of a better host grows to.
@@ -125,9 +127,14 @@ func (l *Leaf) renew(s *site) {
 // onRing renews at a site that is back, or whose holder has restarted and so has no lease.
 func (l *Leaf) onRing(s *site, forgotten bool) {
 	if s.state == lost || s.state == held && forgotten {
-		s.told = wire.Terms{}
-		l.renew(s)
+		l.restate(s)
 	}
+}
+
+// restate renews in full, for a holder that may know nothing of this run.
+func (l *Leaf) restate(s *site) {
+	s.told = wire.Terms{}
+	l.renew(s)
 }
 
 // lose goes on slowly.
@@ -275,6 +282,10 @@ func (l *Leaf) postInFull(to wire.Pointer, hold wire.Hold, eagerness leafkey.Eag
 func (l *Leaf) onHeld(from skipplus.ID, m *wire.Held) {
 	s := l.siteOf(from)
 	ranked := l.ranked(s)
+	// The holder has taken a late datagram of an earlier run for a new run, and no longer knows this one.
+	if foreign := m.Turn != 0 && l.turn-m.Turn > recentTurns; foreign && m.Stamp != 0 && s.state == held && from == s.holder {
+		l.restate(s)
+	}
 	if m.Turn != s.turn || s.state == empty || !slices.Contains(ranked, from) {
 		return
 	}

@@ -434,3 +434,24 @@ func TestAStreamThatBeginsBeforeItsGatewayKnowsOfLeavesDeniesNone(t *testing.T) 
 		origin.await(call)
 	}
 }
+
+func TestALeafThatALateDatagramOfAnEarlierRunHasDisplacedIsSoonFoundAgain(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+	for _, n := range f.leaves[:6] {
+		late := map[*Node][]byte{}
+		n.nat, n.OnSend = nil, func(to netip.AddrPort, datagram []byte) { late[f.At(to)] = slices.Clone(datagram) }
+		mend := f.Block([]*Node{n}, f.hosts)
+		f.start(n)
+		f.RunFor(time.Second / 2)
+		mend()
+		n.OnSend = nil
+		f.start(n)
+		f.RunFor(time.Second)
+		for _, host := range f.hosts {
+			host.Inject(n.Address(), late[host])
+		}
+		if answer := f.patiently(LookupCall(n.ID())); answer.Outcome != search.Found {
+			t.Errorf("%v got %v", n.ID(), answer.Outcome)
+		}
+	}
+}
