@@ -538,6 +538,7 @@ Some came from the fixes above, and were in no release.
 | [A command that lists a feeder through a leaf outlasted its timeout](n-short-page-outlasts-a-timeout.md) | fixed |
 | [A leaf with a long chain took minutes to join on a lossy link, and never did on a narrow one](n-long-chain-keeps-a-leaf-out.md) | fixed |
 | [A silent leaf with a slow lease kept watches stale](n-silent-leaf-keeps-a-new-watch-stale.md) | fixed |
+| [With certificates, a host that failed just after its word got a running leaf denied with the mark](n-failed-host-uses-up-the-demands.md) | fixed |
 | [A watch showed a leaf as up after its goodbye](n-watch-misses-a-leafs-goodbye.md) | fixed |
 | [A dead leaf's lease kept a watch stale, though a member had its id](n-dead-leafs-lease-keeps-a-watch-stale.md) | fixed |
 | [A watch kept a dead leaf's address for the member that had its id](n-watch-keeps-a-dead-leafs-address.md) | fixed |

@@ -131,7 +131,11 @@ func (g *Guard) demandAll(since base.Time) (made int) {
 
 // demand asks the gateway itself and whoever spoke for it in turn. The first spreads a crowd's load, and the second saves a slow link's.
 func (g *Guard) demand(h *held, a answer) (made bool) {
-	d, _ := g.waiting.asked.Get(a, maxHeld*base.DefaultBudget)
+	key := a
+	if h.hosted {
+		key.boot = h.from.Boot // Each host has its own demands, so one that has failed cannot use up another's.
+	}
+	d, _ := g.waiting.asked.Get(key, maxHeld*base.DefaultBudget)
 	since := (g.Self.Now - d.lastAt).Abs()
 	if since > holdFor {
 		d.count = 0
@@ -146,7 +150,7 @@ func (g *Guard) demand(h *held, a answer) (made bool) {
 		to = h.from.Address
 	}
 	g.outbox.Post(to, m)
-	g.waiting.asked.Put(a, demands{d.count + 1, g.Self.Now}, maxHeld*base.DefaultBudget)
+	g.waiting.asked.Put(key, demands{d.count + 1, g.Self.Now}, maxHeld*base.DefaultBudget)
 	return true
 }
 

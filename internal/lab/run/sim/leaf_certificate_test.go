@@ -369,3 +369,19 @@ func TestLeavesWithLongChainsJoinAgainSoonOnPoorLinks(t *testing.T) {
 		})
 	}
 }
+
+func TestALeafsAddressIsProvedByTheOtherSiteIfTheFirstFailsJustAfterItsWord(t *testing.T) {
+	withEachChain(t, func(t *testing.T, authority *issuer.Authority) {
+		f := newCertifiedLeafFleet(t, authority, 1, 4)
+		n, origin := f.leaves[0], f.members[0]
+		first := f.site(hostid.FirstSite(n.ID()))
+		call := LookupCall(n.ID())
+		call.Timeout = 5 * time.Second
+		origin.Ask(0, call)
+		f.RunFor(100 * time.Millisecond)
+		f.Block(f.members[:1], first)
+		if f.Await(call); call.Answer.Outcome != search.Found {
+			t.Errorf("it got %v", call.Answer.Outcome)
+		}
+	})
+}
