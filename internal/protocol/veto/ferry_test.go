@@ -43,3 +43,13 @@ func TestGatewaysThatAreJustBackOnTheAirAreNoSignOfABlock(t *testing.T) {
 		t.Errorf("%d were told to hold their losses", len(told))
 	}
 }
+
+func TestOneReturnExplainsTheRelaysOfItsWholeSite(t *testing.T) {
+	r := newRig()
+	r.OnPassedOn(coretest.Peer(right[2]).Address, coretest.Peer(left[2]).Address, false, true)
+	r.relayBothWays(left[0], right[0], true)
+	r.relayBothWays(left[1], right[1], true)
+	if told := repairtest.Only[*wire.Tie](r.Take()); len(told) > 0 {
+		t.Errorf("%d were told to hold their losses", len(told))
+	}
+}

@@ -13,7 +13,9 @@ import (
 const (
 	// retellAfter is how much later a word must end to be passed on again. Each is kept that much longer.
 	retellAfter = 2 * safety.VetoEvery
-	maxHolds    = 8
+	// sameMoment is how long after the date of a hold its block may have begun.
+	sameMoment = safety.VetoEvery
+	maxHolds   = 8
 	// It takes the word of twoWitnesses for a hold to spread.
 	twoWitnesses = 2
 	// From loneHops on, the count of hops marks the word of a single witness. Release 0.6.1 does not pass that on.
@@ -49,6 +51,10 @@ func (h hold) covers(other hold, shorter, sooner base.Time) bool {
 	return h.takes() >= other.takes()-shorter && h.until >= other.until-sooner
 }
 
+// outlasts is covers with no slack. keepsAllOf also asks that no loss is spared which the other would keep.
+func (h hold) outlasts(other hold) bool   { return h.covers(other, 0, 0) }
+func (h hold) keepsAllOf(other hold) bool { return h.outlasts(other) && h.began >= other.began }
+
 func (h hold) apartFrom(other hold) base.Time {
 	return (h.began - other.began).Abs() + (h.until - other.until).Abs()
 }
@@ -56,24 +62,19 @@ func (h hold) apartFrom(other hold) base.Time {
 // holdList keeps holds apart, or the longest would go on for as long as any other is renewed.
 type holdList []hold
 
-// add drops those that have lapsed or say less. A full list widens its nearest, and loses none.
-func (all *holdList) add(h hold, now base.Time) {
-	if slices.ContainsFunc(*all, func(old hold) bool { return old.covers(h, 0, 0) }) {
+// add drops those that have lapsed or are outdone. A full list widens its nearest, and loses none.
+func (all *holdList) add(h hold, now base.Time, outdoes func(a, b hold) bool) {
+	if slices.ContainsFunc(*all, func(old hold) bool { return outdoes(old, h) }) {
 		return
 	}
-	*all = slices.DeleteFunc(*all, func(old hold) bool { return old.until+retellAfter <= now || h.covers(old, 0, 0) })
+	*all = slices.DeleteFunc(*all, func(old hold) bool { return old.until+retellAfter <= now || outdoes(h, old) })
 	if len(*all) < maxHolds {
 		*all = append(*all, h)
 		return
 	}
 	nearest := slices.MinFunc(*all, func(a, b hold) int { return cmp.Compare(a.apartFrom(h), b.apartFrom(h)) })
-	until := max(h.until, nearest.until)
-	(*all)[slices.Index(*all, nearest)] = hold{until - max(h.takes(), nearest.takes()), until}
-}
-
-// covers reports whether a hold adds too little to be told as well.
-func (all *holdList) covers(h hold) bool {
-	return slices.ContainsFunc(*all, func(old hold) bool { return old.covers(h, leastGrace, retellAfter) })
+	began := max(h.began, nearest.began)
+	(*all)[slices.Index(*all, nearest)] = hold{began: began, until: min(began+max(h.takes(), nearest.takes()), now+safety.LongestVeto)}
 }
 
 func (all *holdList) audit(now base.Time) {
@@ -82,11 +83,29 @@ func (all *holdList) audit(now base.Time) {
 	})...)
 }
 
+// toldHolds are those that the neighbors know. They ride on each Sync, so they are kept fewer than those that stand.
+type toldHolds struct {
+	holds holdList
+	// newest is the latest date of any.
+	newest base.Time
+}
+
+// covers reports whether a hold adds too little to be told as well.
+func (told *toldHolds) covers(h hold) bool {
+	return h.began <= told.newest+sameMoment && slices.ContainsFunc(told.holds, func(old hold) bool { return old.covers(h, leastGrace, retellAfter) })
+}
+
+func (told *toldHolds) audit(now base.Time) {
+	told.newest = min(told.newest, now)
+	told.holds.audit(now)
+}
+
 // Holds are those that are known here.
 type Holds struct {
 	*Leases
 	// standing are those that have come or begun here. Some were passed on, and some offered on the word of one witness.
-	standing, passed, offered holdList
+	standing        holdList
+	passed, offered toldHolds
 	// witnesses are the last gateways to have told of one, and when each word ends. extenders have told of an extended one.
 	witnesses, extenders base.Notices
 	// vagueness is how much further apart than usual gateways may date one block, among poor links.
@@ -101,13 +120,15 @@ func (v *Holds) stand(h hold) {
 	trip := v.meanTrip()
 	v.vagueness = safety.Stretch(safety.SameBlock, trip)
 	h.until = min(h.until+safety.Stretch(h.takes(), trip), v.Self.Now+safety.LongestVeto)
-	v.standing.add(h, v.Self.Now)
+	v.standing.add(h, v.Self.Now, hold.keepsAllOf)
 }
 
 // keeps reports whether a loss still waits, if it is given some more time.
-func (v *Holds) keeps(missedAt, more, now base.Time) bool {
+// One that has echoed directly since a block began is on this side of it.
+func (v *Holds) keeps(l *lease, more, now base.Time) bool {
 	return slices.ContainsFunc(v.standing, func(h hold) bool {
-		return now <= h.until+retellAfter && now-missedAt <= h.allows(missedAt, safety.SameBlock+v.vagueness)+more
+		mayHide := l.onThisSideAt <= h.began+sameMoment+v.vagueness
+		return mayHide && now <= h.until+retellAfter && now-l.missedAt <= h.allows(l.missedAt, safety.SameBlock+v.vagueness)+more
 	})
 }
 
@@ -135,18 +156,18 @@ func (v *Holds) auditHolds(now base.Time) {
 
 // Held reports whether a lost neighbor waits for word that may still be on its way across a block.
 func (v *Holds) Held(id skipplus.ID) bool {
-	if len(v.standing) == 0 {
+	if len(v.standing) == 0 || v.healing() {
 		return false
 	}
 	l := v.find(id)
 	if l == nil {
 		return false
 	}
-	if v.keeps(l.missedAt, 0, v.Self.Now) {
+	if v.keeps(l, 0, v.Self.Now) {
 		return true
 	}
 	// Each renewal comes late over a narrow link, and on the small side few can bring it.
-	if !v.Pacer.Slowed() || !v.keeps(l.missedAt, retellAfter, v.Self.Now) {
+	if !v.Pacer.Slowed() || !v.keeps(l, retellAfter, v.Self.Now) {
 		return false
 	}
 	return v.MissesMost() || v.CutOff()
@@ -196,15 +217,16 @@ func (v *Holds) takeLoneHold(h hold, witness, from skipplus.ID) {
 }
 
 // tellHold tells the neighbors, unless they have been told as much.
-func (v *Holds) tellHold(h hold, word wire.Tie, from skipplus.ID, told *holdList) {
+func (v *Holds) tellHold(h hold, word wire.Tie, from skipplus.ID, told *toldHolds) {
 	now := v.Self.Now
 	told.audit(now)
-	if told.covers(h) || len(*told) >= maxHolds {
+	if told.covers(h) || len(told.holds) >= maxHolds {
 		return
 	}
-	first := !slices.ContainsFunc(*told, func(old hold) bool { return old.until >= now })
+	first := !slices.ContainsFunc(told.holds, func(old hold) bool { return old.until >= now })
 	v.tellTie(word, from, first)
-	told.add(h, now)
+	told.newest = max(told.newest, h.began)
+	told.holds.add(h, now, hold.outlasts)
 }
 
 func (h hold) word(hops uint8, now base.Time) wire.Tie {
@@ -221,7 +243,7 @@ func (v *Holds) repeatHolds() {
 			v.Port.Put(&word)
 		}
 	}
-	for _, h := range v.passed {
+	for _, h := range v.passed.holds {
 		repeat(h, nearHops+1, 0)
 	}
 	if !v.passed.covers(v.lone) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
@@ -219,5 +220,61 @@ func TestASingleWitnessRepeatsItsHoldWithEachSync(t *testing.T) {
 	told := repairtest.Only[*wire.Tie](r.Take())
 	if len(told) != 1 || told[0].Message.Hops != loneHops || told[0].Message.Way.ID != left[0] {
 		t.Errorf("it told %+v", told)
+	}
+}
+
+func TestAHoldSparesALossThatHasEchoedSinceItsBlockBegan(t *testing.T) {
+	for name, c := range map[string]struct{ relayed, newerHold, held bool }{
+		"it is on this side":        {},
+		"its link may have blinked": {relayed: true, held: true},
+		"another block has begun":   {newerHold: true, held: true},
+	} {
+		r := newRig()
+		r.hearHold(left[0], 1, 0, safety.HoldDeadline)
+		r.wait(2 * time.Second)
+		n := r.Neighbor(right[0])
+		if n.DirectAt, n.RelayedAt = r.Self.Now, base.LongAgo; c.relayed {
+			n.RelayedAt = r.Self.Now
+		}
+		r.lose(n.ID)
+		if c.newerHold && len(r.hearHold(left[0], 1, 0, safety.VetoLasts)) == 0 {
+			t.Errorf("%s: the newer hold was not passed on", name)
+		}
+		if r.Held(right[0]) != c.held {
+			t.Errorf("%s: held: %v", name, !c.held)
+		}
+	}
+}
+
+func TestAHealEndsTheHolds(t *testing.T) {
+	for name, c := range map[string]struct {
+		back      int
+		silence   time.Duration
+		restarted bool
+		held      bool
+	}{
+		"two are back":       {back: 2, silence: safety.Verdict},
+		"one is back":        {back: 1, silence: safety.Verdict, held: true},
+		"two had faded":      {back: 2, silence: safety.LongestSilence, held: true},
+		"two have restarted": {back: 2, silence: safety.Verdict, restarted: true, held: true},
+	} {
+		r := newRig()
+		for _, id := range left[1:][:c.back] {
+			r.lose(id)
+		}
+		r.wait(c.silence)
+		r.lose(right[0])
+		r.hearHold(left[0], 1, 0, safety.VetoLasts)
+		for _, id := range left[1:][:c.back] {
+			r.Befriend(id)
+			n := r.Neighbor(id)
+			if n.DirectAt = r.Self.Now; c.restarted {
+				n.Boot++
+			}
+			r.OnEcho(n)
+		}
+		if r.Held(right[0]) != c.held {
+			t.Errorf("%s: held: %v", name, !c.held)
+		}
 	}
 }

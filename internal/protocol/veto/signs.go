@@ -189,9 +189,9 @@ func (v *Signs) holdForPleas() {
 }
 
 // holdAsWay begins the hold of a gateway that seems to lie between two sides.
-// A narrow one testifies unasked, and lag gets anybody missed and relayed.
+// A narrow one testifies unasked, and lag or a return gets anybody missed and relayed.
 func (v *Signs) holdAsWay() {
-	if v.Tied() || v.Pacer.Slowed() || v.Self.Lagging() || v.count((*overlay.Neighbor).Lagging) > 0 {
+	if v.Tied() || v.Pacer.Slowed() || v.Detector.Own.Returned() || v.Self.Lagging() || v.count((*overlay.Neighbor).Lagging) > 0 {
 		return
 	}
 	began := v.Self.Now - safety.VetoEvery
@@ -200,6 +200,9 @@ func (v *Signs) holdAsWay() {
 
 // beginHold has the losses that began at one time held until another, or until their deadline.
 func (v *Signs) beginHold(began, until base.Time) {
+	if v.healing() {
+		return
+	}
 	now, longest := v.Self.Now, safety.HoldDeadline
 	// An extension must be told, and meet a second, well before the deadline.
 	switch extended := safety.HoldDeadline + retellAfter; {
