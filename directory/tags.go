@@ -47,14 +47,13 @@ type RecordLister interface {
 	Records(ctx context.Context, r Range, limit int, tags ...string) (PageOf[Record], error)
 }
 
-// CountByTag lists a range page by page, and calls no leaf. Progress, unless nil, gets the count so far after each page.
-// The counts hold all that was learned, also after an error.
+// CountByTag lists a range page by page, which calls each leaf unless the context is [WithMaxAge].
+// Progress, unless nil, gets the count so far after each page. The counts hold all that was learned, also after an error.
 func CountByTag(ctx context.Context, from RecordLister, r Range, tag string, progress func(answered int)) (TagCounts, error) {
 	counts := TagCounts{Tag: tag, Values: []Group{}, Without: []ID{}, Unlisted: []Stretch{}}
 	if err := cmp.Or(CheckRange(r), CheckTagName(tag)); err != nil {
 		return counts, err
 	}
-	ctx = WithMaxAge(ctx, LongestMaxAge)
 	byValue := map[string][]ID{}
 	var failure error
 	for next := &r.From; next != nil; {

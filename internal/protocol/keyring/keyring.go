@@ -132,6 +132,7 @@ func (k *Keyring) SetCredentials(own *credential.Credentials, sorted Resorted) {
 	since := slices.Concat(
 		slices.Collect(k.revocations.Table().Since(sorted.Before.Revocations)), slices.Collect(k.aside.Table().Since(sorted.Before.Aside)),
 	)
+	sorted.After.Key = k.ring.best()
 	sorted.After.Exposed = k.exposure.held.Get() || own.Trust.Drops(k.Own.Trust.Roots())
 	k.Own, k.lastStep, k.exposure, k.exchange.refused = own, false, exposure{}, spell{}
 	k.takeTrust(sorted.After)

@@ -14,10 +14,9 @@ import (
 // digestOfProfile is never zero.
 func digestOfProfile(profile []byte) uint32 { return max(crc32.ChecksumIEEE(profile), 1) }
 
-// SetProfile replaces the profile, and tells the subscribers.
+// SetProfile replaces the profile. The subscribers hear of that as of any change.
 func (p *Publisher) SetProfile(profile []byte) {
 	p.profile, p.revised = profile, digestOfProfile(profile)
-	p.tellSparingly()
 }
 
 // lacksProfileOf reports whether an update names another profile than the one that is listed.

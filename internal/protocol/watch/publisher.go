@@ -50,6 +50,7 @@ type Publisher struct {
 	// told is what is being sent, or was last.
 	told        wire.Surroundings
 	toldRelayed bool
+	toldRevised uint32
 	// departed is the adjacent neighbor on each side that last said goodbye, until it is back.
 	departed [2]wire.Departure
 	// silent is the silence that goes on at each side, and longSilence the last long one that has ended.
@@ -93,7 +94,7 @@ func (p *Publisher) OnSubscribe(from netip.AddrPort, m *wire.Subscribe) {
 		return // the answer would prove that address
 	}
 	if len(p.subscribers) == 0 {
-		p.told, p.toldRelayed, p.repeatAt = p.look(), p.relayed(), base.Never
+		p.told, p.toldRelayed, p.toldRevised, p.repeatAt = p.look(), p.relayed(), p.revised, base.Never
 	}
 	p.countReturns(m.Run, m.Returns)
 	s := subscriber{to: from, until: p.Self.Now + base.Time(m.Seconds)*time.Second, question: *m, due: true}
@@ -210,8 +211,8 @@ func (p *Publisher) look() wire.Surroundings {
 // startRound makes all subscribers due if the surroundings have changed, or it is time to repeat them.
 func (p *Publisher) startRound() {
 	switch seen := p.look(); {
-	case seen != p.told:
-		p.told, p.repeats = seen, 0
+	case seen != p.told || p.revised != p.toldRevised:
+		p.told, p.toldRevised, p.repeats = seen, p.revised, 0
 	case p.repeatAt <= p.Self.Now:
 		p.repeats++
 	default:

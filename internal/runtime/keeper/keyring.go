@@ -32,10 +32,16 @@ type storedKeyring struct {
 	unsavedRevokers []*x509.Certificate
 }
 
-func (f *Folder) recallKeyring() gateway.Keyring {
+// recalledKeyring is what a disk holds, as some credentials would have it.
+type recalledKeyring struct {
+	gateway.Keyring
+	own *credential.Credentials
+}
+
+func (f *Folder) recallKeyring() recalledKeyring {
 	own := f.k.Credentials()
 	if own == nil {
-		return gateway.Keyring{}
+		return recalledKeyring{}
 	}
 	folder, s := f.store, &f.keyring
 	s.own, s.endedKeys = own, folder.LoadEndedKeys()
@@ -59,7 +65,16 @@ func (f *Folder) recallKeyring() gateway.Keyring {
 	if lapsed := stored.Summary().Len - saved.All().Summary().Len; lapsed > 0 {
 		f.k.log.Warn("some stored revocations are by an authority that is not in ca.crt, and do not count", "count", lapsed)
 	}
-	return saved
+	return recalledKeyring{saved, own}
+}
+
+// takeInKeyring has the disk read again if a reload has come meanwhile.
+func (k *Keeper) takeInKeyring(recalled recalledKeyring) {
+	if recalled.own != nil && recalled.own != k.config.Credentials {
+		k.driver.Write(k.Folder.rereadKeyring)
+		return
+	}
+	k.driver.Drive(func(now base.Time, core *gateway.Gateway) { core.RecallKeyring(now, recalled.Keyring) })
 }
 
 // revokersUnder returns those of a list, with the earlier ones under a CA that it still has. Former are the signers of those.
@@ -142,12 +157,12 @@ func (k *Keeper) usableKeys() []wire.Key {
 // rereadKeyring takes in the revocations of a folder that has been mounted over the first, and gives it those that it lacks.
 func (f *Folder) rereadKeyring() {
 	k := f.k
-	if k.Credentials() == nil {
+	if k.Credentials() == nil || f.store == nil {
 		return
 	}
 	saved := f.recallKeyring()
 	k.driver.Turn(func() {
-		k.driver.Drive(func(now base.Time, core *gateway.Gateway) { core.RecallKeyring(now, saved) })
+		k.takeInKeyring(saved)
 		k.noticeKeyring(recorder.FirstSavePause)
 	})
 }

@@ -35,7 +35,7 @@ type legacy struct {
 	refused error
 
 	peers   store.Peers
-	keyring gateway.Keyring
+	keyring recalledKeyring
 
 	fleet     gateway.FleetMemory
 	roster    gateway.Roster
@@ -159,7 +159,7 @@ func (k *Keeper) Inherit(config *gateway.Config) {
 	if !k.HasFolder() {
 		return
 	}
-	config.Retirements, config.Witnessed, config.Keyring = l.retirements, l.witnessed, l.keyring
+	config.Retirements, config.Witnessed, config.Keyring = l.retirements, l.witnessed, l.keyring.Keyring
 	k.inherit(config, l)
 }
 
@@ -247,8 +247,8 @@ func (k *Keeper) takeInLate(l legacy) {
 		k.driver.Drive(func(now base.Time, core *gateway.Gateway) {
 			core.Introduce(now, l.peers.All)
 			core.RecallHeard(l.peers.Heard)
-			core.RecallKeyring(now, l.keyring)
 		})
+		k.takeInKeyring(l.keyring)
 	case l.stage == rosterRead:
 		k.takeInRoster(l)
 	default:

@@ -15,7 +15,6 @@ import (
 // reading is what the files hold, and how that differs from what is in use.
 type reading struct {
 	fernmoor.Reload
-	settings *config.Settings
 	// wanted has each gateway as a reload would leave it.
 	wanted map[*member]config.Gateway
 }
@@ -52,8 +51,8 @@ func (r *reloader) read() (reading, error) {
 }
 
 func (r *reloader) compare(settings *config.Settings, gateways []config.Gateway) reading {
-	found := reading{settings: settings, wanted: map[*member]config.Gateway{}}
-	found.NeedsRestart, found.Overridden = r.started.NeedRestart(settings), r.taken.Overridden(settings)
+	found := reading{wanted: map[*member]config.Gateway{}}
+	found.NeedsRestart, found.Overridden = r.started.NeedRestart(settings), r.started.Overridden(settings)
 	members, digest := r.agent.members, r.started.Digest(settings)
 	byID := map[fernmoor.ID]config.Gateway{}
 	for _, g := range gateways {

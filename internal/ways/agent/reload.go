@@ -22,9 +22,9 @@ var errBeingWritten = errors.New("the settings or credentials are still being wr
 // since half of a file may be a valid one. But it warns of any, as the next start would find it.
 type reloader struct {
 	agent *agent
-	// started are the settings of the start, and taken those of the last reload.
-	started, taken *config.Settings
-	inUse          map[*member]*reloadable
+	// started are the settings of the start.
+	started *config.Settings
+	inUse   map[*member]*reloadable
 	// paths are those of the last reading.
 	paths  []string
 	stamps stamps
@@ -42,7 +42,7 @@ type reloadable struct {
 }
 
 func (r *reloader) begin(a *agent, settings *config.Settings) {
-	r.agent, r.started, r.taken, r.inUse = a, settings, settings, map[*member]*reloadable{}
+	r.agent, r.started, r.inUse = a, settings, map[*member]*reloadable{}
 	var gateways []config.Gateway
 	for _, m := range a.members {
 		r.inUse[m] = &reloadable{Gateway: m.Gateway, key: secretFile{what: "gateway's identity"}}
@@ -147,7 +147,6 @@ func (r *reloader) take(found reading) error {
 		changes[i]()
 		r.inUse[m].Gateway = found.wanted[m]
 	}
-	r.taken = found.settings
 	return nil
 }
 

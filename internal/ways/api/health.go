@@ -52,12 +52,12 @@ func (h *handler) tags(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
-// patientLister gives each page the time that a client would.
+// patientLister gives each page the time that a client would, and calls no leaf.
 type patientLister struct{ directory.RecordLister }
 
 func (l patientLister) Records(ctx context.Context, r fernmoor.Range, limit int, tags ...string) (fernmoor.PageOf[fernmoor.Record], error) {
 	const pageTakes = 10 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, pageTakes)
+	ctx, cancel := context.WithTimeout(directory.WithMaxAge(ctx, directory.LongestMaxAge), pageTakes)
 	defer cancel()
 	return l.RecordLister.Records(ctx, r, limit, tags...)
 }
