@@ -188,3 +188,17 @@ func TestAReplacedCertificateMayBeRevokedWithinSeconds(t *testing.T) {
 	nodes[1].Revoke(replaced...)
 	f.mustAnswer(calls)
 }
+
+func TestALeafThatReloadsWhileItAsksGetsItsAnswerAndNoWarning(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 2)
+	n := f.leaves[0]
+	for after := time.Duration(0); after < 400*time.Millisecond; after += 20 * time.Millisecond {
+		call := LookupCall(f.members[0].ID())
+		n.Ask(f.Now(), call)
+		f.RunFor(after)
+		n.SetCredentials(f.Authority.Enroll(n.ID()))
+		if f.mustAnswer([]*Call{call}); warns(n, base.WarnUntrusted) {
+			t.Fatalf("reloaded %v into a request, it takes its host for another authority's", after)
+		}
+	}
+}
