@@ -81,6 +81,7 @@ The rest of this page lists every decision by its subject.
 | [returns](returns.md) | A return that crosses a retirement | Stands. Two losers are in the patches |
 | [history](history.md) | A history that consumers can resume | Stands |
 | [identity](identity.md) | Certificates, the group key and revocations | Stands |
+| [reload](reload.md) | A new profile, seeds or credentials without a restart, and the guide to replacing an authority | Stands |
 | [chatter](chatter.md) | A gateway that is heard and cannot answer | Stands |
 | [crossing](crossing.md) | Lookups and feeders cross a full way by ferry, and a retry says what it waits for | Stands |
 | [holding-back](holding-back.md) | Weak gateways repeat their word, ranges follow leads, and a full way is rationed | Stands |

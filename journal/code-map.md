@@ -12,7 +12,7 @@ A test holds imports to pointing downward in these lists.
 | `internal/lab/run/...` | Making and playing scenarios: generator, simulator, process fleets |
 | `internal/lab/judge/...` | Records, checker, reports, chaos, model check |
 | `internal/lab/measure/...` | Benchmarks, costs, rooflines, scoreboard, studies |
-| `internal/ways/...` | The agent, commands, audit, forwarder, list of outages, HTTP, DNS and status page |
+| `internal/ways/...` | The agent, commands, audit, forwarder, list of outages, steps of replacing an authority, HTTP, DNS and status page |
 | root package, `client` | What other Go programs import: an embedded gateway, and the client of an agent |
 | `internal/runtime/...` | Socket, clock and disk around one core, and the loops that serve many |
 | `internal/runtime/recorder`, `keeper` | What is saved when, whose the data folder is, and when a decision is confirmed. Like the core, [they have no goroutine, lock, clock or file](recorder.md). `node` drives them, and so does `lab/run/recorded` in the simulator |
