@@ -89,6 +89,22 @@ func oneCenter(b *builder) {
 	b.steady("center", time.Minute, asks)
 }
 
+// centerStorm has one agent carry the whole utility, feeders included, beside the usual load.
+func centerStorm(b *builder) {
+	const perSecond, length = 20_000, 30 * time.Second
+	district := b.districts[stormDistrict]
+	b.spared = b.group("center", b.sample(b.others(slices.Concat(b.hubs, district)), 1))
+	b.makeCenters(b.spared)
+	b.storm(length, district, district)
+	asks := b.hot(scenario.Request{}, perSecond)
+	asks.to, asks.origins, asks.pick = b.Length, b.spared, func(c *clients) scenario.Request {
+		request := c.fieldRequest()
+		request.Tag = "center-" + request.Tag
+		return request
+	}
+	b.loads = append(b.loads, asks)
+}
+
 // climb goes through multiples of field load, and then falls back to it.
 func climb(multiples ...float64) func(*builder) {
 	return func(b *builder) {

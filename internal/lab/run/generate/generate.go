@@ -86,6 +86,7 @@ func Kinds() []Kind {
 		{"hot-dead-id", "one id draws 2,000 lookups a second, and dies", hotDeadID},
 		{"hot-feeder", "the largest feeder draws 500 ranges a second", hotFeeder},
 		{"one-center", "one agent with a large budget, at an end of the line or anywhere, asks 20,000 lookups a second", oneCenter},
+		{"center-storm", "one such agent asks 20,000 a second in the shares of field load, through the district storm", centerStorm},
 		{"overload", "load climbs to ten times field load, and falls back", climb(2, 5, 10)},
 		{"ramp", "the same in smaller steps, to find the highest rate that a fleet holds", climb(2, 3, 4, 5, 6, 8, 10)},
 		{"lossy", "10% more loss and 300 ms more delay for a minute, with nobody dead", lossy},
