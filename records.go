@@ -48,6 +48,7 @@ func (g *Gateway) Records(ctx context.Context, r Range, limit int, tags ...strin
 		}
 		r.From = *next
 	}
+	page.Ahead = g.ahead(page.Next, r, limit)
 	return page, nil
 }
 

@@ -100,9 +100,17 @@ func (g *Gateway) Range(ctx context.Context, r Range, limit int) (Page, error) {
 	})
 	page := Page{Gateways: appendPeers(make([]Peer, 0, len(answer.Members)), answer.Members), Caveats: caveatsOf(answer)}
 	if err == nil && answer.More {
-		page.Next = &answer.Next
+		page.Next, page.Ahead = &answer.Next, g.ahead(&answer.Next, r, limit)
 	}
 	return page, err
+}
+
+// ahead is [PageOf.Ahead]. Whoever asks for short pages is not after the whole range.
+func (g *Gateway) ahead(next *ID, r Range, limit int) []ID {
+	if next == nil || cmp.Or(limit, DefaultLimit) < DefaultLimit {
+		return nil
+	}
+	return g.node().Ahead(Range{From: *next, To: r.To})
 }
 
 // All yields every gateway of a range in id order. See [Members].

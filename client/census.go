@@ -29,7 +29,7 @@ type sighting struct {
 
 func (c *Client) takeCensus(ctx context.Context, r directory.Range) *census {
 	all := &census{listed: map[sighting]bool{}}
-	for page, err := range directory.Follow(r, func(rest directory.Range) (directory.Page, error) {
+	for page, err := range directory.FollowAhead(ctx, r, func(ctx context.Context, rest directory.Range) (directory.Page, error) {
 		return askDirectory(ctx, c, all.noting(peersOf(rest, 0)))
 	}) {
 		if err != nil {

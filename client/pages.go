@@ -116,6 +116,7 @@ func (r pageRequest[Member]) merge(replies []reply[directory.PageOf[Member]]) di
 		page.Gateways = page.Gateways[:limit]
 	}
 	if page.Next != nil {
+		page.Ahead = slices.DeleteFunc(slices.Clone(replies[0].value.Ahead), func(cut directory.ID) bool { return cut <= *page.Next })
 		page.Gateways = before(*page.Next, page.Gateways, r.idOf)
 		page.AddressMarks = page.MarksWithin(directory.Range{To: *page.Next - 1})
 		page.Silent, page.Conflict = before(*page.Next, page.Silent, idOfPeer), before(*page.Next, page.Conflict, idOfPeer)

@@ -109,6 +109,9 @@ type PageOf[Member Peer | Record] struct {
 	Gateways []Member `json:"gateways"`
 	// Next is where the following page starts, or nil on the last page.
 	Next *ID `json:"next"`
+	// Ahead cuts the rest of a long range into stretches that may be asked for side by side. These are where each starts, but the first.
+	// Only a gateway with the budget for that gives them. They are advice, and say nothing of who runs.
+	Ahead []ID `json:"ahead,omitempty"`
 	Caveats
 }
 

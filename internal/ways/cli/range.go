@@ -68,7 +68,9 @@ func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string
 
 func (f *rangeFlags) pages(ctx context.Context, agent *client.Client, r fernmoor.Range) iter.Seq2[recordPage, error] {
 	if f.profiles || len(f.tags) > 0 {
-		return fernmoor.Follow(r, func(rest fernmoor.Range) (recordPage, error) { return agent.Records(ctx, rest, 0, f.tags...) })
+		return directory.FollowAhead(ctx, r, func(ctx context.Context, rest fernmoor.Range) (recordPage, error) {
+			return agent.Records(ctx, rest, 0, f.tags...)
+		})
 	}
 	return func(yield func(recordPage, error) bool) {
 		for page, err := range fernmoor.Pages(ctx, agent, r) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/lab/run/generate"
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
@@ -16,11 +17,13 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/runtime/link"
+	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 var (
-	fleetSize = flag.Int("gateways", 4000, "the size of BenchmarkSimulated's fleet")
-	fleetSeed = flag.Uint64("fleet-seed", 1, "its seed")
+	fleetSize   = flag.Int("gateways", 4000, "the size of BenchmarkSimulated's fleet")
+	utilityRate = flag.Int("rate", 20_000, "the requests a second that its center carries")
+	fleetSeed   = flag.Uint64("fleet-seed", 1, "its seed")
 )
 
 // centerLink is like the one in the scenario one-center.
@@ -49,6 +52,8 @@ func BenchmarkSimulated(b *testing.B) {
 	b.Run("feeders/center", func(b *testing.B) { listFeeders(b, world, center, random) })
 	b.Run("listing/field", func(b *testing.B) { listFleet(b, world, field) })
 	b.Run("listing/center", func(b *testing.B) { listFleet(b, world, center) })
+	b.Run("listing/ahead", func(b *testing.B) { listAhead(b, world, center) })
+	b.Run("utility/center", func(b *testing.B) { carryUtility(b, world, center, newDemand(s, *fleetSeed)) })
 	b.Run("watch/center", func(b *testing.B) { watchFleet(b, world, center) })
 }
 
@@ -93,7 +98,7 @@ func lookUpFleet(b *testing.B, world *sim.World, origin *sim.Node, random *rand.
 			waits = append(waits, call.Ended-call.Began)
 		}
 	}
-	reportWaits(b, waits)
+	reportWaits(b, "", waits)
 }
 
 // listFeeders asks for one after another, each the feeder of a gateway that is drawn evenly.
@@ -110,13 +115,13 @@ func listFeeders(b *testing.B, world *sim.World, origin *sim.Node, random *rand.
 			waits = append(waits, call.Ended-call.Began)
 		}
 	}
-	reportWaits(b, waits)
+	reportWaits(b, "", waits)
 }
 
-func reportWaits(b *testing.B, waits []time.Duration) {
+func reportWaits(b *testing.B, of string, waits []time.Duration) {
 	slices.Sort(waits)
-	b.ReportMetric(scenario.Millis(waits[len(waits)/2]), "p50-ms")
-	b.ReportMetric(scenario.Millis(waits[len(waits)*99/100]), "p99-ms")
+	b.ReportMetric(scenario.Millis(waits[len(waits)/2]), of+"p50-ms")
+	b.ReportMetric(scenario.Millis(waits[len(waits)*99/100]), of+"p99-ms")
 }
 
 // listFleet asks for the largest pages, one after another.
@@ -140,4 +145,57 @@ func listFleet(b *testing.B, world *sim.World, origin *sim.Node) {
 	b.ReportMetric((world.Now()-began).Seconds()/float64(b.N), "simulated-s")
 	b.ReportMetric(float64(pages)/float64(b.N), "pages")
 	b.ReportMetric(float64(world.Meter().Datagrams-sent)/float64(b.N*len(world.Nodes())), "datagrams/gateway")
+}
+
+// listAhead asks as [directory.Pages] does: for a short page, and then for the stretches that it advises.
+func listAhead(b *testing.B, world *sim.World, origin *sim.Node) {
+	var ids []skipplus.ID
+	for _, n := range world.Nodes() {
+		ids = append(ids, n.ID())
+	}
+	slices.Sort(ids)
+	began := world.Now()
+	for b.Loop() {
+		first := origin.Range(skipplus.WholeLine)
+		listed, starts := len(first.Members), slices.Concat([]skipplus.ID{first.Next}, node.Cuts(ids[len(first.Members):]), []skipplus.ID{0})
+		var calls []*sim.Call
+		for taken := 0; taken < len(starts)-1; taken++ {
+			for i := len(calls); i < min(taken+directory.StretchesAtOnce, len(starts)-1); i++ {
+				calls = append(calls, &sim.Call{IsRange: true, Range: skipplus.Range{From: starts[i], To: starts[i+1] - 1}, Limit: gateway.MaxLimit, Timeout: gateway.MaxTimeout})
+				origin.Ask(0, calls[i])
+			}
+			world.Await(calls[taken])
+			listed += len(calls[taken].Answer.Members)
+		}
+		if listed != len(ids) {
+			b.Fatalf("%d gateways were listed, of %d", listed, len(ids))
+		}
+	}
+	b.ReportMetric((world.Now()-began).Seconds()/float64(b.N), "simulated-s")
+}
+
+// carryUtility has a center ask what the whole utility does for three seconds, and counts its datagrams.
+func carryUtility(b *testing.B, world *sim.World, origin *sim.Node, d *demand) {
+	const seconds = 3
+	waits, before := map[bool][]time.Duration{}, origin.Meter()
+	for b.Loop() {
+		calls := make([]*sim.Call, seconds**utilityRate)
+		for i := range calls {
+			a := d.field()
+			calls[i] = &sim.Call{IsRange: a.feeder, Range: a.ids}
+			origin.Ask(world.Now()+time.Duration(i)*time.Second/time.Duration(*utilityRate), calls[i])
+		}
+		world.Await(calls...)
+		for _, call := range calls {
+			if call.Answer.Outcome != search.Retry {
+				waits[call.IsRange] = append(waits[call.IsRange], call.Ended-call.Began)
+			}
+		}
+	}
+	after, length := origin.Meter(), float64(seconds*b.N)
+	reportWaits(b, "lookup-", waits[false])
+	reportWaits(b, "feeder-", waits[true])
+	b.ReportMetric(float64(*utilityRate)-float64(len(waits[false])+len(waits[true]))/length, "refused/s")
+	b.ReportMetric(float64(after.Datagrams-before.Datagrams)/length, "sent/s")
+	b.ReportMetric(float64(after.ReceivedDatagrams-before.ReceivedDatagrams)/length, "received/s")
 }
