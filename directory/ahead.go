@@ -9,7 +9,7 @@ import (
 
 const (
 	// StretchesAtOnce is how many of [PageOf.Ahead] are asked for side by side. That keeps a center's budget in use on field links.
-	StretchesAtOnce = 12
+	StretchesAtOnce = 16
 	// A first page that takes longer than wideLinkTakes may have come over a link that has no room for many.
 	wideLinkTakes = time.Second
 )

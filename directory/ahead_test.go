@@ -90,7 +90,7 @@ func TestACenterIsAskedForSeveralPagesAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, began := newCenter(60_000, 32), time.Now()
 		ids, last, err := c.list(t, everyID)
-		if took := time.Since(began); err != nil || !slices.Equal(ids, c.ids) || last.Next != nil || took > 4*c.takes || c.most != directory.StretchesAtOnce {
+		if took := time.Since(began); err != nil || !slices.Equal(ids, c.ids) || last.Next != nil || took > 3*c.takes || c.most != directory.StretchesAtOnce {
 			t.Errorf("%d were listed in %v, with up to %d pages at once: %v", len(ids), took, c.most, err)
 		}
 	})

@@ -92,3 +92,43 @@ func TestLookupsThatShareASearchCountAgainstTheCapAndAllEnd(t *testing.T) {
 		}
 	}
 }
+
+// listMany has a gateway ask for the feeder so many times in each hop, and returns how many queries it has sent.
+func (f *fleet) listMany(g *gateway, each, hops int, tag uint64) (sent int) {
+	f.lost = func(from, _ skipplus.ID, m wire.Message) bool {
+		if _, asks := m.(*wire.Query); asks && from == g.Self.ID {
+			sent++
+		}
+		return false
+	}
+	for range hops {
+		for range each {
+			g.searches.Range(search.RangeRequest{Tag: tag, Range: feeder, Limit: 256, Timeout: timeout})
+		}
+		f.run(hop)
+	}
+	return sent
+}
+
+func TestACenterWithManyFeedersAsksCollectorsAndServesNoOldList(t *testing.T) {
+	const each, hops = 5, 50
+	f := newFleet(t)
+	g, _ := f.farPair()
+	f.listMany(g, each, hops, 1)
+	if sent := f.listMany(g, each, hops, 1); sent > hops {
+		t.Errorf("%d ranges took %d queries", each*hops, sent)
+	}
+	f.run(time.Second)
+	f.crash(330)
+	f.listMany(g, each, hops, 2)
+	f.bury()
+	f.run(timeout)
+	for _, a := range g.answers {
+		if want := map[uint64]int{1: 7, 2: 6}[a.Tag]; a.Outcome != search.Complete || len(a.Members) != want {
+			t.Fatalf("a range with the tag %d got %+v", a.Tag, a)
+		}
+	}
+	if len(g.answers) != 3*each*hops {
+		t.Errorf("%d were answered", len(g.answers))
+	}
+}

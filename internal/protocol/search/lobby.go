@@ -15,6 +15,8 @@ const (
 	leastToll, fullToll, strainToll = 0.5, 2, 12
 	// mostCharged is the largest feeder. A longer page waits for room as it goes.
 	mostCharged = 64
+	// A center calls the members of feeders itself while that takes up to feedersShare of its budget.
+	feedersShare = 0.25
 	// Once a request has been held for standing, the queue is not a burst. The newest then go first, as they can still end in time.
 	standing = 500 * time.Millisecond
 )
@@ -42,6 +44,8 @@ type lobby struct {
 	paidAt base.Time
 	// lookAt is when the guests are next looked at.
 	lookAt base.Time
+	// members counts those of the feeders that clients have asked for.
+	members base.Rate
 }
 
 // guests are the searches that have not begun.
@@ -77,7 +81,20 @@ func (l *lobby) open(in class) bool { return l.debts[in] < float64(l.Pacer.Budge
 
 // charge counts a search that has begun, with a query for each gateway that it expects.
 func (l *lobby) charge(s *search) {
-	l.debts[s.class] += float64(min(max(len(s.entries), 1), mostCharged))
+	queries := min(max(len(s.entries), 1), mostCharged)
+	if s.class == ranges && l.Center() {
+		l.members.Add(l.Self.Now, float64(queries*len(s.waiters)))
+	}
+	if s.wholesale && s.delegate.byCollector() {
+		queries = 1
+	}
+	l.debts[s.class] += float64(queries)
+}
+
+// wholesale reports whether a center is asked for more feeders than it should call itself. They then wait for the next look,
+// so that equal ones leave as one, and go to collectors, whose lists take a tenth of the datagrams.
+func (l *lobby) wholesale(in class) bool {
+	return in == ranges && l.Center() && l.members.Share(l.Self.Now, l.Pacer.Takes(1)) > feedersShare
 }
 
 // hold adds a request. One for the same topic that has been passed over becomes the newest again.

@@ -36,6 +36,11 @@ func (a *asker) planRange(s *search) {
 	if s.role != origin || a.planRetry(s) || (s.lavish && count > 3*leastShare/2 || a.Pacer.Takes(count) > slowRetry && count > maxCollected) && a.delegator.shareOut(s, count) {
 		return
 	}
+	if count > fewMembers && count <= mostCharged && s.collectable() && s.wholesale {
+		s.delegate.on(memberIsCrowded)
+		s.delegate.collectors = 1
+		return
+	}
 	if count > fewMembers && s.collectable() && a.BetterPlaced() != nil {
 		s.delegate.on(neighborIsQuicker)
 		return

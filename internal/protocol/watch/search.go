@@ -24,6 +24,8 @@ const (
 	maxDoublings = 7
 	pageSize     = 256
 	maxWanted    = 4096
+	// A page takes about roundsAhead on field links.
+	roundsAhead = 3
 	// The searches under way may be about idsPerDatagram ids for each datagram of the budget. Each counts for searchCost more.
 	idsPerDatagram, searchCost = 16, 8
 	// In a crowd, a watcher searches for idsPerSpread in the time of a spread. An unlisted range counts for feederSize.
@@ -162,8 +164,8 @@ func (w *Watcher) planSearches() (planned []openSearch, ids int) {
 			planned, ids, room = append(planned, openSearch{ids: skipplus.Only(m.ID), size: 1, lookup: true}), ids+1, room-1-searchCost
 		}
 	}
-	// Pages are asked for ahead as far as one round's budget has first questions for their members.
-	for _, page := range w.pagesAhead(min(w.Pacer.Budget()-unasked-underWay, room)) {
+	// Pages are asked for ahead as far as the budget of a few rounds has first questions for their members.
+	for _, page := range w.pagesAhead(min(roundsAhead*w.Pacer.Budget()-unasked-underWay, room)) {
 		planned, ids, room = append(planned, page), ids+page.size, room-page.size-searchCost
 	}
 	// No other page is asked for while two of them wait for their first question. One that keeps failing holds no other up.

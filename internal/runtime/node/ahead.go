@@ -3,13 +3,14 @@ package node
 import (
 	"slices"
 
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 const (
 	// A range is cut into mostStretches at most, each of leastStretch ids or more. That leaves a default page room for the unexpected.
-	mostStretches, leastStretch = 32, gateway.DefaultLimit * 7 / 8
+	mostStretches, leastStretch = directory.StretchesAtOnce, gateway.DefaultLimit * 7 / 8
 	// A smaller budget than aheadBudget has its neighbors do the work of a long page, and gains nothing from several.
 	aheadBudget = 1024
 )
