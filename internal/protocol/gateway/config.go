@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/host"
 	"fernmoor.example/fernmoor/internal/protocol/leaf"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -58,6 +59,10 @@ type Config struct {
 	Credentials *credential.Credentials
 	// Keyring is what Gateway.Keyring returned in an earlier run.
 	Keyring Keyring
+	// Checked is what Gateway.Checked returned then.
+	Checked proof.Checked
+	// Checker, if set, checks signatures beside the core, and gives them back by Gateway.Conclude.
+	Checker proof.Checker
 	// Seeds are tried until the gateway is in, and slowly ever after.
 	Seeds []netip.AddrPort
 	// SeedNames has, for each seed that was given as a name, those of Seeds that it stands for.

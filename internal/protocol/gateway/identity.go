@@ -37,10 +37,10 @@ func (g *Gateway) wireIdentity() {
 	g.identity = id
 	id.guard.Init(proof.Parts{
 		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Own: own, Revoked: id.keyring.Revoked, Lenient: id.keyring.Lenient,
-		Thronged: id.keyring.Thronged,
-		Raises:   func(m *wire.Update) bool { return watch.WouldRaise(&g.watcher, m) },
-		Watched:  watch.Listed(&g.watcher),
-		Read:     func(from *session.Sender) { _ = g.read(from) }, // What is malformed is lost in any case.
+		Thronged: id.keyring.Thronged, Checker: g.config.Checker,
+		Raises:  func(m *wire.Update) bool { return watch.WouldRaise(&g.watcher, m) },
+		Watched: watch.Listed(&g.watcher),
+		Read:    func(from *session.Sender) { _ = g.read(from) }, // What is malformed is lost in any case.
 	})
 	id.keyring.Init(keyring.Parts{
 		Parts: register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, Own: own, Certificates: &id.guard.Certificates,
@@ -55,6 +55,8 @@ func (g *Gateway) wireIdentity() {
 			}
 		},
 	}, g.config.Keys, g.config.Keyring)
+	id.guard.Recall(g.config.Checked)
+	g.config.Checked = proof.Checked{}
 	id.stored, g.config.Keyring = keyring.CopyOf(g.config.Keyring.Revocations), Keyring{}
 	g.port.SetNotary(func(to netip.AddrPort, messages []byte, room int) ([]byte, *wire.Sealer) {
 		return id.guard.Notarize(to, messages, room), id.keyring.SealerFor(to, messages)

@@ -70,6 +70,10 @@ func (c *Certificates) Shown(id skipplus.ID, number credential.Number, from neti
 
 // KeyOf returns the key of a trusted certificate, if that is known or has just come whole from an address. It may be revoked.
 func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from netip.AddrPort) (credential.PublicKey, error) {
+	return c.keyOf(id, number, from, nil)
+}
+
+func (c *Certificates) keyOf(id skipplus.ID, number credential.Number, from netip.AddrPort, ahead *Check) (credential.PublicKey, error) {
 	if key, found := c.known(id, number); found {
 		return key, nil
 	}
@@ -77,7 +81,7 @@ func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from neti
 	if chain == nil {
 		return "", ErrNotShown
 	}
-	h, err := c.own.Trust.Check(id, chain)
+	h, err := ahead.checkChain(c.own.Trust, id, chain)
 	if err == nil {
 		// Even if another was asked for, or one proof with a wrong number would use up each copy of the true certificate.
 		checked := holder{id: id, key: h.Key, issued: h.Issued, root: h.Root}

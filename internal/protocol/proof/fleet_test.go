@@ -6,9 +6,13 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
 const feeders, feederSize = 8, 5
@@ -76,5 +80,29 @@ func TestATwinThatIsGoneHoldsUpNoAnswerAboutTheSurvivor(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestACenterWhoseSignaturesAreCheckedLateJoinsListsAndWatches(t *testing.T) {
+	const late = 60 * time.Millisecond
+	world, nodes := newFleet(t, 0)
+	center, queue := nodes[7], new(proof.Queue)
+	center.Config.Budget, center.Config.Checker = 4096, queue
+	center.Start(nodes[0].Address())
+	up, synced := 0, false
+	center.Watch(sim.Watch{Ranges: []skipplus.Range{skipplus.WholeLine}, Told: func(_ time.Duration, event watch.Event) {
+		if synced = synced || event.Kind == watch.Synced; event.Kind == watch.Up {
+			up++
+		}
+	}})
+	list := sim.RangeCall(skipplus.WholeLine)
+	center.Ask(world.Now()+2*time.Second, list)
+	for range 5 * time.Second / late {
+		checks := queue.Run()
+		world.RunFor(late)
+		center.Drive(func(now base.Time, g *gateway.Gateway) { g.Conclude(now, checks) })
+	}
+	if len(list.Answer.Members) != len(nodes) || !synced || up != len(nodes) || queue.Taken < len(nodes)-1 || queue.Taken > 4*len(nodes) {
+		t.Errorf("%d are listed and %d up, after %d checks. Synced: %t", len(list.Answer.Members), up, queue.Taken, synced)
 	}
 }

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"maps"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -79,6 +80,15 @@ func (c *fleetCache[K, V]) Put(key K, value V, size int) {
 	// Unlike append, this leaves no room to spare. The new entry comes first, where junk cannot hide it.
 	at := bucketOf(key)
 	c.buckets[at] = slices.Concat([]cached[K, V]{{key, value, true}}, c.buckets[at])
+}
+
+// All returns a copy of the entries, bucket by bucket.
+func (c *fleetCache[K, V]) All() []cached[K, V] {
+	var buckets [][]cached[K, V]
+	for _, at := range slices.Sorted(maps.Keys(c.buckets)) {
+		buckets = append(buckets, c.buckets[at])
+	}
+	return slices.Concat(buckets...)
 }
 
 // Age is as [Cache.Age].

@@ -22,8 +22,8 @@ import (
 
 // The sizes of the caches.
 const (
-	// wholeFleet lets a control center check each gateway once.
-	wholeFleet = 1 << 17
+	// wholeFleet lets a control center check each of 131,072 gateways once.
+	wholeFleet = 1 << 18
 	// aPage has room for all that a collector passes on, or that is under way at once.
 	aPage = 1024
 	// aFew is for whole chains.
@@ -57,6 +57,8 @@ type Parts struct {
 	Hosted func(leaf wire.Pointer) (*wire.Proof, []byte)
 	// Read takes in the messages that the port has been reopened with.
 	Read func(*session.Sender)
+	// Checker, if set, takes the checking of signatures off the core.
+	Checker Checker
 }
 
 // Guard gives proofs, and requires them.
@@ -67,6 +69,8 @@ type Guard struct {
 
 	// places are the addresses that have been proved.
 	places fleetCache[spot, place]
+	// learned counts those that were new.
+	learned uint32
 	// located and farewells are the proofs that can be passed on.
 	located   Cache[wire.Pointer, signed]
 	farewells Cache[run, signed]
@@ -184,6 +188,7 @@ func (g *Guard) Audit() {
 		g.challenges.Age()
 		g.callers.Age()
 		g.waiting.asked.Age()
+		g.waiting.checkedSince.Age()
 		g.waiting.long.askedAt.Age()
 		g.waiting.fetchedAt.Age()
 		g.waiting.fetchedFor.Age()

@@ -13,8 +13,8 @@ import (
 const (
 	// holdFor allows two demands on the slowest link.
 	holdFor = 5 * safety.LongestRoundTrip / 2
-	// maxHeld datagrams name a few thousand gateways.
-	maxHeld = 256
+	// leastHeld datagrams name a few thousand gateways. Those that wait for a Checker come on top.
+	leastHeld = 256
 	// maxDemands are made for one proof.
 	maxDemands = 6
 	// What is held is looked at looksPerRound times a round. A proof that follows its message has come by the first look.
@@ -30,6 +30,8 @@ type waiting struct {
 	early []wire.Proof
 	asked Cache[answer, demands]
 	long  longChains
+	// checkedSince is when a Checker took each address's proof.
+	checkedSince Cache[spot, base.Time]
 	// fetchedAt is when a proof was last asked for on behalf of others.
 	fetchedAt Cache[wire.Pointer, base.Time]
 	// fetchedFor is the last who has asked for such a one.
@@ -63,7 +65,11 @@ func (g *Guard) hold(h held, messages []byte) {
 		w.lookAt = g.Self.Now + g.Self.Round/looksPerRound
 	}
 	h.messages, h.since = slices.Clone(messages), g.Self.Now
-	w.held = append(w.held[max(len(w.held)+1-maxHeld, 0):], h)
+	most := leastHeld
+	if g.Checker != nil {
+		most += MaxChecks
+	}
+	w.held = append(w.held[max(len(w.held)+1-most, 0):], h)
 }
 
 // Release reads the messages that have been proved since they came. No datagram may be open.
@@ -121,7 +127,11 @@ func (g *Guard) demandAll(since base.Time) (made int) {
 			if h.since > since || g.outbox.crowded() && !g.strained() || made == slowBatch && g.Pacer.Slowed() {
 				return made
 			}
-			if !g.proves(need) && g.demand(&h, need) {
+			switch {
+			case g.isChecking(need.Pointer):
+			case g.proves(need):
+				g.waiting.proved = g.waiting.proved || len(g.waiting.held) > leastHeld
+			case g.demand(&h, need):
 				made++
 			}
 		}
@@ -135,7 +145,7 @@ func (g *Guard) demand(h *held, a answer) (made bool) {
 	if h.hosted {
 		key.boot = h.from.Boot // Each host has its own demands, so one that has failed cannot use up another's.
 	}
-	d, _ := g.waiting.asked.Get(key, maxHeld*base.DefaultBudget)
+	d, _ := g.waiting.asked.Get(key, leastHeld*base.DefaultBudget)
 	since := (g.Self.Now - d.lastAt).Abs()
 	if since > holdFor {
 		d.count = 0
@@ -150,13 +160,13 @@ func (g *Guard) demand(h *held, a answer) (made bool) {
 		to = h.from.Address
 	}
 	g.outbox.Post(to, m)
-	g.waiting.asked.Put(key, demands{d.count + 1, g.Self.Now}, maxHeld*base.DefaultBudget)
+	g.waiting.asked.Put(key, demands{d.count + 1, g.Self.Now}, leastHeld*base.DefaultBudget)
 	return true
 }
 
 // askedInVain reports whether all demands for a proof have lately been made, and have had their time.
 func (g *Guard) askedInVain(a answer) bool {
-	d, _ := g.waiting.asked.Get(a, maxHeld*base.DefaultBudget)
+	d, _ := g.waiting.asked.Get(a, leastHeld*base.DefaultBudget)
 	since := g.Self.Now - d.lastAt
 	return d.count >= maxDemands && g.Pacer.Timeout(0) <= since && since <= holdFor
 }

@@ -26,7 +26,7 @@ func (g *Guard) Take(from *session.Sender, messages []byte) {
 			sender = m.Address
 		case *wire.Certificate:
 			g.Certificates.Take(sender, m)
-			g.waiting.early = slices.DeleteFunc(g.waiting.early, func(early wire.Proof) bool { return early.ID == m.ID && g.check(sender, &early) })
+			g.waiting.early = slices.DeleteFunc(g.waiting.early, func(early wire.Proof) bool { return early.ID == m.ID && g.check(sender, &early, nil) })
 		case *wire.Proof:
 			g.takeProof(sender, m)
 		}
@@ -42,20 +42,23 @@ func (g *Guard) takeProof(from netip.AddrPort, m *wire.Proof) {
 		g.callers.Put(from, g.Self.Now, aPage)
 	case m.Step == wire.Demand:
 		g.onDemand(from, m)
-	case !g.check(from, m) && m.Step != wire.Left:
+	case !g.check(from, m, nil) && m.Step != wire.Left:
 		early := *m
 		early.Signature = slices.Clone(m.Signature)
 		w.early = append(w.early[max(len(w.early)+1-aFew, 0):], early)
 	}
 }
 
-// check takes in a signed proof. It reports false if it must wait for the certificate.
-func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
+// check takes in a signed proof. It reports false if it must wait for the certificate. ahead is nil unless the proof has been put off.
+func (g *Guard) check(from netip.AddrPort, m *wire.Proof, ahead *Check) (done bool) {
 	number := credential.Number(m.Number)
 	if m.Step > wire.Left || g.Revoked(number) || m.Step == wire.Answered && g.answers(m.Pointer, m.Boot) && g.proves(answer{m.Pointer, m.Boot, m.Nonce}) {
 		return true
 	}
-	key, err := g.Certificates.KeyOf(m.ID, number, from)
+	if ahead == nil && g.putOff(from, m) {
+		return true
+	}
+	key, err := g.Certificates.keyOf(m.ID, number, from, ahead)
 	// One that is passed on may be the last but one of a gateway that is in order.
 	if err != nil && !errors.Is(err, ErrNotShown) && (m.Step != wire.Located || m.Address == from) {
 		g.Self.Warn(base.WarnUntrusted, from)
@@ -72,7 +75,13 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 		return true
 	}
 	g.Certificates.SeenAt(m.Pointer, number)
-	covers := func(token wire.Token) bool { return g.statement(m, token).SignedBy(key, m.Signature) }
+	g.takeSigned(from, m, func(token wire.Token) bool { return ahead.signedBy(g.statement(m, token), key, m.Signature) })
+	return true
+}
+
+// takeSigned takes in a proof whose certificate counts, if its signature covers it.
+func (g *Guard) takeSigned(from netip.AddrPort, m *wire.Proof, covers func(wire.Token) bool) {
+	number := credential.Number(m.Number)
 	at, _ := g.places.Get(spotOf(m.Pointer), wholeFleet)
 	switch gone := (run{m.ID, m.Boot}); {
 	case m.Step == wire.Left && !g.left(gone) && covers(wire.Token{}):
@@ -89,11 +98,15 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 		g.located.Put(m.Pointer, signed{number, slices.Clone(m.Signature)}, aPage)
 		g.Certificates.keep(m.ID, number, from)
 		g.passOnFetched(m.Pointer)
+		if at.number == number && len(g.waiting.held) > leastHeld {
+			return // It is no news, and to look through so many for each word would take a center's core.
+		}
 	default:
-		return true
+		return
 	}
-	g.waiting.proved = true
-	return true
+	if g.waiting.proved = true; at.number != number && m.Step != wire.Left {
+		g.learned++
+	}
 }
 
 // token needs no memory of whom it was sent to. It stands for a nonce, which is too short to be signed by itself, and may be foreseen.

@@ -26,6 +26,8 @@ type saves struct {
 	sightings              *register.Witnessed
 	// last is what the core held before its goodbye.
 	last store.Snapshot
+	// checked, unless nil, saves what it had checked by then.
+	checked func() error
 }
 
 // snapshot is empty until the core has taken in what the folder holds, which may be more.
@@ -119,6 +121,9 @@ func (f *Folder) SaveLast() {
 	_ = f.saveSnapshot(last.last) // It is logged, and costs only time at the next start.
 	if last.keyring {
 		_ = f.saveKeyring() // The fleet has them too.
+	}
+	if last.checked != nil {
+		_ = last.checked() // It is logged.
 	}
 }
 

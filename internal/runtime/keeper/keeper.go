@@ -37,6 +37,8 @@ type Config struct {
 	Keys    []wire.Key
 	// Credentials is nil in a fleet with only a key. A turn may replace it.
 	Credentials *credential.Credentials
+	// Center says that the gateway asks about so many others that their checked certificates are worth keeping.
+	Center bool
 	// Seeds are as the settings give them.
 	Seeds []string
 	// Picture and Inventory say what is watched for as long as the gateway runs, and who is expected there.
@@ -86,6 +88,8 @@ type Keeper struct {
 	heritage                  heritage
 	pictures                  pictures
 	saves                     saves
+
+	checked savedChecked
 
 	// keys are the key file's. keysEnded is known long before many revocations have been checked.
 	keys      []wire.Key
@@ -210,7 +214,7 @@ func (k *Keeper) CannotSave() bool { return k.Health.Failing(store.AnyFile) || k
 
 // Leave comes just before the core's goodbye in a clean stop, which ends with [Keeper.Stop] and [Folder.SaveLast].
 func (k *Keeper) Leave() {
-	k.saves.last = k.snapshot()
+	k.saves.last, k.saves.checked = k.snapshot(), k.checkedToSave(true)
 	k.closing = true
 	k.stopRequests()
 	k.Watches.EndAll()

@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
@@ -43,6 +44,7 @@ type legacy struct {
 	leaves    gateway.LeafList
 	hosting   gateway.HostSaved
 	witnessed register.Witnessed
+	checked   proof.Checked
 
 	kept        map[skipplus.Range]time.Time
 	retirements register.Table
@@ -116,6 +118,7 @@ func (f *Folder) readRoster(l *legacy) {
 	if l.hosting, err = f.store.LoadHosting(); err != nil {
 		log.Warn("word of which leaves have lost this site is lost: waiting for the other site's", "error", err)
 	}
+	l.checked = f.recallChecked()
 	f.recallLineage(l, otherNetwork)
 }
 
@@ -177,7 +180,7 @@ func (k *Keeper) equip(config *gateway.Config) {
 // inherit adds what only a start can take in.
 func (k *Keeper) inherit(config *gateway.Config, l legacy) {
 	config.Remembered, config.Heard = slices.Concat(l.peers.All, config.Remembered), slices.Concat(l.peers.Heard, config.Heard)
-	config.Fleet, config.Roster, config.MeasuredRate = l.fleet, l.roster, l.rate
+	config.Fleet, config.Roster, config.MeasuredRate, config.Checked = l.fleet, l.roster, l.rate, l.checked
 	if !l.leaves.Empty() {
 		config.LeafList = l.leaves
 	}
@@ -193,7 +196,7 @@ func (k *Keeper) Carry(config *gateway.Config) {
 	k.equip(config)
 	_, hosting, _ := core.Hosting()
 	handHosting(config, hosting)
-	config.Keyring = core.Keyring()
+	config.Keyring, config.Checked = core.Keyring(), core.Checked()
 	config.Remembered, config.Heard, config.MeasuredRate = role.Remembered(), core.Heard(), role.OwnLink().MeasuredRate
 	config.Fleet, config.Roster = core.Fleet(), core.Roster()
 	config.Retirements, config.Witnessed, config.LeafList = core.Retirements(), core.Witnessed(), core.LeafList()
@@ -225,6 +228,7 @@ func (k *Keeper) takeUpRecord(l legacy) {
 		k.record(recorder.RecordLoaded{Unfetched: l.unfetched})
 		k.takeUpKept(l.kept)
 		k.keepHosting(l.hosting)
+		k.keepChecked()
 		if d := k.heritage.doubt; d != nil {
 			k.log.Info("the data folder was kept under another key or authority: asking the fleet whether it is theirs")
 			k.checkFolder(d)
@@ -267,6 +271,7 @@ func (k *Keeper) takeInRoster(l legacy) {
 		core.RecallWitnessed(now, l.witnessed)
 		core.RecallLeafList(now, l.leaves)
 		core.RecallHosting(now, l.hosting)
+		core.RecallChecked(l.checked)
 	})
 	k.opening.standInSeed = false
 	if !k.leaving() && hasMore(l.roster, k.driver.Core().Roster()) {

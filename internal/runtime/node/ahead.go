@@ -8,17 +8,13 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-const (
-	// A range is cut into mostStretches at most, each of leastStretch ids or more. That leaves a default page room for the unexpected.
-	mostStretches, leastStretch = directory.StretchesAtOnce, gateway.DefaultLimit * 7 / 8
-	// A smaller budget than aheadBudget has its neighbors do the work of a long page, and gains nothing from several.
-	aheadBudget = 1024
-)
+// A range is cut into mostStretches at most, each of leastStretch ids or more. That leaves a default page room for the unexpected.
+const mostStretches, leastStretch = directory.StretchesAtOnce, gateway.DefaultLimit * 7 / 8
 
 // Ahead returns where to cut a range so that its parts can be listed side by side, or nothing if that does not pay.
 func (n *Node) Ahead(r skipplus.Range) []skipplus.ID {
-	if n.meter.MaxDatagrams < aheadBudget {
-		return nil
+	if !n.IsCenter() {
+		return nil // Its neighbors do the work of a long page.
 	}
 	n.mu.Lock()
 	known, leaves := n.core.Roster().Known, n.core.LeafList()

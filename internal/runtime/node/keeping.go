@@ -26,7 +26,7 @@ func machineClock() store.MachineClock {
 func (n *Node) newKeeper(config Config, core gateway.Config) *keeper.Keeper {
 	settings := keeper.Config{
 		ID: core.ID, Network: core.Network, Keys: core.Keys, Credentials: core.Credentials, Seeds: config.Seeds,
-		Picture: config.Picture, Inventory: config.Inventory,
+		Picture: config.Picture, Center: n.IsCenter(), Inventory: config.Inventory,
 		Shared: !config.SkipLock, HistoryGrown: n.readers.wake,
 		Boot: clock.Boot(), Clock: machineClock(), Random: rand.New(rand.NewPCG(rand.Uint64(), 0)), Log: n.log,
 		HungAfter: hungAfter, SteadyRun: steadyRun,

@@ -122,7 +122,7 @@ func (h *handler) list(w http.ResponseWriter, r *http.Request) {
 	var page fernmoor.Page
 	var records fernmoor.PageOf[fernmoor.Record]
 	err := h.ask(r.Context(), timeout, h.metrics.ranges, func(ctx context.Context) (err error) {
-		if !door.Reserve(ctx, limit*bytesEach) {
+		if !door.Reserve(ctx, h.mostListed(ids, limit)*bytesEach) {
 			return errTooMany
 		}
 		if profiles {
@@ -137,6 +137,15 @@ func (h *handler) list(w http.ResponseWriter, r *http.Request) {
 	} else {
 		conclude(w, err, answer.Page(q.typedRange(), page, err))
 	}
+}
+
+// mostListed is how many gateways a page is charged for. A center has thousands of feeders under way, and memory to spare for one that its roster lacks.
+func (h *handler) mostListed(ids fernmoor.Range, limit int) int {
+	const unexpected = 16
+	if h.Node == nil || !h.Node.IsCenter() {
+		return limit
+	}
+	return min(h.Node.Expected(ids, limit)+unexpected, limit)
 }
 
 // ask runs one request of the directory, within its time.

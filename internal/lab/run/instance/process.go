@@ -61,7 +61,7 @@ type Spawner struct {
 	Credentials string
 	// Log takes the warnings and errors of all agents.
 	Log *os.File
-	// Flags are added to each command. Threads, unless zero, is each agent's GOMAXPROCS.
+	// Flags are added to each command. Threads, unless zero, is each agent's GOMAXPROCS. Such an agent has cores of its own, and keeps its priority.
 	Flags   []string
 	Threads int
 }
@@ -108,7 +108,9 @@ func (s Spawner) Launch(ctx context.Context, spec Spec) (Instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	started.Yield()
+	if s.Threads == 0 {
+		started.Yield()
+	}
 	p := &process{api: newAPI(spec.API), asker: asker{address: spec.API}, child: started, log: s.Log.Name(), drained: make(chan struct{})}
 	if err := p.attach(ctx, spec.Observe); err != nil {
 		_ = started.Kill() // It may be gone already.
