@@ -151,8 +151,8 @@ func TestAStretchThatKeepsFailingEndsTheListWhereItMayGoOn(t *testing.T) {
 func TestAReaderThatStopsLeavesNothingUnderWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCenter(20_000, 32)
-		for peer := range directory.Members(t.Context(), c, everyID) {
-			if peer.ID > c.ahead[1] {
+		for peer, err := range directory.Members(t.Context(), c, everyID) {
+			if err != nil || peer.ID > c.ahead[1] {
 				break
 			}
 		}

@@ -158,8 +158,8 @@ func BenchmarkStart(b *testing.B) {
 	for id := range skipplus.ID(fleet) {
 		l.show(authority.Enroll(id), pointerOf(id), pointerOf(id))
 	}
-	b.Run("check", func(b *testing.B) { l.Conclude(l.queue.Run()) })
-	b.Run("copy", func(b *testing.B) { l.Checked() })
+	b.Run("check", func(*testing.B) { l.Conclude(l.queue.Run()) })
+	b.Run("copy", func(*testing.B) { l.Checked() })
 	stored := l.Checked().Encode(own)
 	b.Run("recall", func(b *testing.B) {
 		checked, err := DecodeChecked(own, stored)

@@ -159,7 +159,7 @@ func listAhead(b *testing.B, world *sim.World, origin *sim.Node) {
 		first := origin.Range(skipplus.WholeLine)
 		listed, starts := len(first.Members), slices.Concat([]skipplus.ID{first.Next}, node.Cuts(ids[len(first.Members):]), []skipplus.ID{0})
 		var calls []*sim.Call
-		for taken := 0; taken < len(starts)-1; taken++ {
+		for taken := range len(starts) - 1 {
 			for i := len(calls); i < min(taken+directory.StretchesAtOnce, len(starts)-1); i++ {
 				calls = append(calls, &sim.Call{IsRange: true, Range: skipplus.Range{From: starts[i], To: starts[i+1] - 1}, Limit: gateway.MaxLimit, Timeout: gateway.MaxTimeout})
 				origin.Ask(0, calls[i])
