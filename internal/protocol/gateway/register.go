@@ -20,11 +20,10 @@ func (g *Gateway) RecallWitnessed(now base.Time, earlier register.Witnessed) {
 	g.retirements.Recall(earlier)
 }
 
-// dateDisk lets the roster tell its stored copy's age by the disk's last sighting.
+// dateDisk lets the roster tell its stored copy's age by the disk's last sighting in this fleet.
 func (g *Gateway) dateDisk(earlier register.Witnessed) {
-	if count := len(earlier.Sightings); count > 0 {
-		last := earlier.Sightings[count-1].Moment
-		g.roster.Absence = func() base.Time { return g.retirements.Since(last) }
+	if sightings := earlier.Sightings; len(sightings) > 0 {
+		g.roster.Absence = func() (base.Time, []skipplus.ID) { return g.retirements.Absence(sightings) }
 	}
 }
 

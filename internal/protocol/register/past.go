@@ -1,6 +1,7 @@
 package register
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -50,8 +51,20 @@ func (w Witnessed) sawNobody() bool {
 	return count > 0 && w.Sightings[count-1].Timeline == w.Past[0].Timeline
 }
 
-// Since returns for how long the fleet has run since a moment, and zero if that is on none of its timelines.
-func (r *Retirements) Since(m Moment) time.Duration {
+// Absence returns for how long the fleet has run since the last of a disk's sightings that was made in it, and whom the later ones are of.
+// It returns nothing if none was.
+func (r *Retirements) Absence(sightings []Sighting) (age time.Duration, metSince []skipplus.ID) {
+	for _, s := range slices.Backward(sightings) {
+		if age = r.since(s.Moment); age != 0 {
+			return age, metSince
+		}
+		metSince = append(metSince, s.ID)
+	}
+	return 0, nil
+}
+
+// since returns for how long the fleet has run since a moment, and zero if that is on none of its timelines.
+func (r *Retirements) since(m Moment) time.Duration {
 	t := &r.timeline
 	if !t.exists() || m.Timeline == 0 {
 		return 0

@@ -340,7 +340,7 @@ func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 	} else if m, is := message.(*wire.Excerpt); is && m.Topic == retirementTopic {
 		entries = m.Entries
 	} else if m, is := message.(*wire.Timeline); is {
-		r.onTimeline(from.ID, m)
+		r.onTimeline(from.Pointer, m)
 	} else if m, is := message.(*wire.Ends); is {
 		r.onEnds(from, m)
 	}

@@ -101,7 +101,7 @@ func (t *timeline) message(now base.Time) *wire.Timeline {
 	return &wire.Timeline{Name: t.name, Reading: uint64((now - t.began) / wire.AgeUnit), Past: t.soundPast()}
 }
 
-func (r *Retirements) onTimeline(from skipplus.ID, m *wire.Timeline) {
+func (r *Retirements) onTimeline(from wire.Pointer, m *wire.Timeline) {
 	t, now := &r.timeline, r.Self.Now
 	if m.Reading > uint64(maxReading/wire.AgeUnit) || m.Name == 0 {
 		return
@@ -115,8 +115,11 @@ func (r *Retirements) onTimeline(from skipplus.ID, m *wire.Timeline) {
 		r.noteBeside(m.Name)
 		t.hearPast(m)
 		r.takeUp(m.Name, now-theirs)
+	case !same && now >= t.toldAt+firstTellPause: // The next Sync to it may be a minute off.
+		t.toldAt = now
+		r.Pacer.Post(pacer.Notices, from.Address, t.message(now))
 	default:
-		t.behind = from
+		t.behind = from.ID
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -104,55 +105,78 @@ func TestADiskThatLeftThisFleetWeeksAgoBringsNoExpiredIDBack(t *testing.T) {
 	}
 }
 
-// Their disks have the fleet's timeline, so nothing hides how old they are. One of them dies before the backhaul is up.
+// Their disks have the fleet's timeline, so nothing hides how old they are. Some of them die before the backhaul is up.
 func TestOldDisksThatStartBeforeTheirBackhaulBringNoExpiredIDBack(t *testing.T) {
 	for seed := range uint64(16) {
-		restarts := seed%2 == 1
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			world := sim.NewWorld(sim.Settings{Seed: seed})
-			early := startCenters(world, 1000, 12, nil)
-			seed, expired, island := early[0], early[1], early[7:]
-			expired.PowerCut()
-			for _, n := range island {
-				n.Config.Center = false
-				n.Save()
-				n.PowerCut()
-			}
-			startCenters(world, 9000, 24, seed)
-			letWeeksPass(world, 3*7*24*time.Hour)
-			heal := world.Partition(island)
-			for _, n := range island {
-				n.Start(seed.Address())
-			}
-			world.RunFor(3 * time.Minute)
-			dead := island[2]
-			dead.PowerCut()
-			world.RunFor(time.Minute)
-			for _, n := range island {
-				if restarts && n != dead {
-					n.Save()
-					n.PowerCut()
-					n.Start(seed.Address())
-				}
-			}
-			world.RunFor(time.Minute)
-			heal()
-			world.RunFor(3 * time.Minute)
-			if count := silentAt(world, dead.ID()); count != len(world.Up()) {
-				t.Errorf("%d of %d name the one that has just died", count, len(world.Up()))
-			}
-			var shown error
-			if silentAt(world, expired.ID()) > 0 {
-				shown = errors.New("the expired id is named again")
-			}
-			if restarts {
-				knownbug.Always(t, "n-old-disks-on-an-island", shown)
-			} else if shown != nil {
-				t.Error(shown)
+			if err := (oldIsland{grows: 24, dead: 1, restarts: seed%2 == 1}).play(t, seed); err != nil {
+				t.Error(err)
 			}
 		})
 	}
+}
+
+func TestNorDoThoseThatLoseHalfOfTheirIsland(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "n-old-disks-on-an-island", errors.Join(oldIsland{grows: 24, dead: 3}.play(t, 0), oldIsland{grows: 24, dead: 3, restarts: true}.play(t, 0)))
+}
+
+// Their disks have most of the fleet's ids, and so pass for copies of its roster.
+func TestOneThatDiedAmongOldDisksIsNamedThoughTheyRestart(t *testing.T) {
+	t.Parallel()
+	_ = oldIsland{dead: 1, restarts: true}.play(t, 0) // So small a fleet can leave one of them marked, which then passes on all its ids.
+}
+
+// oldIsland is five gateways of twelve, which are off for three weeks. The fleet grows meanwhile.
+type oldIsland struct {
+	grows    skipplus.ID
+	dead     int
+	restarts bool
+}
+
+// play demands that the island's dead are named, and returns an error if an expired id is too.
+func (c oldIsland) play(t *testing.T, number uint64) error {
+	world := sim.NewWorld(sim.Settings{Seed: number})
+	early := startCenters(world, 1000, 12, nil)
+	seed, expired, island := early[0], early[1], early[7:]
+	expired.PowerCut()
+	for _, n := range island {
+		n.Config.Center = false
+		n.Save()
+		n.PowerCut()
+	}
+	startCenters(world, 9000, c.grows, seed)
+	letWeeksPass(world, 3*7*24*time.Hour)
+	heal := world.Partition(island)
+	for _, n := range island {
+		n.Start(seed.Address())
+	}
+	world.RunFor(3 * time.Minute)
+	dead := island[2:][:c.dead]
+	for _, n := range dead {
+		n.PowerCut()
+	}
+	world.RunFor(time.Minute)
+	for _, n := range island {
+		if c.restarts && !slices.Contains(dead, n) {
+			n.Save()
+			n.PowerCut()
+			n.Start(seed.Address())
+		}
+	}
+	world.RunFor(time.Minute)
+	heal()
+	world.RunFor(3 * time.Minute)
+	for _, n := range dead {
+		if count := silentAt(world, n.ID()); count != len(world.Up()) {
+			t.Errorf("%d of %d name one that has just died", count, len(world.Up()))
+		}
+	}
+	if silentAt(world, expired.ID()) > 0 {
+		return errors.New("the expired id is named again")
+	}
+	return nil
 }
 
 // startCenters adds gateways that keep a timeline. With no seed, they found a fleet.

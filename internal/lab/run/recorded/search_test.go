@@ -227,7 +227,7 @@ func (p *play) decide(center *recorded.Agent, g *target) {
 		g.inCut.retired, g.inCut.ranAfter = true, runs
 	}
 	if confirmed && q.Count > 0 {
-		p.mustBeOnTwoDisks(center, g.id)
+		p.mustBeOnTwoDisks(center, g.id, undo)
 	}
 }
 
@@ -249,12 +249,14 @@ func (p *play) noteDecision(g *target, center *recorded.Agent, q *recorded.Reque
 	}
 }
 
-// mustBeOnTwoDisks is called at the moment of a confirmation.
-func (p *play) mustBeOnTwoDisks(center *recorded.Agent, id skipplus.ID) {
-	decided := center.Synced().Get(id)
-	_, retired := p.has(center, ledger.Retired, id)
+// mustBeOnTwoDisks is called at the moment of a confirmation. The center's power may have failed in that same moment.
+func (p *play) mustBeOnTwoDisks(center *recorded.Agent, id skipplus.ID, undo bool) {
+	decided, retired, superseded := center.Synced().Get(id), !undo, false
+	if center.Running() {
+		_, retired = p.has(center, ledger.Retired, id)
+		superseded = center.Retirements().Get(id).Version > decided.Version
+	}
 	stores := func(a *recorded.Agent) bool { return a != center && a.Synced().Get(id).Version >= decided.Version }
-	superseded := center.Retirements().Get(id).Version > decided.Version
 	if decided.Version == 0 || register.IsRetired(decided.Version) != retired && !superseded || !slices.ContainsFunc(p.Agents, stores) {
 		p.fail("what was confirmed of %d is not on two disks", id)
 	}
