@@ -111,23 +111,36 @@ Fresh runs then found two more bugs of the product.
 | 920 from 74000 on | 0 | |
 
 **The last 2,000 fresh runs of each search had 2 failures each.** Those with slow disks (seeds 320000 to 321999) had 9 listings excused. The plain ones (330000 to 331999) had 7, and 2 hidden outages.
-Each failure lists a gateway whose confirmed retirement should stand. None hides an outage, and none has been traced. All four also fail without the save at a cut's first sign.
+Each failure lists a gateway whose confirmed retirement should stand. None hides an outage.
 
-| Seed | Search | `order_unknown` | By its log |
-|---|---|---|---|
-| 321767 | Slow disks | Yes | Both centers retire it in a cut, between two blackouts of the far side |
-| 321835 | Slow disks | No | The far center retires it while it runs. Its own center does so later, between two blackouts, and by a clock that is 400 days behind |
-| 330343 | Plain | No | It is retired between two blackouts, after an unsaved undoing at the other center, which then loses its disk |
-| 331163 | Plain | Yes | It dies in a cut. The far center retires it 148 s later, after a restore |
+| Seed | Cause | Fix |
+|---|---|---|
+| 321767, 321835 | [Of two retirements, the merge kept the weaker](bugs/n-merge-keeps-the-weaker-retirement.md) | A sighting that a retirement has followed ends no other |
+| 330343 | A clock that was behind hid that an undoing had crossed the retirement, so the list gave no reason | [Entries name retirements too](bugs/n-undoing-in-doubt-beats-a-retirement.md) |
+| 331163 | A witness lost power before it had saved the gateway's end | It [asks who saw that end](bugs/n-storm-casts-doubt-on-a-retirement.md), and saves an end at once |
+
+Those causes are from the logs and the code. The fixes went in together, so only that of 321835 was seen to work by itself.
+
+**The excuses for listings were then narrowed.**
+
+| Excuse | Was | Is |
+|---|---|---|
+| Between two blackouts | Any death in the cut | Only one beyond the cut, and after the side's last save plus its clock's reading, less 20 s |
+| That, and a witness's power cut | Whatever else was decided | Not once a center on the gateway's own side has retired it |
+| A folder in doubt | Any crossing | Only if that agent has restarted since |
+
+About 2,400 more runs, on builds in between, found three older bugs: [a center that loses power as it retires](bugs/n-center-dies-before-its-word.md), [a cut into exact halves](bugs/n-neither-half-is-cut-off.md) and [a bare undoing](bugs/n-recalled-undoing-is-bare.md). The first two hid an outage.
+So a sweep with no failure bounds the rate at about one in a thousand, and no more.
 
 The search between two fleets [found a leak](bugs/n-record-saved-before-its-lineage.md) in 5 of its first 40 runs. After the fix, 200 fresh runs of it passed, as did 200 of the revocations (seeds 40000 to 40199).
 
 ## What is left
 
 - **Each row of `--gateways` still has a keeper and a record of its own.** [Its page](bugs/r145-each-api-of-a-site-keeps-a-record.md) says what stands in the way.
-- **Trace the four seeds** of the last sweeps.
-- **[A storm casts doubt on a retirement](bugs/n-storm-casts-doubt-on-a-retirement.md)** that follows it within seconds. No search has a step for that.
-- **Two listings can lack `order_unknown`:** after a decision by a wrong clock in a folder in doubt, and at a center that has restarted since an undoing by a wrong clock.
+- **No search has a step for a storm,** since its steps are 20 s apart. Two tests play storms.
+- **A listing can lack `order_unknown`** at a center that has restarted since an undoing by a wrong clock.
+- **A witness that was off during the second of two retirements** has not spent its sighting. By reading, it can still end the first, if the merge keeps that one. The entry would need both moments.
+- **[Old disks on an island](bugs/n-old-disks-on-an-island.md)** can still bring expired ids back.
 - **The doubt after two blackouts is wider than it need be.** It goes by the last save of the one gateway that began the timeline. A witness that saw that gateway later knows better.
 - **A return that only a center's list has seen waits for that center's disk.** If that hangs, the return gets a late date, and may undo a retirement from beyond a cut. Sharing it at each tick would end that.
 - **The simulated driver** has no pause, last gasp or late mount, and no search plays a roll call or a change of authority. Real agents test those.

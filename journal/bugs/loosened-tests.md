@@ -317,3 +317,5 @@ A model that had written none of them read the lines that tests, checkers, gener
 | Repair up to full size | Its mark became a plain demand | Stricter. It needs `-large`, and this reader did not run it |
 
 The last commit that was read is 274b35fc.
+
+The recorder's excuses for listings have since been [narrowed](../recorder.md#the-searches-of-the-keeper).
