@@ -15,6 +15,8 @@ const (
 	laggingFrom = 120 * time.Millisecond
 	// LongPause is one after which others are well on their way to a verdict.
 	LongPause = 500 * time.Millisecond
+	// StaleAfter so long unread, a datagram's sender has asked again or elsewhere.
+	StaleAfter = MaxLag / 2
 	// A lag that recurs within lagMemory fades slowly, since a starved process is run promptly now and then.
 	lagMemory = 4 * time.Second
 	calmAfter = 2 * lagMemory
@@ -29,7 +31,7 @@ func (s *Self) NoteLag(lag Time) {
 	if since := s.Now - s.lateAt; since >= lag/2 {
 		s.lateAgain = since-lag < lagMemory
 	}
-	s.Lag, s.lateAt, s.behind = min(max(s.Lag, lag), MaxLag), s.Now, lag >= MaxLag/2
+	s.Lag, s.lateAt, s.behind = min(max(s.Lag, lag), MaxLag), s.Now, lag >= StaleAfter
 	s.lagCheck = ^s.Lag
 	if s.lateAgain && lag >= laggingFrom {
 		s.Warn(WarnShortOfCPU, netip.AddrPort{})

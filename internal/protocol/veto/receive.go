@@ -47,7 +47,11 @@ func (v *Vetoes) OnTie(from *session.Sender, m *wire.Tie, lost func(func(Loss) b
 	word.Far = netip.AddrPort{}
 	// A full relay can keep word for longer than it lasts. It would then come back as news, long after a heal.
 	overdue := max(from.Waited.Duration()-safety.LongestRoundTrip, 0)
-	delay := v.transit(from.ID) + overdue
+	// So it would from a machine that is short of CPU, whose wait is not even known beyond the longest lag.
+	delay := v.transit(from.ID) + overdue + v.lag(v.Table.Neighbors.Find(from.ID))
+	if v.Self.Lag >= base.MaxLag && m.Hops < loneHops {
+		word.Hops = maxHops
+	}
 	word.Lasts = wire.SpanOf(min(m.Lasts.Duration(), safety.LongestVeto) - delay)
 	if m.Awaited {
 		word.AgeTenths += tenths(delay) // or a hold would grow shorter with each slow link

@@ -70,6 +70,8 @@ func (v *Load) tellTie(m wire.Tie, from skipplus.ID, first bool) {
 	left := len(v.Table.Neighbors)
 	if v.swamped() || v.Pacer.Slowed() {
 		left = fewTold
+	} else if m.Hops > nearHops && m.Hops < loneHops {
+		left = farTold
 	}
 	for _, i := range v.Self.Random.Perm(len(v.Table.Neighbors)) {
 		n := v.Table.Neighbors[i]

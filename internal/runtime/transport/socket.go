@@ -20,8 +20,8 @@ const (
 	// kernelBufferBytes is asked for in each direction, and costs nothing until it is used.
 	// Datagrams to dead hosts on the same subnet hold send space for seconds, waiting for ARP.
 	kernelBufferBytes = 1 << 20
-	// receiveDatagrams is the most that one Receive takes, and fewDatagrams one ReceiveFew.
-	receiveDatagrams, fewDatagrams = 128, 16
+	// receiveDatagrams is the most that one Receive takes.
+	receiveDatagrams = 128
 )
 
 // Receiver takes a datagram, whose bytes are valid only during the call.
@@ -95,9 +95,6 @@ func (s *Socket) SendWith(to netip.AddrPort, datagram []byte, options Options) e
 
 // Receive passes on some of the datagrams that have arrived. It does not wait.
 func (s *Socket) Receive(deliver Receiver) { s.calls.receive(deliver, receiveDatagrams) }
-
-// ReceiveFew is Receive for a caller that is short of time.
-func (s *Socket) ReceiveFew(deliver Receiver) { s.calls.receive(deliver, fewDatagrams) }
 
 // Dropped counts the datagrams that have found no room in the socket. Only Linux tells.
 func (s *Socket) Dropped() uint32 { return s.calls.dropped() }

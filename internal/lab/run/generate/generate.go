@@ -42,6 +42,7 @@ func Kinds() []Kind {
 		{"sites", "storm-front, while cell sites go off the air for 5 to 12 s", blinking(siteOutages)},
 		{"cuts", "storm-front, while a fifth of the feeders is cut off for 3 to 7 s, again and again", blinking(shortCuts)},
 		{"storm-crowded", "storm-front with 60 gateways to a small core (simulator only)", onRandomTerrain(crowdedStorm)},
+		{"storm-slow-hosts", "the district storm with 100 gateways to a core, of which a tenth have under half their CPU (simulator only)", slowHostsStorm},
 		{"starved", "storm-front, while half the machines lose most of their CPU (simulator only)", onRandomTerrain(starved)},
 		{"slow-survivors", "a fifth of the fleet dies, but for a few gateways on satellite links", onRandomTerrain(slowSurvivors)},
 		{"weather-scan", "nobody dies; two fifths of the fleet have loss and jitter, and scan their own feeders", alone((*randomStorm).weather)},

@@ -32,3 +32,15 @@ func starved(b *builder) {
 	b.onLinks(ends, scenario.OpUnsteal, "starved")
 	front.LastFault = ends
 }
+
+// slowHostsStorm is the district storm on virtual machines that it fills for some seconds. The hosts of a few withhold over half their CPU throughout.
+func slowHostsStorm(b *builder) {
+	const gateways, speed, slowOneIn, stolen = 100, 0.3, 10, 0.55
+	b.Machines = scenario.Machines{Gateways: min(gateways, len(b.fleet)/2), Speed: speed, OneProcess: true}
+	machines := slices.Collect(slices.Chunk(b.everyone(), b.Machines.Gateways))
+	for _, machine := range b.sample(places(0, len(machines)), max(len(machines)/slowOneIn, 1)) {
+		b.group("slow", machines[machine])
+	}
+	districtStorm(b)
+	b.onLinks(0, scenario.OpSteal, "slow").Share = stolen
+}

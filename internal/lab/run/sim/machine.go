@@ -18,6 +18,8 @@ const (
 	// datagramCost is paid once to send a datagram, and once to receive it.
 	datagramCost = 20 * time.Microsecond
 	requestCost  = 230 * time.Microsecond
+	// skipCost is that of taking a datagram from the socket and no further.
+	skipCost = 2 * time.Microsecond
 )
 
 const (
@@ -25,7 +27,7 @@ const (
 	timeSlice = time.Millisecond
 	// unreadDatagrams is about what the agent's socket holds under Linux's default limit.
 	unreadDatagrams = 512
-	// briefTurn is how many of them a gateway reads while others in its process are kept waiting.
+	// briefTurn is how many of them a gateway reads while others in its process are kept waiting. Those are the newest, if the oldest is stale.
 	briefTurn = 32
 )
 
@@ -173,6 +175,11 @@ func (n *Node) work(slice time.Duration) time.Duration {
 	} else if !p.preempted {
 		cost += wakeUpCost
 	}
+	overrun := p.machine.OneProcess && n.now-p.waitingSince >= base.LongPause
+	if overrun && len(p.unread) > briefTurn && n.now-p.unread[0].At >= base.StaleAfter {
+		skipped := len(p.unread) - briefTurn
+		p.unread, cost = slices.Delete(p.unread, 0, skipped), cost+skipCost*time.Duration(skipped)
+	}
 	oldest := min(p.timerAt, n.now)
 	if len(p.unread) > 0 {
 		oldest = min(oldest, p.unread[0].At)
@@ -180,7 +187,7 @@ func (n *Node) work(slice time.Duration) time.Duration {
 	n.reportLag(n.now - oldest)
 	if core, ok := n.core.(*gateway.Gateway); ok {
 		core.Ran(n.clock(), p.ran)
-		if p.machine.OneProcess && n.now-p.waitingSince >= base.LongPause {
+		if overrun {
 			core.Overrun(n.clock())
 			slice = briefTurn * datagramCost
 		}

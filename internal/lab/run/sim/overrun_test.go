@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/judge/check"
+	"fernmoor.example/fernmoor/internal/lab/run/generate"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -47,4 +49,25 @@ func TestADeathIsDeniedInTimeOnceItsProcessHasCaughtUp(t *testing.T) {
 	f.RunFor(30 * time.Second)
 	slow[7].PowerCut()
 	f.must(f.lateness([]*vigil{f.insistFrom(f.Nodes()[0], slow[7], LookupCall(slow[7].ID()), longestRefusal)}))
+}
+
+// Lag passes for a block here and there. Word of that, and tries of the slow, must not keep the cores full.
+func TestAStormBesideSlowHostsPassesWhenItsRepairIsDone(t *testing.T) {
+	t.Parallel()
+	const seed = 2
+	s, err := generate.New("storm-slow-hosts", 1500, seed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	part, _, err := RunInMemory(t.Context(), s, Options{Settings: Settings{Seed: seed}, Attempt: 3 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := check.Run(s, part)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.OK || 200*r.Answers.GaveUp > r.Answers.Count {
+		t.Error(r.Summary())
+	}
 }

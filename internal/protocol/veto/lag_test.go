@@ -1,0 +1,54 @@
+package veto_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+func TestOnlyTheFirstHopsOfAHoldTellEveryNeighbor(t *testing.T) {
+	for hops, want := range map[uint8]int{1: len(all) - 1, 2: 6} {
+		if told := newRig().hearHold(left[0], hops, 0, safety.VetoLasts); len(told) != want {
+			t.Errorf("after %d hops it told %d", hops, len(told))
+		}
+	}
+}
+
+func TestAHoldAgesWhileItWaitsForTheProcessor(t *testing.T) {
+	r := newRig()
+	r.Self.NoteLag(time.Second)
+	if told := r.hearHold(left[0], 1, 0, safety.VetoLasts); len(told) == 0 || told[0].Message.Lasts.Duration() > safety.VetoLasts-time.Second {
+		t.Errorf("after a second's lag it told %+v", told)
+	}
+	r = newRig()
+	r.Self.NoteLag(base.MaxLag)
+	if told := r.hearHold(left[0], 1, 0, safety.VetoLasts); len(told) > 0 {
+		t.Errorf("after a wait of unknown length it told %d", len(told))
+	}
+}
+
+func TestANeighborThatLagsProvesNoTie(t *testing.T) {
+	for lag, tied := range map[time.Duration]bool{0: true, time.Second: false} {
+		r, far, way := newRig(), coretest.Peer(right[0]), coretest.Peer(left[0])
+		r.Show(far.ID, stranger)
+		for range 2 * safety.LongestVeto / step {
+			r.Self.Now += step
+			r.Neighbor(far.ID).Synced(r.Self.Now, &wire.Sync{Neighbor: true, Wanted: true, Joined: true, Lag: uint8(lag / wire.SlackUnit)})
+			r.Port.LearnPath(far, way.Address)
+			r.OnRelayed(far, way, 0)
+			from := repairtest.From(far.ID)
+			from.Via = way.Address
+			r.OnAnswer(from)
+			r.review()
+			r.Take()
+		}
+		if r.Tied() != tied {
+			t.Errorf("with a lag of %v, a tie: %v", lag, r.Tied())
+		}
+	}
+}
