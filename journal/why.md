@@ -35,9 +35,32 @@ Only warnings are pushed, to two neighbors and only when they change. A neighbor
 - A wrong authority was to be named when the gateway bore the claim out, under the group key that it had before. On real agents no such word came in 90 s, so the rule was deleted.
 - Linux sends one "port unreachable" a second to each address. With 25 agents on one address, a crash took 22 to 28 s to show. The test lifts that limit.
 
+## What was measured
+
+All on two cores of a busy machine, with no delay on the links. `TestWhyNamesACauseOrCannotTellAndNeverNamesAWrongOne` has 41 agents with certificates, and 16 mishaps. It asks a center and an ordinary member each second, and no answer has named a wrong cause.
+
+| From the mishap to the final answer | Seconds |
+|---|---|
+| Clean stop, last gasp, revocation | up to 2.4 |
+| Crash, power cut, firewall both ways, wrong authority | 3 to 5 |
+| Fading signal, from its last datagram | 16 |
+| Firewall inward | 18 to 21 |
+
+Sixty agents, every other one of release 0.6.1, as was one of the two seeds. Fourteen were dark.
+
+| | First version | With a short wait for a seed that was silent lately |
+|---|---|---|
+| A running gateway, median of 15 | 1 ms | 1 ms |
+| One that said goodbye | 1,997 ms | 199 ms |
+| One that fell silent | 2,203 ms | 418 ms |
+| 100 requests at once | 18 reports, 52 with no witness, 30 `retry` | 59 reports, 41 `retry` |
+
+The 52 got their turn as their time ran out, so a request now gives up 2 s before that. The budget's peak stayed at 32. Choosing the witnesses among 60,000 ids takes 6.5 ms.
+
 ## What is left
 
 - The memory is not saved. After its neighbors restart, only a center knows a goodbye.
 - A leaf behind a firewall that lets nothing in keeps its lease, so it is `undecided`.
-- At an agent with no picture, leaves that went together are counted as dark, but not as gone with it.
+- With no picture, only the witnesses' own neighbors are known to have gone with it: 0 to 2 of 9 in a mixed fleet, and no leaf. The rest are `undated`.
+- An agent gathers three reports at a time, which is about 7 a second. To go faster, equal requests could share one.
 - No survey of the whole fleet looks for a refused greeting that went to a seed which no neighbor has.

@@ -223,6 +223,10 @@ func TestWhyNamesACauseOrCannotTellAndNeverNamesAWrongOne(t *testing.T) {
 	if why := d.other.why(0x0101<<48 | 0xbad); why.State != directory.PresenceNeverSeen || why.Cause != directory.CauseUnknown {
 		t.Errorf("an id that was never seen: %+v", why)
 	}
+	leaf := victims[len(victims)-1]
+	if found, absent := leaf.why(d.center.id), leaf.why(0xbad); found.State != directory.PresenceRunning || absent.State != directory.PresenceDark {
+		t.Errorf("a leaf's own agent says %+v and %+v", found, absent)
+	}
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for i, m := range mishaps {

@@ -50,7 +50,7 @@ export const stateTable = (gateways) => table(["Gateway", gateways[0].state === 
 // A picture has no address for a gateway that was dark before the watching began, but its neighbors may.
 const withAddress = (gateway, silent = []) => ({ ...gateway, address: gateway.address || silent.find(({ id }) => id === gateway.id)?.address });
 
-export const twinNotice = () => notice("bad", "Two gateways use one id", "Either may be the copy.");
+export const twinNotice = () => notice("bad", "Two gateways use one id", "Either may be the copy. If one has lost power or been killed, this shows for up to 30 s more.");
 
 const conflictNotices = (conflict) => (conflict.length ? [twinNotice(), gatewayTable(conflict)] : []);
 
