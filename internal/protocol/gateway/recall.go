@@ -191,8 +191,9 @@ type troubleTeller struct {
 }
 
 // tellTroubles follows an audit. A gateway with no warnings sends nothing, and one that hears nobody keeps saying so.
+// One that has yielded its id to a twin may not speak in that name.
 func (g *Gateway) tellTroubles() {
-	if g.config.Memory == nil {
+	if g.config.Memory == nil || g.contacts.Twin.Yielded() {
 		return
 	}
 	t, m := &g.troubles, new(wire.Troubles)
@@ -202,7 +203,8 @@ func (g *Gateway) tellTroubles() {
 		}
 	}
 	to, digest := g.confidants(), crc32.ChecksumIEEE([]byte(strings.Join(m.Codes, " ")))
-	alone := len(g.table.Neighbors) == 0 && len(m.Codes) > 0
+	refused := slices.Contains(m.Codes, string(base.WarnRevoked)) || g.self.Warns(base.WarnUntrusted) || g.self.Warns(base.WarnWrongKey)
+	alone := len(g.table.Neighbors) == 0 && len(m.Codes) > 0 && !refused // Nobody could read that one.
 	if digest != t.digest || to != t.to && digest != 0 || alone {
 		t.repeats = troubleRepeats
 	}
