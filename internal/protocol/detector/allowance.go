@@ -83,10 +83,17 @@ func (o *Own) Slowest(told *overlay.Neighbor) uint8 {
 }
 
 // AsWitness is the round trip to allow a neighbor if it is the only way to this gateway.
-// A narrow link is quick while it idles, but then has the calls of all the accusers to carry.
 // Word through one that is short of CPU takes two of its turns.
 func AsWitness(n *overlay.Neighbor) base.Time {
-	if 2*n.Shortage().Lag >= safety.LongestFade || n.Slowed && n.Cost() > base.UsualCost { // one low reading of a good link does not count
+	if 2*n.Shortage().Lag >= safety.LongestFade {
+		return max(n.Slack(), safety.CrowdedRelay)
+	}
+	return AsLink(n)
+}
+
+// AsLink is the part of that for its link. A narrow one is quick while it idles, but then has the calls of all the accusers to carry.
+func AsLink(n *overlay.Neighbor) base.Time {
+	if n.Slowed && n.Cost() > base.UsualCost { // one low reading of a good link does not count
 		return max(n.Slack(), safety.CrowdedRelay)
 	}
 	return n.Slack()

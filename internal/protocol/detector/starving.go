@@ -1,6 +1,8 @@
 package detector
 
 import (
+	"net/netip"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
@@ -80,7 +82,7 @@ func (d *Detector) TellLag() (urgent bool) {
 			o.toldOverrunAt = o.self.Now
 		}
 		if s.Starves() && !o.toldLag.Starves() {
-			d.Alarm.onsets.Note(o.self.Now)
+			d.noteOnset(d.port.Address())
 		}
 		o.toldLag = s
 		o.tell(o.self.Now, func(n *overlay.Neighbor) bool { return !n.Lagging() }) // those allow for lag already
@@ -90,6 +92,16 @@ func (d *Detector) TellLag() (urgent bool) {
 		o.tellLagIsOver()
 	}
 	return false
+}
+
+// noteOnset notes that the gateway at an address has begun to starve. Others on its machine may get no turn in which to say so.
+func (d *Detector) noteOnset(starved netip.AddrPort) {
+	d.Alarm.onsets.Note(d.self.Now)
+	for _, n := range d.table.Neighbors {
+		if ip := n.Address.Addr(); ip == starved.Addr() || ip.IsLoopback() && starved.Addr().IsLoopback() {
+			n.NoteHousemate()
+		}
+	}
 }
 
 // Foretold reports whether a stall was one that all neighbors had been told to allow for.

@@ -32,7 +32,7 @@ func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 		d.Helpers.answerAccusers(n) // it may not have read its tries yet
 	}
 	if n.Shortage().Starves() && !starved {
-		d.Alarm.onsets.Note(d.self.Now)
+		d.noteOnset(n.Address)
 	}
 	if !m.Flooded && !m.Busy || n.Slack() < d.pacer.RoundTrip()+slowLink/2 || d.pacer.Narrow() {
 		return

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -86,5 +87,32 @@ func TestWhereWaysAreFewANeighborThatIsGivenUpWithNoVerdictIsLookedFor(t *testin
 	}
 	if len(slices.Collect(o.Detector.Strangers.Sought())) == 0 {
 		t.Error("nobody is sought")
+	}
+}
+
+func TestOnlyASuspectThatMayShareAStarvedMachineIsWaitedFor(t *testing.T) {
+	for name, c := range map[string]struct {
+		starving  int
+		sameIP    bool
+		waitedFor bool
+	}{
+		"two at other addresses": {2, false, false},
+		"two at its own":         {2, true, true},
+		"many, as in containers": {12, false, true},
+	} {
+		o := newObserver(t)
+		dead, starving := o.Table.Neighbors[0], o.Table.Neighbors[1:][:c.starving]
+		if c.sameIP {
+			dead.Address = netip.AddrPortFrom(starving[0].Address.Addr(), 1)
+		}
+		for _, n := range starving {
+			o.lag[n.ID], o.stall[n.ID] = uint8(time.Second/wire.SlackUnit), uint8(safety.SharedStall/wire.StallUnit)
+			o.sync(n, wire.Sync{Lag: o.lag[n.ID], Stall: o.stall[n.ID]})
+		}
+		o.run(safety.Starving / 2)
+		o.silence(dead)
+		if o.run(7 * time.Second); (dead.State() < peer.Dead) != c.waitedFor {
+			t.Errorf("%s: it is in state %d", name, dead.State())
+		}
 	}
 }

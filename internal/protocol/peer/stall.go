@@ -13,6 +13,8 @@ const (
 	NotableLag = 250 * time.Millisecond
 	// manyStarving neighbors show a machine so crowded that some on it get no turn in which to say so.
 	manyStarving = 4
+	// Containers have addresses of their own, so their machine shows only in that one neighbor in widespreadOneIn starves.
+	widespreadOneIn = 3
 	// Word of a shortage that is not grave holds for lagLasts. That of a busy process holds for busyLasts, since to doubt it would add to its work.
 	lagLasts, busyLasts = 4 * time.Second, 16 * time.Second
 )
@@ -50,14 +52,18 @@ func (w *Watch) Shortage() Shortage { return ShortageOf(w.said.lag, w.said.stall
 type Shortages struct {
 	// worst has the longest lag and the longest stall, and next the second longest.
 	worst, next Shortage
-	starving    int
+	// So many starve, of so many in all.
+	starving, count int
 }
+
+// widespread reports whether so many starve that any other may share their machine, whatever its address.
+func (all *Shortages) widespread() bool { return widespreadOneIn*all.starving >= all.count }
 
 // Add takes in one of them.
 func (all *Shortages) Add(s Shortage) {
 	all.next = Shortage{max(all.next.Lag, min(all.worst.Lag, s.Lag)), max(all.next.Stall, min(all.worst.Stall, s.Stall))}
 	all.worst = Shortage{max(all.worst.Lag, s.Lag), max(all.worst.Stall, s.Stall)}
-	if s.Starves() {
+	if all.count++; s.Starves() {
 		all.starving++
 	}
 }
@@ -66,6 +72,8 @@ func (all *Shortages) Add(s Shortage) {
 func (all *Shortages) Hear(now base.Time, w *Watch) {
 	if s := w.Shortage(); s.Lag > 0 && now-w.heardAt < min(lagLasts+s.Stall, safety.LongestStall) {
 		all.Add(s)
+	} else {
+		all.count++
 	}
 }
 
@@ -79,6 +87,9 @@ func (o *Onsets) Note(now base.Time) {
 	}
 	o.One = now + safety.Starving
 }
+
+// NoteHousemate notes that it has the IP address of a gateway that starves.
+func (w *Watch) NoteHousemate() { w.housemate = true }
 
 // forgetLag lets word of a lag lapse, since a far neighbor's next word may be minutes away.
 func (w *Watch) forgetLag(now base.Time) {
@@ -106,13 +117,23 @@ func (t Trial) stall() base.Time {
 	if t.w.challenge.FirstAt < t.c.Onsets.One {
 		shared = max(shared, safety.FirstStall)
 	}
-	if t.w.challenge.FirstAt < t.c.Onsets.Two {
+	if t.mayStarveToo() {
 		shared = max(shared, several.Stall)
 	}
 	if t.c.Shortages.starving < manyStarving {
 		shared = min(shared, safety.SharedStall)
 	}
 	return min(max(stated, shared), safety.LongestStall)
+}
+
+// mayStarveToo reports whether it may be on a machine on which two others have just begun to starve.
+// Those there fall silent one by one. With no sign of that machine, only a silence that began with their word counts.
+func (t Trial) mayStarveToo() bool {
+	until := t.c.Onsets.Two
+	if !t.w.housemate && !t.c.Shortages.widespread() {
+		until -= safety.Starving - safety.LongestFade
+	}
+	return t.w.challenge.FirstAt < until
 }
 
 // stalledGap is the time between tries while silence does not count. The allowance may shrink meanwhile.

@@ -114,3 +114,15 @@ func TestJunkHoldsNoReportUp(t *testing.T) {
 		}
 	}
 }
+
+// Its next turn may be a second away, and repair takes most of this one.
+func TestAStarvedGatewayAnswersAllWhoWaitedInOneDatagram(t *testing.T) {
+	r := newRig()
+	r.Self.NoteLag(base.LongPause)
+	for _, origin := range repairtest.Span(100, 109, 1) {
+		r.Reply(denial(9), reply.AskerOf(query(origin)))
+	}
+	if sent := r.flush(); len(sent) != 1 {
+		t.Errorf("it sent %d", len(sent))
+	}
+}

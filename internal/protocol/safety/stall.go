@@ -15,7 +15,7 @@ const (
 	SharedStall = 8 * time.Second
 	// OverrunLasts is how long word holds that a process of several gateways has more work than time.
 	OverrunLasts = 8 * time.Second
-	// Starving is for how long after a neighbor has begun to starve any that falls silent is taken to share its machine.
+	// Starving is for how long after a neighbor has begun to starve another on its machine that falls silent is taken to starve too.
 	Starving = 4 * time.Second
 	// longestJob is the most CPU time that a process may need between two turns, as for a collection of garbage.
 	longestJob = 50 * time.Millisecond

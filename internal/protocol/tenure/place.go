@@ -8,6 +8,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
+// fewHolders are more than may have forgotten a gateway by chance.
+const fewHolders = 3
+
 // Place is the way to a tenure's start. Being neighbors is mutual, so those who could deny a gateway are those in its
 // own range, and it is placed once all of them that it knows of hold it.
 type Place struct {
@@ -154,6 +157,21 @@ func (p *Place) Consented() bool {
 func (p *Place) Acknowledge() {
 	p.Self.Joined, *p = true, Place{Parts: p.Parts, since: p.since}
 	p.Self.RepairBy(p.reviewAt)
+}
+
+// Disputed is Contested, until most in range hold this gateway. Those have had their verdict on the other address.
+// So it may say where it runs, and the last trial of a slow or starved neighbor holds up only its join.
+func (p *Place) Disputed() bool {
+	if !p.Contested() {
+		return false
+	}
+	holders := 0
+	for _, n := range p.Table.Neighbors {
+		if n.InOrder() && !n.Joining {
+			holders++
+		}
+	}
+	return holders < fewHolders || holders <= len(p.obstacles)
 }
 
 // Contested reports whether some in range may still hold this id at another address. No wait makes up for their consent.

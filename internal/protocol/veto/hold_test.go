@@ -278,3 +278,16 @@ func TestAHealEndsTheHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestNeighborsThatAreShortOfCPUDoNotLengthenAHold(t *testing.T) {
+	r := newRig()
+	for _, id := range left {
+		r.Neighbor(id).Synced(r.Self.Now, &wire.Sync{Lag: uint8(time.Second / wire.SlackUnit)})
+		r.Neighbor(id).Echoed(r.Self.Now, time.Second)
+	}
+	r.lose(right[0])
+	r.hearHold(right[1], 1, 0, safety.VetoLasts)
+	if held := r.heldFor(right[0], func(time.Duration) {}); held > safety.VetoLasts+2*step {
+		t.Errorf("it was held for %v", held)
+	}
+}

@@ -115,6 +115,12 @@ func (v *Load) lag(neighbors ...*overlay.Neighbor) base.Time {
 // late reports whether lag explains a missed try among them.
 func (v *Load) late(neighbors ...*overlay.Neighbor) bool { return v.lag(neighbors...) >= lateBy }
 
+// lags reports whether this gateway or a neighbor is so short of CPU that the two hear of each other through others, with no block.
+func (v *Load) lags(id skipplus.ID) bool {
+	n := v.Table.Neighbors.Find(id)
+	return v.Self.Lagging() || n != nil && n.Lagging()
+}
+
 // distance is a neighbor's round trip, or zero if a full link at either end may explain that. A storm fills many, and those testify unasked.
 // Among a handful it is zero too, since every trial there waits for the slowest way.
 func (v *Load) distance(n *overlay.Neighbor) base.Time {
@@ -130,7 +136,11 @@ func (v *Load) meanTrip() base.Time {
 	all, sum := v.Table.Neighbors, base.Time(0)
 	far := (len(all) + 3) / 4
 	for _, n := range slices.Concat(all[:far], all[len(all)-far:]) {
-		sum += min(max(detector.AsWitness(n), n.RoundTrip()), safety.LongestRoundTrip)
+		trip := detector.AsLink(n)
+		if !v.late(n) { // lag swells the measure, and says nothing of the fleet's links
+			trip = max(trip, n.RoundTrip())
+		}
+		sum += min(trip, safety.LongestRoundTrip)
 	}
 	return sum / base.Time(max(2*far, 1))
 }

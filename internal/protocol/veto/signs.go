@@ -107,7 +107,7 @@ func (v *Signs) holdForCrossings() {
 // holdForDetour has the losses that came with a detour held while its rounds go on.
 // Those take longer than a verdict, and than any wait for first word.
 func (v *Signs) holdForDetour(d *detour) {
-	if d.open || d.rounds > 2*proofRounds || len(d.hidden) == 0 || v.seconded() {
+	if d.open || d.rounds > 2*proofRounds || len(d.hidden) == 0 || v.seconded() || v.lags(d.ID) {
 		return
 	}
 	if v.MissesMost() && v.CutOff() {
@@ -142,7 +142,7 @@ func (v *Signs) hasNews(began base.Time) bool {
 		switch {
 		case c.slow && c.isNews() && v.doubts(c.id):
 			return true
-		case v.heldHere(c) || c.narrow && !c.outOfReach():
+		case v.heldHere(c) || v.lags(c.id) || c.narrow && !c.outOfReach():
 		case c.isNews():
 			heard = append(heard, c.id)
 		case !c.narrow && c.unanswered() && c.isLate():
@@ -151,7 +151,7 @@ func (v *Signs) hasNews(began base.Time) bool {
 	}
 	for _, d := range v.detours {
 		sameMoment := (d.since-began).Abs() < safety.VetoLasts && lostThen(d.directAt)
-		if d.heard == 0 || d.open || !sameMoment || v.wellRelayed() {
+		if d.heard == 0 || d.open || !sameMoment || v.wellRelayed() || v.lags(d.ID) {
 			continue
 		}
 		if d.rounds >= heardRounds && len(d.hidden) >= wallCrossings {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
@@ -132,4 +133,26 @@ func TestAGoodbyeThatWasHeardBeforeAnOutageIsNotPassedOnAfterIt(t *testing.T) {
 		endNeighbors()
 		f.RunFor(20 * time.Second)
 	}
+}
+
+// Its neighbors' verdicts take 8.3 s, for the sake of the distant one, whose own takes seconds more.
+func TestAGatewayThatIsBackElsewhereIsFoundBeforeItsSlowestNeighborLetsGo(t *testing.T) {
+	t.Parallel()
+	const size, within = 120, 11 * time.Second
+	f, nodes := newFleet(t, Settings{Seed: 1}, size)
+	f.must(f.Converge(nodes))
+	distant := nodes[size/3]
+	setLink(distant, farLink(3*time.Second))
+	f.RunFor(time.Minute)
+	mover := neighborsOf(distant, nodes)[3]
+	mover.PowerCut()
+	mover.Readdress(f.Address(size))
+	mover.Start(nodes[0].Address())
+	began := f.Now()
+	for _, call := range f.keepAsking(2*within, except(nodes, mover, distant), mover.ID()) {
+		if call.Answer.Outcome == search.Found && call.Ended < began+within {
+			return
+		}
+	}
+	t.Errorf("it was not found within %v", within)
 }
