@@ -18,9 +18,8 @@ func (c *court) outranked(v *vigil) bool {
 		return false
 	}
 	waits, end, attempts := c.forcedWaits(v.asked()), v.During.From+v.Patience, 0
-	for i := range c.Requests {
-		r := &c.Requests[i]
-		if r.Origin != v.Origin || r.asked() != v.asked() || r.Tag != v.Tag || r.During.From < v.During.From || r.During.From >= end {
+	for _, r := range c.rangesFrom(v.Origin) {
+		if r.asked() != v.asked() || r.Tag != v.Tag || r.During.From < v.During.From || r.During.From >= end {
 			continue
 		}
 		// No call reaches a member sooner than linkDelay.
@@ -32,8 +31,25 @@ func (c *court) outranked(v *vigil) bool {
 	return attempts > 1
 }
 
+// rangesFrom returns the ranges that a life was asked for.
+func (c *court) rangesFrom(origin int) []*request {
+	if c.ranges == nil {
+		c.ranges = map[int][]*request{}
+		for i := range c.Requests {
+			if r := &c.Requests[i]; !r.isLookup() {
+				c.ranges[r.Origin] = append(c.ranges[r.Origin], r)
+			}
+		}
+	}
+	return c.ranges[origin]
+}
+
 // forcedWaits returns the times in which a crashed member of a range may not be denied, for the sake of a slow neighbor.
 func (c *court) forcedWaits(asked idRange) (waits []span) {
+	if known, done := c.forced[asked]; done {
+		return known
+	}
+	defer func() { c.forced[asked] = waits }()
 	for _, l := range c.Lives {
 		off := c.offAfter(l)
 		if !asked.holds(l.ID) || l.Goodbye != "" || !c.Far.overlaps(span{off.From, off.From}) {

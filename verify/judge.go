@@ -27,10 +27,13 @@ type court struct {
 	lives        map[id][]*life
 	firstMarks   map[exile]time.Duration
 	violations   []violation
+	// These are filled as they are needed. A run with many refusals would otherwise take longer to judge than to play.
+	ranges map[int][]*request
+	forced map[idRange][]span
 }
 
 func newCourt(rec *record) *court {
-	c := &court{record: rec, lives: map[id][]*life{}, violations: slices.Clone(rec.Seen)}
+	c := &court{record: rec, lives: map[id][]*life{}, forced: map[idRange][]span{}, violations: slices.Clone(rec.Seen)}
 	for _, l := range rec.Lives {
 		c.lives[l.ID] = append(c.lives[l.ID], l)
 	}

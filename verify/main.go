@@ -108,10 +108,10 @@ func check(o options) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	code := verdict(rec)
 	if err := rec.save(filepath.Join(dir, "record.json")); err != nil {
 		return 0, err
 	}
+	code := verdict(rec)
 	fmt.Println("record and logs:", dir)
 	return code, nil
 }
