@@ -102,6 +102,9 @@ func (p *Pacer) MeterInbound(bytes int) (full bool) {
 	return p.pressure() >= 1
 }
 
+// ReceivedAt is when the link last brought a datagram.
+func (p *Pacer) ReceivedAt() base.Time { return min(p.received.At, p.self.Now) }
+
 // FadedWithin reports whether a fade of this link has ended within a period.
 func (p *Pacer) FadedWithin(period base.Time) bool { return p.self.Now-p.fadedAt < period }
 

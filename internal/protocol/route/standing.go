@@ -94,7 +94,8 @@ func (r *Router) beatDueAt() base.Time {
 	return spokeAt + r.beat()
 }
 
-// repeatWord answers the standing calls if that is due. Each stamp grows by the time for which its call has stood.
+// repeatWord answers the standing calls if that is due. Each stamp grows by the time for which its call has stood,
+// up to the last datagram that came. A gateway that has gone deaf is of no use at its address, and must not be found.
 func (r *Router) repeatWord() {
 	t, now := &r.standing, r.Self.Now
 	if t.spokeAt = min(t.spokeAt, now); now < r.beatDueAt() {
@@ -108,7 +109,7 @@ func (r *Router) repeatWord() {
 	for _, i := range r.Self.Random.Perm(len(t.calls)) { // so that the courier changes
 		c := t.calls[i].Get()
 		q := wire.Query{To: c.to, Origin: c.origin, Ticket: c.ticket, Purpose: c.purpose, Detailed: c.detailed, Twice: c.lossy, Hops: 1}
-		q.Ticket.Stamp += uint32(base.Surely(now-c.cameAt) / time.Microsecond)
+		q.Ticket.Stamp += uint32(base.Surely(max(r.Pacer.ReceivedAt()-c.cameAt, 0)) / time.Microsecond)
 		m := r.word(&q)
 		m.Repeated, m.Due = true, wire.SpanOf(r.beat())
 		if c.purpose == wire.Call {

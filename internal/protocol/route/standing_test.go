@@ -31,6 +31,7 @@ func onNarrowLink() *routetest.Rig {
 func listen(r *routetest.Rig, period time.Duration, each func(repairtest.Sent[wire.Message])) {
 	for end := r.Self.Now + period; r.Self.Now < end; {
 		r.Pass(r.Self.Round / 2)
+		r.Pacer.MeterInbound(1)
 		r.Router.Advance()
 		r.Replier.Advance()
 		for _, s := range r.Take() {
@@ -52,6 +53,19 @@ func TestAStandingCallIsAnsweredForAWhileAndNeverDatedAhead(t *testing.T) {
 	})
 	if repeats < 10 {
 		t.Errorf("it repeated its word %d times", repeats)
+	}
+}
+
+func TestTheRepeatsOfAGatewayThatHasGoneDeafGetNoNewer(t *testing.T) {
+	r := onNarrowLink()
+	pass(r, standingCall(origin))
+	r.Pass(time.Second)
+	r.Pacer.MeterInbound(1)
+	r.Pass(time.Second)
+	r.Router.Advance()
+	sent := repairtest.Only[*wire.Report](r.Take())
+	if len(sent) != 1 || time.Duration(sent[0].Message.Ticket.Stamp)*time.Microsecond > time.Second {
+		t.Errorf("it says %+v", sent)
 	}
 }
 
