@@ -23,7 +23,7 @@ A link that works one way counts as none. A suspect's answers put off its verdic
 A gateway asks its neighbors for *slack*, a longer wait, if its link or budget is slow, its shared radio channel is *jammed*, or it *lags* for want of CPU.
 One that lags also states the *stall* that it expects, which is how long it may go without a turn. That is short if its process is merely busy, and up to 20 s if the process gets almost no share of a core.
 A process of many gateways cuts their turns short once a pass has taken half a second. They tell their neighbors so, and get 20 s.
-Just after neighbors begin to starve like that, every suspect gets more time, since it may share their machine: 1 s if one starves, up to 8 s if a few do, and up to 20 s if four or more do. A gateway that lags waits longer before it repeats anything, and from 0.4 s it slows its repair.
+Just after neighbors begin to starve like that, every suspect gets more time, since it may share their machine: 1 s if one starves, up to 8 s if a few do, and up to 20 s if four or more do. The last two hold for 4 s if it has the IP address of one that starves, or if a third of the neighbors do, and otherwise for 1.5 s. A gateway that lags waits longer before it repeats anything, and from 0.4 s it slows its repair.
 Two that reach each other only through a third have that one *relay* their datagrams. Verdicts take longer [where a slow gateway may be the only way](few-ways.md) to the suspect,
 as in a small fleet: about 11 s if one of its neighbors has a round trip of 3 s. Word of a poor link is taken back once it has ended. The journal has [the exact rules](failure-detection.md#the-rules).
 
