@@ -105,8 +105,8 @@ func TestAllCommandsAgreeOnWhoIsDarkAcrossACut(t *testing.T) {
 		if got := fmt.Sprint(len(page.Gateways), health.Answered, health.Versions[0].Count); got != "12 12 12" {
 			t.Errorf("listed, answered and with the version: %s, want 12 of each", got)
 		}
-		// The mainland's agent lost it at the cut.
-		if len(outage.Dark) == len(dark) && outage.Dark[1].Time.Before(leaving) {
+		// The mainland's agent lost it at the cut. A date is the sum of two times in whole milliseconds, so it can be one early.
+		if len(outage.Dark) == len(dark) && outage.Dark[1].Time.Before(leaving.Add(-time.Millisecond)) {
 			t.Errorf("a death beyond the cut is dated by the cut: %+v", outage.Dark[1])
 		}
 		// Only the district's agent heard the goodbye.
