@@ -159,14 +159,14 @@ func onOneTimeline(a, b Entry) bool {
 // isSurelyLater goes by moments and ages.
 func (r *Retirements) isSurelyLater(one, rival item) bool {
 	made, _ := momentOf(one.Entry)
+	other, _ := momentOf(rival.Entry)
 	if onOneTimeline(one.Entry, rival.Entry) {
-		other, _ := momentOf(rival.Entry)
 		// What follows a retirement within the margin hides nothing more.
 		followsRetirement := made.Seconds > other.Seconds && IsRetired(rival.Version)
 		return made.surelyAfter(other) || followsRetirement
 	}
 	at, known := r.timeOf(made)
-	return known && r.tickAt(at-timelineMargin) > rival.madeBy
+	return known && r.tickAt(at-timelineMargin) > rival.madeBy || r.timeline.followsPast(made, other)
 }
 
 // latestDate is one by which an entry was made, going by its age.

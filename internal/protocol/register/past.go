@@ -8,7 +8,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// A timeline names those that came before it, so that a disk from before a blackout is still known to be the fleet's. That dates no decision.
+// A timeline names those that came before it, so that a disk from before a blackout is still known to be the fleet's.
+// It began after each of those moments, which also gives its own a lower bound on those timelines.
 
 func checkOf(past wire.Past) (check uint32) {
 	for _, end := range past {
@@ -49,6 +50,14 @@ func (w Witnessed) ended() (past wire.Past) {
 func (w Witnessed) sawNobody() bool {
 	count := len(w.Sightings)
 	return count > 0 && w.Sightings[count-1].Timeline == w.Past[0].Timeline
+}
+
+// followsPast reports whether a moment of the present timeline is surely later than one of an earlier, which may have gone on beyond a cut.
+func (t *timeline) followsPast(m, other Moment) bool {
+	past := t.soundPast()
+	return t.exists() && m.Timeline == t.name && slices.ContainsFunc(past[:], func(end timelineEnd) bool {
+		return end.Timeline != 0 && Moment{end.Timeline, end.Seconds + m.Seconds}.surelyAfter(other)
+	})
 }
 
 // Absence returns for how long the fleet has run since the last of a disk's sightings that was made in it, and whom the later ones are of.

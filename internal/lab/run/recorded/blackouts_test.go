@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/run/recorded"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
@@ -46,5 +47,27 @@ func TestARunBehindACutIsListedThoughTheCentersSideLosesPowerTwice(t *testing.T)
 				t.Errorf("it is dark: %t", dark)
 			}
 		})
+	}
+}
+
+// The retirement's timeline began after a known moment of the undoing's. So its own reading shows the order, though the other side has lost its ages.
+func TestARetirementLongAfterAnUndoingStandsThoughEachSideLosesPower(t *testing.T) {
+	t.Parallel()
+	p := newPlay(t, 0)
+	near, far, g := p.centers[0], p.centers[1], p.targets[0]
+	decide := func(center *recorded.Agent, undo bool) func() {
+		return func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id), Undo: undo}) }
+	}
+	wait := func() { p.RunFor(3 * time.Minute) }
+	for _, step := range []func(){
+		g.agent.PowerCut, func() { p.cutOff(4) }, decide(near, false), func() { p.blackOut(far) },
+		decide(near, true), wait, decide(far, false), func() { p.blackOut(near) },
+	} {
+		step()
+		p.RunFor(apart)
+	}
+	p.settle()
+	if _, retired := p.has(near, ledger.Retired, g.id); !retired {
+		t.Error("it is listed again")
 	}
 }
