@@ -45,7 +45,7 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	case ss.table.Len()+ss.table.riders+l.guests.waiters >= perDatagram*ss.Self.Budget:
 		ss.refuse(w, ReasonBusy)
 	case s.shared && ss.ride(t, w):
-	case !l.guests.any(t.class) && l.open(t.class) && (!l.wholesale(t.class) || timeout <= ss.Self.Round):
+	case !l.guests.any(t.class) && l.open(t.class) && (!l.wholesale(t.class) || timeout < slowRetry):
 		s.waiters = []waiter{w}
 		ss.begin(s)
 	case timeout <= ss.Self.Round/looksPerRound:
@@ -79,8 +79,7 @@ func (ss *Searches) letIn() base.Time {
 	if l.guests.waiters == 0 {
 		return base.Never
 	}
-	looks := now >= l.lookAt || l.lookAt > now+rest
-	if looks {
+	if now >= l.lookAt || l.lookAt > now+rest {
 		l.lookAt = now + rest
 		needs := ss.ReplyTakes()
 		l.guests.dismiss(func(w waiter) bool {
@@ -93,8 +92,10 @@ func (ss *Searches) letIn() base.Time {
 	}
 	l.pay(ss.asker.behind())
 	for in := range classes {
-		for l.guests.any(in) && l.open(in) && (looks || !l.wholesale(in)) {
-			ss.begin(l.guests.next(in, now))
+		for l.guests.any(in) && l.open(in) && !l.gathers(in) {
+			if ss.begin(l.guests.next(in, now)); in == ranges {
+				l.rangesLeftAt = now
+			}
 		}
 	}
 	return l.lookAt
@@ -111,7 +112,7 @@ func (ss *Searches) begin(s *search) {
 		s.flanksBy = now + 2*ss.waits.routeTakes(s)
 	}
 	ss.table.riders += len(s.waiters) - 1
-	s.wholesale = ss.lobby.wholesale(s.class)
+	s.wholesale = ss.lobby.wholesale(s.class) && len(s.waiters) == 1
 	ss.start(s)
 	ss.lobby.charge(s)
 	ss.step(s)

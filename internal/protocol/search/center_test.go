@@ -110,12 +110,12 @@ func (f *fleet) listMany(g *gateway, each, hops int, tag uint64) (sent int) {
 	return sent
 }
 
-func TestACenterWithManyFeedersAsksCollectorsAndServesNoOldList(t *testing.T) {
+func TestACenterWithManyFeedersGathersThemAndServesNoOldList(t *testing.T) {
 	const each, hops = 5, 50
 	f := newFleet(t)
 	g, _ := f.farPair()
 	f.listMany(g, each, hops, 1)
-	if sent := f.listMany(g, each, hops, 1); sent > hops {
+	if sent := f.listMany(g, each, hops, 1); sent > each*hops/2 {
 		t.Errorf("%d ranges took %d queries", each*hops, sent)
 	}
 	f.run(time.Second)

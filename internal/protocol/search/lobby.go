@@ -46,6 +46,8 @@ type lobby struct {
 	lookAt base.Time
 	// members counts those of the feeders that clients have asked for.
 	members base.Rate
+	// rangesLeftAt is when those last left wholesale.
+	rangesLeftAt base.Time
 }
 
 // guests are the searches that have not begun.
@@ -91,10 +93,15 @@ func (l *lobby) charge(s *search) {
 	l.debts[s.class] += float64(queries)
 }
 
-// wholesale reports whether a center is asked for more feeders than it should call itself. They then wait for the next look,
-// so that equal ones leave as one, and go to collectors, whose lists take a tenth of the datagrams.
+// wholesale reports whether a center is asked for more feeders than it can call one by one. They then leave once a round, and equal ones as one.
+// One that only a single client waits for goes to a collector, whose list takes a tenth of the datagrams.
 func (l *lobby) wholesale(in class) bool {
 	return in == ranges && l.Center() && l.members.Share(l.Self.Now, l.Pacer.Takes(1)) > feedersShare
+}
+
+// gathers reports whether a class's guests must wait for others of their kind.
+func (l *lobby) gathers(in class) bool {
+	return l.wholesale(in) && l.rangesLeftAt < l.Self.Now && l.Self.Now < l.rangesLeftAt+l.Self.Round
 }
 
 // hold adds a request. One for the same topic that has been passed over becomes the newest again.
