@@ -2,6 +2,7 @@ package main
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -11,6 +12,17 @@ func testCost(t *testing.T, p programs) {
 	for _, figure := range []string{"calm_cpu_us_per_s", "storm_plain_cpu_us_per_s", "http_lookups_per_cpu_s", "center_http_cpu_us", "center_batch_cpu_us", "center_dns_cpu_us"} {
 		if !regexp.MustCompile(`(?m)^` + figure + ` +[1-9][\d.]*$`).MatchString(run.output.String()) {
 			t.Errorf("there is no %s in\n%s", figure, run.output.String())
+		}
+	}
+}
+
+func testCenter(t *testing.T, p programs) {
+	loads := []string{"tls", "absent", "feeders", "client", "listing", "field", "storm", "restart"}
+	run := p.start(t, "center", "--gateways", "20", "--certificates", "--window", "2s", "--rates", "100", "--connections", "4", "--loads", strings.Join(loads, ","))
+	run.succeed(t)
+	for _, load := range loads {
+		if !regexp.MustCompile(`(?m)^` + load + ` +\d+ +\d+ `).MatchString(run.output.String()) {
+			t.Errorf("there is no row for %s in\n%s", load, run.output.String())
 		}
 	}
 }

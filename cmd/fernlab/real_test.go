@@ -46,6 +46,7 @@ func TestRealRuns(t *testing.T) {
 		"from 0.6.1 and back":       func(t *testing.T) { testUpgrade(t, p) },
 		"a client with two agents":  func(t *testing.T) { testFailover(t, p) },
 		"what agents cost":          func(t *testing.T) { testCost(t, p) },
+		"what a center bears":       func(t *testing.T) { testCenter(t, p) },
 		"how long clients wait":     func(t *testing.T) { testWaits(t, p) },
 		"an agent crashes":          func(t *testing.T) { testCrashIsReported(t, p) },
 		"a fleet with leaves":       func(t *testing.T) { testUpWithLeaves(t, p) },

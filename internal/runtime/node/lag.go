@@ -40,7 +40,7 @@ func (n *Node) noticeLag(waited time.Duration) {
 		return
 	}
 	if waited >= shedFrom {
-		n.lag.shedUntil = n.now + starvedFor
+		n.lag.shedUntil = max(n.lag.shedUntil, n.now+n.shedsFor(waited))
 	}
 	n.lag.until = n.now + starvedFor
 	// Requests that have waited out a stall in their sockets could no longer end on time, so they are refused for as long again.
@@ -49,4 +49,12 @@ func (n *Node) noticeLag(waited time.Duration) {
 	}
 	n.stir()
 	n.core.Lagged(n.now, waited)
+}
+
+// shedsFor is how long few clients are served after a lag. A center has thousands, so it only makes up the time that it has lost.
+func (n *Node) shedsFor(lag time.Duration) time.Duration {
+	if n.IsCenter() {
+		return min(lag, starvedFor)
+	}
+	return starvedFor
 }

@@ -31,6 +31,15 @@ func TestALateNodeTellsItsCoreAndServesOnlyAFewClients(t *testing.T) {
 	}
 }
 
+func TestACenterShedsOnlyForAsLongAsItHasLagged(t *testing.T) {
+	t.Parallel()
+	for budget, want := range map[int]time.Duration{gateway.DefaultBudget: 2 * time.Second, 4096: 150 * time.Millisecond} {
+		if sheds := nodetest.Start(t, node.Config{ID: 2, Budget: budget}).ShedsAfter(150 * time.Millisecond); sheds != want {
+			t.Errorf("with a budget of %d, it sheds for %v", budget, sheds)
+		}
+	}
+}
+
 func TestADatagramThatLayUnreadCountsAsLag(t *testing.T) {
 	t.Parallel()
 	seed := nodetest.Start(t, node.Config{ID: 1})

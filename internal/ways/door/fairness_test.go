@@ -96,6 +96,17 @@ func TestConnectionsLeaveFilesForTheDisk(t *testing.T) {
 	}
 }
 
+func TestACenterHasMoreConnectionsAsFarAsItsFilesAllow(t *testing.T) {
+	const scale = 8
+	for _, files := range []int{128, 4096, 10_000, 1 << 20} {
+		sealed := affordable(MaxTLSConnections, scale, files)
+		all := sealed + affordable(MaxConnections, scale, files) + affordable(MaxDNSConnections, 1, files)
+		if all > files-keptFiles || sealed < affordable(MaxTLSConnections, 1, files) || files == 1<<20 && sealed != scale*MaxTLSConnections {
+			t.Errorf("with %d files, there may be %d connections, %d of them with TLS", files, all, sealed)
+		}
+	}
+}
+
 func TestHandshakesComputeOneAtATime(t *testing.T) {
 	issuer := httptest.NewTLSServer(nil)
 	issuer.Close()
