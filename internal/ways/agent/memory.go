@@ -15,6 +15,8 @@ const (
 	collectorsRoom = 11 << 20
 	// usualOwn is what that leaves any gateway beside the full limits of its clients.
 	usualOwn = 6 << 20
+	// collectEvery is the least time between the collections of an agent with a raised budget, as far as its memory allows.
+	collectEvery = 2 * time.Second
 	// recheckEvery is the longest that clients are kept short for memory that is only garbage.
 	recheckEvery = 10 * time.Second
 	// Clients are charged before they use memory. So unless they are idle, the gateway's part is taken to shrink only slowly.
@@ -77,14 +79,36 @@ func atMostOwn() ownMemory {
 }
 
 // collectBy is the soft limit of an agent with a raised budget. It is an ordinary one's until the clients need more, or a wide watch would be mostly garbage.
-func collectBy(used, own, most int64) int64 {
-	return min(max(softLimitBytes, used+collectorsRoom+max(used-own, 0)*busyGarbagePercent/100), most)
+// Each collection marks the whole watch, so a load that makes much garbage gets room for that.
+func collectBy(used, own, garbage, most int64) int64 {
+	return min(max(softLimitBytes, used+collectorsRoom+max(garbage, (used-own)*busyGarbagePercent/100)), most)
+}
+
+// allocation is how much had been allocated by a time.
+type allocation struct {
+	bytes uint64
+	at    time.Time
+}
+
+// garbage returns how much would be allocated in collectEvery, at the rate since its last call.
+func (a *allocation) garbage(now time.Time, bytes uint64) int64 {
+	last := *a
+	if *a = (allocation{bytes, now}); last.at.IsZero() {
+		return 0
+	}
+	return int64(float64(bytes-last.bytes) * collectEvery.Seconds() / max(now.Sub(last.at), time.Millisecond).Seconds())
+}
+
+func allocatedBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 // shareMemory gives the clients what the gateway leaves. Memory grows only between collections, so it looks after each.
 func (a *agent) shareMemory() {
 	busy := a.scale > 1 && a.mostMemory < math.MaxInt64 && len(a.members) == 1 && os.Getenv("GOMEMLIMIT") == ""
-	collected := make(chan struct{}, 1)
+	collected, allocated := make(chan struct{}, 1), allocation{}
 	for {
 		var recheck <-chan time.Time
 		if server := a.doors.anyAPI(); server != nil {
@@ -94,7 +118,7 @@ func (a *agent) shareMemory() {
 			}
 			used := usedMemory()
 			if a.own.update(time.Now(), used, server.Held()+a.doors.heldByDNS.Load(), recalling); busy {
-				debug.SetMemoryLimit(collectBy(used, a.own.bytes, a.mostMemory))
+				debug.SetMemoryLimit(collectBy(used, a.own.bytes, allocated.garbage(time.Now(), allocatedBytes()), a.mostMemory))
 			}
 			if watches := server.Allow(a.leftForClients(a.own)); watches < math.MaxInt {
 				for _, m := range a.members {
