@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/crew"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -30,6 +31,9 @@ type gathering struct {
 	// pays: a gateway with a raised budget has had a crowd of clients within a round, which ends at crowdUntil.
 	pays       atomic.Bool
 	crowdUntil base.Time
+
+	// ushers run the core for a crowd. It needs a deep stack, which each of a thousand clients would grow anew after each collection.
+	ushers crew.Crew
 
 	mu      sync.Mutex
 	waiting []arrival
@@ -62,18 +66,23 @@ func (n *Node) newArrival(timeout time.Duration, done func(search.Answer), start
 	return arrival{n.gathering.lastTag.Add(1), clock.Now() + min(timeout, gateway.MaxTimeout), done, start}
 }
 
-// request waits for no timer. The first of a crowd only yields to the clients that are ready to run, and then lets them all in.
 func (n *Node) request(a arrival) (tag uint64) {
 	g := &n.gathering
 	if !g.pays.Load() {
 		n.enter(func() []arrival { return []arrival{a} })
 	} else if g.add(a) == 1 {
-		for before, count := 0, 1; before < count && count < mostGathered; before, count = count, g.add() {
-			runtime.Gosched()
-		}
-		n.enter(g.take)
+		g.ushers.Start(n.enterGathered)
 	}
 	return a.tag
+}
+
+// enterGathered waits for no timer. It only yields to the clients that are ready to run, and then lets them all in.
+func (n *Node) enterGathered() {
+	g := &n.gathering
+	for before, count := 0, 1; before < count && count < mostGathered; before, count = count, g.add() {
+		runtime.Gosched()
+	}
+	n.enter(g.take)
 }
 
 // enter starts some requests in one turn. It takes them only then, so that Cancel finds each in one place or the other.

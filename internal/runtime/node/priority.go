@@ -42,9 +42,22 @@ func (n *Node) Attend() {
 		return
 	}
 	if now, at := clock.Now(), n.priority.attendAt.Load(); now >= base.Time(at) && n.priority.attendAt.CompareAndSwap(at, int64(now+attendRest)) {
-		(*occupant)(n).Ring(seat.LinkAlarm)
-		(*occupant)(n).Visit(true)
+		if !n.gathering.pays.Load() {
+			n.visit()
+			return
+		}
+		done := make(chan struct{})
+		n.gathering.ushers.Start(func() {
+			defer close(done)
+			n.visit()
+		})
+		<-done
 	}
+}
+
+func (n *Node) visit() {
+	(*occupant)(n).Ring(seat.LinkAlarm)
+	(*occupant)(n).Visit(true)
 }
 
 // Busy reports whether a request should be refused unasked: the core has just refused
