@@ -29,8 +29,8 @@ const (
 	routine concern = iota
 	// fallback names a gateway that it would want if its other neighbors fell silent. Only this view might then keep it from denying that.
 	fallback
-	// lifting drops one that it could not deny while this view lists it.
-	lifting
+	// needed drops one that it could not deny while this view lists it, or names a joiner that it lacks. It may wait, but must arrive.
+	needed
 	// wanted names one that it lacks.
 	wanted
 )
@@ -89,7 +89,7 @@ func (t *Table) noteLoss(lost *Neighbor) {
 	t.flux.lostAt = t.self.Now
 	for _, n := range t.Neighbors {
 		if n != lost && t.gathers() && (t.Hints.Holds(n.Slot, lost.ID) || t.Selects(n, lost)) {
-			n.owed = max(n.owed, lifting)
+			n.owed = max(n.owed, needed)
 		}
 	}
 }
@@ -106,7 +106,14 @@ func (t *Table) concernOf(n *Neighbor, untold []*Neighbor) (most concern) {
 		if !slices.Contains(untold, other) || t.Hints.Holds(n.Slot, other.ID) {
 			continue
 		}
-		if most = fallback; n.owed == wanted || t.Selects(n, other) {
+		switch {
+		case n.owed == wanted:
+			return wanted
+		case !t.Selects(n, other):
+			most = max(most, fallback)
+		case other.Joining && !n.Joining && t.gathers():
+			most = needed // the joiner finds that one in this view, and waits for this word before it is acknowledged
+		default:
 			return wanted
 		}
 	}
