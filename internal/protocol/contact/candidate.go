@@ -18,6 +18,8 @@ type candidate struct {
 	alive bool
 	// joining: it has called, and said that it is not acknowledged.
 	joining bool
+	// triedListed: it has been tried while some view listed it.
+	triedListed bool
 	// rationed: it has been challenged in vain for minutes, so this challenge gets one bare try.
 	rationed bool
 	// member: it has called, and said that it is acknowledged, before this gateway knew any that is. So its silence is no sign of death.

@@ -92,11 +92,12 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	c.detector.Put(c.detector.Alarms())
 	// In a mass return a joiner's first try is missed since its receiver is busy, and early relays would add to that.
 	early := k.member || c.self.Joined
-	if tries := k.challenge.Tries; k.challenged() && tries%2 == 0 && (tries > base.BriefTries || early) {
+	if tries := k.challenge.Tries; k.challenged() && tries%2 == 0 && !c.mayHaveBeenOff(k) && (tries > base.BriefTries || early) {
 		// The direct way may be blocked. Until that is likely, only a neighbor that holds it is asked.
 		onlyHolders := c.unlikely(k) || tries < base.BriefTries && !k.member
 		c.port.Via(c.detector.Helpers.RelayFor(k.Pointer, onlyHolders))
 	}
+	k.triedListed = k.triedListed || len(c.table.Hints.WithID(k.ID)) > 0
 	if k.ID == c.self.ID && k.via.IsValid() && k.challenge.Tries%2 == 0 {
 		c.port.Via(k.via) // twins may be unable to talk, but their witness hears both
 	}
@@ -107,6 +108,12 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	}
 	k.echo, k.owed = 0, false
 	c.pacer.Send(k.Address, share)
+}
+
+// mayHaveBeenOff reports whether a returner's tries of a remembered peer say nothing of a block, as no view listed it then.
+// A district comes back over seconds. A relay that reached the late ones first would carry their whole exchange, and several pass for a bridge.
+func (c *Contacts) mayHaveBeenOff(k *candidate) bool {
+	return !k.triedListed && !k.member && k.duty == held && window{c}.entering() && c.table.Anchored()
 }
 
 // countTry notes one more try of a candidate, and when the next is due.

@@ -9,6 +9,8 @@ import (
 const (
 	// A joiner challenges windowSize candidates at a time. The nearest make most of the others unwanted.
 	windowSize = 6
+	// A link that carries over wideRound datagrams in a round is only long, and has room for twice as many.
+	wideRound = 8
 	// slowTryGap follows a first try on a link that may be full, and twice that the later ones.
 	slowTryGap = time.Second
 	// A fleet of up to oneFeeder gives a joiner too few candidates to fill a link.
@@ -44,12 +46,20 @@ func (w window) roomToOpen() int {
 	default:
 		return len(c.candidates.active)
 	}
+	if w.entering() && len(c.table.Neighbors) > 0 && !c.pacer.Narrow() && c.pacer.Budget() > wideRound {
+		room *= 2
+	}
 	for _, k := range c.candidates.active {
-		if k.challenged() && k.challenge.Open() && k.challenge.Tries <= awaited {
+		if k.challenged() && k.challenge.Open() && k.challenge.Tries <= awaited && !w.likelyOff(k) {
 			room--
 		}
 	}
 	return room
+}
+
+// likelyOff reports whether a returner has missed a gateway that no view lists. Its tries bring nothing back, and would keep the living waiting for seconds.
+func (w window) likelyOff(k *candidate) bool {
+	return w.entering() && k.challenge.Tries > 1 && !k.triedListed
 }
 
 // nextTryAt is the earliest time to repeat a try that has just been sent.

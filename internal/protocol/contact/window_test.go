@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -44,5 +47,33 @@ func TestAGatewayThatReturnsOnANarrowLinkRepeatsNoTryWithinASecond(t *testing.T)
 	}
 	if f.run(900 * time.Millisecond); tries == 0 || tries != len(f.asked) {
 		t.Errorf("%d tries of %d peers", tries, len(f.asked))
+	}
+}
+
+func TestAReturnerTriesARememberedPeerThroughARelayOnlyOnceAViewListsIt(t *testing.T) {
+	for _, listed := range [...]bool{false, true} {
+		r := repairtest.NewRig(own, 20)
+		r.Self.Joined, r.Self.Listed = false, 1000
+		if listed {
+			r.Show(20, 100)
+		}
+		r.Contacts.Recall(repairtest.Peers(100))
+		for end := r.Self.Now + 2*time.Second; r.Self.Now < end; r.Self.Now += base.DefaultRound / 2 {
+			r.Contacts.Review()
+			r.Contacts.Contact(pacer.SpareRepair)
+		}
+		if relayed := len(repairtest.Only[*wire.Relay](r.Take())); relayed > 0 != listed {
+			t.Errorf("listed: %v, and %d tries are relayed", listed, relayed)
+		}
+	}
+}
+
+func TestRememberedPeersThatAreStillOffHoldNoPlaceInTheWindowAfterTheirFirstTry(t *testing.T) {
+	const rate = 8000
+	f := returning(1000)
+	f.Pacer.Gauge().SetRate(rate, 0)
+	f.befriend(coretest.Peer(own + 1))
+	if f.run(2 * time.Second); len(f.asked) < 12 {
+		t.Errorf("it has challenged %d of 20", len(f.asked))
 	}
 }
