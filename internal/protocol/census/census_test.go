@@ -70,3 +70,21 @@ func TestScrambledMemoryIsNeverBelieved(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFreshCountOfMostOfALargeFleetIsClear(t *testing.T) {
+	type count struct {
+		size, reached int
+		age           time.Duration
+	}
+	for c, want := range map[count]bool{
+		{60_000, 48_000, time.Second}: true,
+		{60_000, 48_000, clearFor}:    false,
+		{60_000, 39_000, 0}:           false,
+		{1000, 1000, 0}:               false,
+	} {
+		census := New(&base.Self{Joined: true, Now: c.age}, &overlay.Table{}, silentSeeds(false), noRoster{}, Config{Saved: Memory{Size: c.size}})
+		if census.latest.Set(latest{count: c.reached}); census.Clear() != want {
+			t.Errorf("%+v: clear is %v", c, !want)
+		}
+	}
+}

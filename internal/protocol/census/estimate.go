@@ -22,19 +22,32 @@ const (
 	slowOneIn = 3
 	// A span mostly narrows once three gateways have come into it. After mostDue, that is overdue.
 	mostDue = 6
+	// In a fleet of over dearAbove, a count takes as long as several datagrams.
+	dearAbove = 1024
 )
 
-// latest is the last count, and the fingerprint that the table had then.
+// latest is the last count, when it was taken, and the fingerprint that the table had then.
 type latest struct {
 	count int
+	at    base.Time
 	table uint64
+}
+
+// Clear reports whether a large fleet has just been counted as well over half of what it was.
+// Its views keep changing through a storm and a return, so only what an answer or a vote rests on is then worth another count.
+func (c *Census) Clear() bool {
+	last := c.latest.Get()
+	if !c.counted || c.size <= dearAbove || (c.self.Now-last.at).Abs() >= clearFor {
+		return false
+	}
+	return 3*last.count > 2*max(c.size, c.expected.size, c.heededSize())
 }
 
 // count counts again only if the table has changed, since every answer may ask.
 func (c *Census) count() int {
 	last := c.latest.Get()
 	if table := fingerprint(c.table) + uint64(c.roster.Most()); table != last.table {
-		last = latest{c.countWithout(presumed), table}
+		last = latest{c.countWithout(presumed), c.self.Now, table}
 		c.latest.Set(last)
 	}
 	// A handful are marked below exactly half, where one too many matters. No more can run than the roster has.

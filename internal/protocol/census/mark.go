@@ -12,7 +12,7 @@ import (
 // and returns if it stirs again soon after: a slow gateway may be late to the heal, or the cut may be back.
 type Mark struct {
 	self   *base.Self
-	reach  func() Reach
+	count  Count
 	repair Repair
 
 	stage stage
@@ -35,6 +35,12 @@ type Mark struct {
 	changes    uint64
 }
 
+// Count is the census as a mark needs it.
+type Count interface {
+	Reach() Reach
+	Clear() bool
+}
+
 // Repair is the overlay's repair as a mark needs it.
 type Repair interface {
 	// Stable reports whether nothing that this gateway knows would change its neighbors.
@@ -54,8 +60,8 @@ const (
 )
 
 // NewMark returns the mark of a gateway that has not been cut off in this run.
-func NewMark(self *base.Self, reach func() Reach, repair Repair) Mark {
-	return Mark{self: self, reach: reach, repair: repair, fellAt: base.Never, markedAt: base.LongAgo, toldAt: base.LongAgo, reviewedAt: base.LongAgo}
+func NewMark(self *base.Self, count Count, repair Repair) Mark {
+	return Mark{self: self, count: count, repair: repair, fellAt: base.Never, markedAt: base.LongAgo, toldAt: base.LongAgo, reviewedAt: base.LongAgo}
 }
 
 // Since reports whether the gateway has been marked at any moment since a time.
@@ -72,7 +78,7 @@ func (m *Mark) CutOff() bool {
 
 // Nearly reports whether the gateway's own count is so near to half that another's word of a cut tips it.
 func (m *Mark) Nearly() bool {
-	return m.reach().nearly()
+	return m.count.Reach().nearly()
 }
 
 // Told marks the gateway, since it has taken the denial of one that is cut off.
@@ -107,6 +113,9 @@ func (m *Mark) Advance() base.Time {
 	}
 	// A view can bring the count back with no change of neighbors.
 	if (m.due() || m.stage == cut) && (m.self.Now-m.reviewedAt).Abs() >= every {
+		if m.stage == whole && !m.fading && !m.tipped && m.count.Clear() {
+			return m.self.Now + every
+		}
 		m.review(false)
 	}
 	if !m.due() {
@@ -122,7 +131,7 @@ func (m *Mark) due() bool {
 
 // review takes a count. In a storm some counts dip below half, so one that nobody has asked for must be lower to begin a mark.
 func (m *Mark) review(asked bool) Reach {
-	now, reach, link := m.self.Now, m.reach(), m.repair.Link()
+	now, reach, link := m.self.Now, m.count.Reach(), m.repair.Link()
 	changed := m.changes != m.self.Counters.NeighborChanges
 	m.reviewedAt, m.changes = now, m.self.Counters.NeighborChanges
 	farUnder := 3*reach.Now < reach.Before

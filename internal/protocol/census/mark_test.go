@@ -13,8 +13,16 @@ type marked struct {
 	Mark
 	unstable bool
 	reached  int
+	clear    bool
+	counts   int
 }
 
+func (m *marked) Reach() Reach {
+	m.counts++
+	return Reach{Now: m.reached, Before: 100}
+}
+
+func (m *marked) Clear() bool       { return m.clear }
 func (m *marked) Stable() bool      { return !m.unstable }
 func (m *marked) Placed() bool      { return false }
 func (m *marked) Link() safety.Link { return safety.Link{} }
@@ -22,7 +30,7 @@ func (m *marked) Link() safety.Link { return safety.Link{} }
 // healed returns a gateway whose count has just come back.
 func healed(joined bool) *marked {
 	self, m := &base.Self{Joined: joined, Round: base.DefaultRound}, &marked{}
-	m.Mark = NewMark(self, func() Reach { return Reach{Now: m.reached, Before: 100} }, m)
+	m.Mark = NewMark(self, m, m)
 	self.Counters.NeighborChanges++
 	m.Advance()
 	m.reached = 100
@@ -113,5 +121,17 @@ func TestACountThatDipsInAStormMarksOnlyUntilRepairRests(t *testing.T) {
 		if m.reached = 58; m.after(safety.Link{}.Repair()+time.Second) != stays {
 			t.Errorf("after %v under half, marked is %v", lasts, !stays)
 		}
+	}
+}
+
+func TestWhileTheLastCountIsClearOnlyAnAnswerTakesAnother(t *testing.T) {
+	self, m := &base.Self{Joined: true, Round: base.DefaultRound}, &marked{clear: true, reached: 10}
+	m.Mark = NewMark(self, m, m)
+	self.Counters.NeighborChanges++
+	if dueAt := m.Advance(); m.counts > 0 || dueAt > self.Now+clearFor {
+		t.Errorf("it has counted %d times, and looks again at %v", m.counts, dueAt)
+	}
+	if !m.CutOff() {
+		t.Error("an answer goes by the last count")
 	}
 }
