@@ -13,4 +13,6 @@ const (
 	// One pass in so many then begins with the mending, and one with any step. With the usual budget
 	// that is rare: such a gateway is behind only beside the dead, and catches up by its verdicts.
 	frequentTurn, rareTurn = 3, 24
+	// A budget is tiny if the usual one is over tinyBudget times as large. Once it is behind, one pass in doubtsTurn begins with the doubts.
+	tinyBudget, doubtsTurn = 4, 4
 )
