@@ -105,7 +105,7 @@ func (ss *Searches) letIn() base.Time {
 func (ss *Searches) begin(s *search) {
 	now, link := ss.Self.Now, ss.Pacer
 	// On a local network a retry costs a busy client less than copies and receipts do.
-	local := link.RoundTrip() < ss.Self.Round/10 && ss.requests.Level > 2
+	local := link.Local() && ss.requests.Level > 2
 	light := (ss.requests.Share(now, link.Takes(1)) <= lavishLoad || ss.requests.Level < 2) && ss.requests.Share(now, time.Second) < lavishRate
 	s.lavish = light && !local && link.Afford(2)
 	if s.flanked {
