@@ -58,6 +58,8 @@ type loop struct {
 var loops struct {
 	sync.Mutex
 	running []*loop
+	// advised is how many nodes the heap has huge pages for.
+	advised int
 }
 
 // place is a node's place in a loop.
@@ -86,6 +88,7 @@ func takeSeat(o seat.Occupant) (place, error) {
 		go l.run()
 	}
 	l.seated++
+	adviseHeap()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	index := len(l.occupants)

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/hugepage"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/lab/run/child"
-	"fernmoor.example/fernmoor/internal/lab/run/hugepage"
 	"fernmoor.example/fernmoor/internal/lab/run/instance"
 	"fernmoor.example/fernmoor/internal/lab/run/layout"
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"

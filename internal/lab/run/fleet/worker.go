@@ -15,7 +15,6 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/run/child"
 	"fernmoor.example/fernmoor/internal/lab/run/generate"
-	"fernmoor.example/fernmoor/internal/lab/run/hugepage"
 	"fernmoor.example/fernmoor/internal/lab/run/instance"
 	"fernmoor.example/fernmoor/internal/lab/run/layout"
 )
@@ -177,12 +176,8 @@ func (j job) player() (*Player, error) {
 
 // prepareHeap spends a little time to save memory, where the gateways take much of it.
 func prepareHeap(gateways int) {
-	const manyGateways, mostBytesPerGateway, garbagePercent = 1000, 256 << 10, 35
-	if gateways < manyGateways {
-		return
-	}
-	hugepage.Advise(int64(gateways) * mostBytesPerGateway)
-	if os.Getenv("GOGC") == "" {
+	const manyGateways, garbagePercent = 1000, 35
+	if gateways >= manyGateways && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbagePercent)
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"os"
 	"runtime/debug"
 
+	"fernmoor.example/fernmoor/internal/base/hugepage"
 	"fernmoor.example/fernmoor/internal/lab/judge/record"
-	"fernmoor.example/fernmoor/internal/lab/run/hugepage"
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
 )
 
