@@ -107,7 +107,7 @@ type Condition struct {
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, silent_seed, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, translated_address, over_budget, high_degree,
-	// host_missing, no_host, hosts_only, kept_out, host_deaf, one_site, older_members, short_binding,
+	// host_missing, no_host, hosts_only, kept_out, host_deaf, one_site, older_members, short_binding, fleet_too_large,
 	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, bad_file, not_reloaded, tls_expiry, address_gone, untrusted_certificate, revoked or fleet_key_in_use.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.

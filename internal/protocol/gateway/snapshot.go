@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
 // TableSize returns the sizes of the stable and temporary sets, at no cost.
@@ -107,6 +108,9 @@ func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
 	}
 	if degree := float64(len(g.table.Neighbors)); g.stable() && degree > 6*math.Log2(max(g.table.FleetSize(), degree+1)) {
 		warnings = append(warnings, base.Warning{Code: base.WarnHighDegree})
+	}
+	if g.roster.Saved().Known.Len() > watch.MaxMembers {
+		warnings = append(warnings, base.Warning{Code: base.WarnFleetTooLarge})
 	}
 	if g.config.Troubles != nil {
 		warnings = append(warnings, g.config.Troubles()...)

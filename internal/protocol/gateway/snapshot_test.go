@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -30,5 +33,20 @@ func TestReadingStatusInAStallChangesNothing(t *testing.T) {
 	}
 	if run(true) != run(false) {
 		t.Error("the gateway acts otherwise after its status was read")
+	}
+}
+
+func TestAFleetThatNoWatchCouldFollowIsWarnedOf(t *testing.T) {
+	for _, size := range [...]int{100_000, watch.MaxMembers, watch.MaxMembers + 1} {
+		ids := make([]skipplus.ID, size)
+		for i := range ids {
+			ids[i] = skipplus.ID(1 + i)
+		}
+		config := Config{ID: 1, Keys: []wire.Key{{1}}, Round: DefaultRound, Budget: DefaultBudget}
+		config.Roster.Known, _ = config.Roster.Known.With(ids...)
+		warnings := New(0, config, new(recorder)).Status(0).Warnings
+		if warns := slices.Contains(warnings, base.Warning{Code: base.WarnFleetTooLarge}); warns != (size > watch.MaxMembers) {
+			t.Errorf("with %d, it warns of %v", size, warnings)
+		}
 	}
 }

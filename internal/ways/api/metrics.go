@@ -30,7 +30,7 @@ var (
 	warningCodes = []base.WarningCode{
 		base.WarnIsolated, base.WarnPartitioned, base.WarnSilentSeed, base.WarnWrongKey, base.WarnRetiredKey, base.WarnOtherVersion, base.WarnDuplicateID,
 		base.WarnUntrusted, base.WarnRevoked, base.WarnFleetKey, base.WarnTranslatedAddress,
-		base.WarnUnreachableAddress, base.WarnOverBudget, base.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnBadFile, node.WarnAddressGone,
+		base.WarnUnreachableAddress, base.WarnOverBudget, base.WarnHighDegree, base.WarnFleetTooLarge, node.WarnCannotSave, node.WarnExposedSecret, node.WarnBadFile, node.WarnAddressGone,
 		base.WarnRelayed, base.WarnRepliesOnly, base.WarnLinkOutage, base.WarnSlowLink, base.WarnLossyLink, base.WarnShortOfCPU, node.WarnCrashLoop,
 		node.WarnTLSExpiry, node.WarnNotReloaded,
 		base.WarnNoHost, base.WarnHostsOnly, base.WarnKeptOut,
