@@ -57,7 +57,7 @@ var layers = [][]string{
 	{"internal/protocol/base", "internal/protocol/credential"},
 	{"internal/protocol/wire", "internal/protocol/hostid"},
 	{"internal/protocol/skipplus", "internal/protocol/safety"},
-	{"internal/base/agenda", "internal/base/alike", "internal/base/build", "internal/base/chains", "internal/base/crew", "internal/base/deadline", "internal/base/files", "internal/base/fold", "internal/base/hostname", "internal/base/ids", "internal/base/invalid", "internal/base/knownbug", "internal/base/logqueue", "internal/base/loopback", "internal/base/luck", "internal/base/permit", "internal/base/rawio", "internal/base/relook", "internal/base/textfile", "internal/base/warm"},
+	{"internal/base/agenda", "internal/base/alike", "internal/base/build", "internal/base/chains", "internal/base/crew", "internal/base/deadline", "internal/base/files", "internal/base/fold", "internal/base/hostname", "internal/base/hugepage", "internal/base/ids", "internal/base/invalid", "internal/base/knownbug", "internal/base/logqueue", "internal/base/loopback", "internal/base/luck", "internal/base/permit", "internal/base/rawio", "internal/base/relook", "internal/base/textfile", "internal/base/warm"},
 }
 
 func under(path string, folders ...string) bool {
