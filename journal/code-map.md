@@ -88,16 +88,19 @@ Later, the survivors beside the hole have tenure for it, and their words are eno
 
 ## Terms
 
-Besides the terms that [How it works](../docs/design.md) and [the finer rules](finer-rules.md) set in italics, the code and [the wire format](../docs/wire-format.md) use these.
+Besides the terms of [the glossary](../docs/glossary.md), and those that [the finer rules](finer-rules.md) set in italics, the code and [the wire format](../docs/wire-format.md) use these.
 
 | Word | Meaning |
 |---|---|
+| Allowance | How long a gateway has asked its neighbors to wait for it |
 | Audit | The pass, about every 8 s, that derives again all state that can be derived |
-| Boot number | A random number for one run of a gateway, drawn again after a stall of 20 s or a step of the clock |
+| Boot | A random number for one run of a gateway, drawn again after a stall of 20 s or a step of the clock. The API's `boot` is the code's `Run`, which stays |
+| Bulletin | The new ids that go down the roster's tree |
 | Bundle | One report for many origins, which one of them passes on |
 | Caller, passing | A stranger that sent a Sync; one that a hub has passed on unanswered |
 | Candidate | A pointer that is not a neighbor. Status calls it *temporary*, unless it is a seed or lost peer |
 | Challenge, cookie | The random number that is echoed; one that can be checked without being stored |
+| Collector | The gateway that makes one search for all who ask for a range |
 | Courier | The part of `contact` that hands candidates off |
 | Cover | A stretch of a range in which only known ids can run |
 | Delegate | The collector or neighbor to which an origin has handed its search. `search` calls the neighbor's role `helper` |
@@ -109,10 +112,14 @@ Besides the terms that [How it works](../docs/design.md) and [the finer rules](f
 | Hand-off, heir | Giving a held candidate to a neighbor; that neighbor |
 | Held | A candidate that may be the only link to its gateway |
 | Hint | One pointer in a neighbor's view. It is *shunned* for 4 s after failing to answer |
+| Hole | A stretch of a range for which nobody has tenure yet |
 | Hopeful | Said of a search that takes members to vouch again for the stretches that they last did |
 | Hub | A gateway with more callers or candidates than it can answer |
+| Keeper | The last hop of a query, where it waits. It is not the package `runtime/keeper` |
+| Kin | The gateways that share the most leading bits with an id |
 | Knock | A slow try of a seed or lost peer |
 | Lavish | Said of a search that may send copies and ask for receipts |
+| Lobby | The queues of new requests |
 | Opener | A member that a range's search asks first, and for the others' addresses |
 | Referral | A pointer that a stranger is told to try next |
 | Rumor, hearsay | A candidate from the view of a neighbor that is gone; one from a living view or a referral |
@@ -121,4 +128,6 @@ Besides the terms that [How it works](../docs/design.md) and [the finer rules](f
 | Standing | The message that follows each Sync to a neighbor. It is not `tenure.Standing`, the result of judging an id |
 | Side link, confined | A network of this machine that is narrower than the one with its gateway's address; said of a gateway that has no address but there |
 | Swamped, weak | Said of a gateway that cannot try all its neighbors in time; that, or has a slow link |
+| Tie | A block that is proved to have life behind it. The file `tie` and `join`'s use of the word are older, and mean a gateway whose seed is silent |
+| Train | The burst of probes that measures a link |
 | Twin | Another running gateway with the same id |
