@@ -215,3 +215,20 @@ func TestSendingInTheMiddleOfADatagramLeavesTheRestOfItAlone(t *testing.T) {
 		t.Errorf("the second message is %v, %v", m, err)
 	}
 }
+
+func TestEncodingInTheMiddleOfADatagramLeavesThatAlone(t *testing.T) {
+	a, b := twoEnds()
+	sent := wire.Taken{Nonce: 1}
+	a.Begin()
+	a.Put(&sent)
+	a.Encode(&wire.Refer{Pointers: slices.Repeat([]wire.Pointer{{ID: 7, Address: b.listen}}, 8)})
+	a.Emit(b.listen, true)
+	from, err := b.Open(a.listen, a.datagram, b)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, err := b.Next(&from)
+	if got, ok := m.(*wire.Taken); !ok || *got != sent {
+		t.Errorf("the message is %v, %v", m, err)
+	}
+}
