@@ -44,7 +44,19 @@ A later bisection, also on three cores, found the likely cause. Every revoked id
 | b2cc21b2, with three | 1,000 | 98 s |
 | c1b7beb4, with three | 333 | 47 s |
 
-So that is the price of letting any copy of the authority revoke. One signature for an id's three entries should take most of it back.
+So that is the price of letting any copy of the authority revoke. One signature for an id's three entries would have taken most of it back, but 0.6.1 must be able to check each entry.
+
+Later runs had three cores of a very busy machine. Each is one run, but for the third row.
+
+| Build | All 300 had joined after | Processor time |
+|---|---|---|
+| Each signature is checked once in a process | 108 s | 156 s |
+| The same, while it was profiled | Never: 111 after 122 s | 186 s |
+| And a newcomer reviews its table once a second, and saves it when the fetch ends (two runs) | 79 and 80 s | 83 and 79 s |
+| 0.6.1 | 59 s | 82 s |
+
+Signatures were the wrong guess. The profile had half of the time in reading and saving the whole table after each excerpt.
+What remains is bytes. A newcomer fetches three entries for each revoked id, about 225 kB here, and a gateway gives callers at most 60 kB a second.
 
 ## Records under faults and load
 
@@ -104,6 +116,6 @@ All 186 ran on b156539a, up to a dozen on a core. 166 passed at once. Many of th
 
 ## What is left
 
-- Make a revocation cheap again for a crowd that joins.
+- A newcomer still fetches three times the bytes for each revoked id.
 - Run the scripts that have no verdict above on a free machine.
 - Not tried: steps of the clock, writes that a power cut tears, rounds of many minutes, and a change of authority beyond the customer's scripts. A power cut here was a killed process.

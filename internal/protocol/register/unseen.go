@@ -42,7 +42,7 @@ func noteOfUnseen(retired Moment, since uint32) wire.Note {
 
 // Unseen takes in that this gateway, which is cut off, has not been able to see another since a time. That matters if it was retired later.
 func (r *Retirements) Unseen(id skipplus.ID, since base.Time) {
-	held, from := r.table.Get(id), r.timeline.momentOf(since)
+	held, from := r.table.Get(id), r.timeline.momentOf(max(since, r.timeline.began))
 	made, known := momentOf(held)
 	inCut := known && made.Timeline == from.Timeline && made.since(from) > -cutShowsWithin
 	if IsRetired(held.Version) && inCut && r.unseen.table.Get(id).Version < held.Version {

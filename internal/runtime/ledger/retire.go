@@ -304,19 +304,30 @@ func (l *Ledger) RunsOfRetired() (runs []Run) {
 	return runs
 }
 
-// RetiredBeyondCut returns, while the agent is cut off, since when in this boot it has been unable to see each gateway that it has itself retired.
+// RetiredBeyondCut returns, while the agent is cut off, since when it has been unable to see each gateway that it has itself retired.
 func (l *Ledger) RetiredBeyondCut() (lost []Run) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.cutAt.ofThisBoot() {
+	if l.cutAt == 0 {
 		return nil
 	}
 	for _, m := range l.members {
 		if m.phase == retired && m.retiredAt.ofThisBoot() {
-			lost = append(lost, Run{m.ID, time.UnixMilli(int64(max(m.at, l.cutAt) - thisBoot))})
+			lost = append(lost, Run{m.ID, time.UnixMilli(int64(l.unseenSince(m) - thisBoot))})
 		}
 	}
 	return lost
+}
+
+// unseenSince is earlier than any timeline if this boot's record lacks the cut's start, as after a power cut or a restore.
+func (l *Ledger) unseenSince(m *member) instant {
+	sawItGo := m.witnessed && m.at.ofThisBoot()
+	darkBefore := m.at < l.cutAt.lessNotice()
+	ranJustBefore := m.aliveAt >= l.cutAt.lessNotice().lessNotice()
+	if sawItGo || l.cutAt.ofThisBoot() && (darkBefore || ranJustBefore) {
+		return max(m.at, l.cutAt)
+	}
+	return thisBoot.add(-MaxStandstill)
 }
 
 // ranAt is the latest time at which a gateway was known to run.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/lab/run/recorded"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
@@ -236,5 +237,34 @@ func TestARunInASiteThatIsCutOffJustAfterAStormIsListed(t *testing.T) {
 		}
 		p.RunFor(time.Duration(1+seed) * time.Second / 2)
 		p.mustListRunInSite(seed)
+	}
+}
+
+// The center's side keeps its timeline. But the center no longer knows when on that the cut began.
+func TestARunBeyondACutIsListedThoughTheCenterHasMissedItsStart(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*play, *recorded.Agent){
+		"power_cut": func(_ *play, center *recorded.Agent) { center.PowerCut() }, "new_disk": (*play).loseDisk, "restore": (*play).restore,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlay(t, 0)
+			center, g := p.centers[1], p.targets[0]
+			p.backUp(center)
+			for _, step := range []func(){
+				func() { p.cutOff(4) }, func() { fault(p, center) }, func() { p.start(center) },
+				func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id)}) }, func() { p.blackOut(p.centers[0]) },
+			} {
+				step()
+				p.RunFor(2 * time.Minute)
+			}
+			if _, retired := p.has(center, ledger.Retired, g.id); !retired {
+				t.Fatal("it was never retired")
+			}
+			p.settle()
+			if _, dark := p.has(center, ledger.Dark, g.id); !dark {
+				t.Error("it has run after its retirement, and stays retired")
+			}
+		})
 	}
 }
