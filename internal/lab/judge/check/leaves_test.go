@@ -135,6 +135,8 @@ func TestARunningLeafIsDeniedUnmarkedOnlyWhereNoProtocolCouldTell(t *testing.T) 
 			h.blockLeaves(50*sec, "site1", leaf)
 			h.loseSites(150*sec, 0)
 		})},
+		{"it lost both, and one failed before it was back there", "", denyAfter(lostBothUntil(110*sec, 100*sec))},
+		{"that failed long after it was back", "L2", denyAfter(lostBothUntil(100*sec, 190*sec))},
 		{"a site failed, and then it lost the other", "", denyAfter(func(h *history) {
 			h.loseSites(50*sec, 0)
 			h.blockLeaves(150*sec, "site1", leaf)
@@ -154,6 +156,21 @@ func TestARunningLeafIsDeniedUnmarkedOnlyWhereNoProtocolCouldTell(t *testing.T) 
 		{"that, before all were overdue", "", denyAfter(carrierLoses(171*sec, 17))},
 		{"that, just after", "L2", denyAfter(carrierLoses(169*sec, 17))},
 	})
+}
+
+func lostBothUntil(backAt, failsAt time.Duration) func(*history) {
+	return func(h *history) {
+		h.blockLeaves(5*sec, "site1", leaf)
+		cut := scenario.Fault{At: 65 * sec, Op: scenario.OpBlock, Group: h.group([]int{leaf}), To: "site0"}
+		h.fault(cut)
+		cut.At, cut.Op = backAt, scenario.OpUnblock
+		if backAt < failsAt {
+			h.fault(cut)
+		}
+		if h.loseSites(failsAt, 0); backAt >= failsAt {
+			h.fault(cut)
+		}
+	}
 }
 
 func hostsLose(share float64, sites ...string) func(*history) {
