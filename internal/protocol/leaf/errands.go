@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -24,6 +25,21 @@ const (
 type errands struct {
 	open   []errand
 	serial uint32
+	// So many tries have been sent since a host was last heard, the first and the last at these times.
+	unanswered      int
+	firstAt, lastAt base.Time
+}
+
+func (all *errands) noteTry(now base.Time) {
+	if all.unanswered <= 0 {
+		all.firstAt = now
+	}
+	all.unanswered, all.lastAt = max(all.unanswered+1, 1), now
+}
+
+// inVain allows the first try the longest round trip, and a host the time to answer.
+func (all *errands) inVain() bool {
+	return all.unanswered > quickTries && all.lastAt-all.firstAt > safety.LongestRoundTrip+wire.PartialWithin
 }
 
 type errand struct {
@@ -126,6 +142,7 @@ func (l *Leaf) send(e *errand) {
 	left := e.deadline - now
 	e.message.LeftMs = uint16(max(left-s.roundTrip*5/4, left/2) / time.Millisecond)
 	l.port.post(holder.reach(), &e.message, false)
+	l.errands.noteTry(now)
 	e.page.resumed = e.page.Definite
 	e.dueAt = now + s.roundTrip + e.gap()
 	e.tries, e.site, e.underWay = e.tries+1, s.number, false

@@ -185,7 +185,7 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	}
 	restarted := from.last.Boot != header.Boot
 	from.source, from.last = source, header
-	l.config.Machine.Reached(source)
+	l.noteReached(source)
 	switch m := message.(type) {
 	case *wire.Held:
 		l.noteLease(from)
@@ -199,6 +199,11 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	case *wire.Outcome:
 		l.onOutcome(from.ID, m)
 	}
+}
+
+func (l *Leaf) noteReached(host netip.AddrPort) {
+	l.errands.unanswered = 0
+	l.config.Machine.Reached(host)
 }
 
 // Advance does the work that is due, sends what the budget allows, and returns when to call it next.

@@ -62,7 +62,7 @@ func (l *Leaf) onTock(source netip.AddrPort, datagram []byte) {
 	if sent.host == 0 || l.leaving {
 		return
 	}
-	l.config.Machine.Reached(source)
+	l.noteReached(source)
 	held := wire.Held{Turn: sent.turn, Moved: tock.Moved, Better: tock.Better}
 	l.onHeld(sent.host, &held)
 	if !sent.Paired || sent.turn != l.pairing.turns[hostid.Site(sent.host)] {

@@ -60,9 +60,10 @@ func (l *Leaf) Status(now base.Time) Status {
 	return status
 }
 
-// Isolated reports whether no host has a lease, as far as the leaf knows.
+// Isolated reports whether no host has a lease, as far as the leaf knows, or none answers its requests.
+// A client with another agent then need not wait for this one.
 func (l *Leaf) Isolated() bool {
-	return !slices.ContainsFunc(l.sites[:], func(s site) bool { return s.tested && s.state != lost })
+	return l.errands.inVain() || !slices.ContainsFunc(l.sites[:], func(s site) bool { return s.tested && s.state != lost })
 }
 
 // Address returns the leaf's own as a holder has confirmed it, or none.

@@ -208,9 +208,14 @@ func (j *leafJudge) toldOfLoss(leaf int32, site int, k *leafCut, during span) bo
 	// A leaf that has lost the other site too for a while has looked dead, and must tell it again.
 	for _, other := range t.cuts {
 		reaches := func(host int32) bool { return !other.parts(leaf, host) }
-		if other.from < during.to && other.to-other.from > longestLeafFade && !slices.ContainsFunc(j.sites[leaf][1-site], reaches) {
-			from = max(from, min(other.to, during.to)+calledAfterReturn+1)
+		brief := other.to-other.from <= longestLeafFade
+		if other.from >= during.to || other.to < from || brief || slices.ContainsFunc(j.sites[leaf][1-site], reaches) {
+			continue
 		}
+		if other.to > during.to-j.settings.Keepalive-2*calledAfterReturn {
+			return false
+		}
+		from = other.to + calledAfterReturn + 1
 	}
 	telling := span{from - calledAfterReturn, from + j.settings.Keepalive + calledAfterReturn}
 	tells := j.allServe(j.sites[leaf][1-site], telling, append(j.hostsOf(leaf), leaf)...) && !t.rough[leaf].touch(telling)

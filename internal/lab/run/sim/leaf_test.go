@@ -381,3 +381,26 @@ func TestALeafsLookupOfAnotherTakesTwoRoundTrips(t *testing.T) {
 		}
 	}
 }
+
+// A client of two agents gives no denial while one of them may still find the gateway.
+func TestALeafWhoseRequestsGoUnansweredSoonSaysThatItIsIsolated(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+	n := f.leaves[0]
+	isolatedBy := func(timeout time.Duration) bool {
+		call := LookupCall(f.members[0].ID())
+		call.Timeout = timeout
+		n.await(call)
+		return slices.ContainsFunc(n.LeafStatus().Warnings, func(w base.Warning) bool { return w.Code == base.WarnIsolated })
+	}
+	cutPower(f.site(0))
+	if isolatedBy(5 * time.Second) {
+		t.Error("it does with one site lost")
+	}
+	mend := f.sever(f.leaves[:1], f.site(1))
+	if !isolatedBy(5 * time.Second) {
+		t.Error("it does not with both lost")
+	}
+	if mend(); isolatedBy(5 * time.Second) {
+		t.Error("it still does with one back")
+	}
+}
