@@ -102,7 +102,7 @@ func explainCertificate(w base.Warning, peer string) Warning {
 		warning.NextStep = "If this gateway is isolated, enroll it with the fleet's authority. Otherwise the other is locked out: enroll it if it is yours."
 	case base.WarnRevoked:
 		warning.Explanation = "This gateway's certificate has been revoked, so it is shut out of the fleet."
-		warning.NextStep = "If it is to serve again, enroll it anew and restart it with those credentials."
+		warning.NextStep = "If it is to serve again, enroll it anew, install those credentials, and reload it."
 	case base.WarnFleetKey:
 		warning.Explanation = "This gateway has a certificate, but its fleet still uses a key file. Whoever has that file can claim any id."
 		warning.NextStep = "Once every gateway has a certificate, run 'fernmoor revoke --fleet-key'. Until then, each needs the key file too."

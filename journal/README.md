@@ -160,6 +160,7 @@ All of these stand, though a batch no longer uses ranges.
 | [quiet-feed](quiet-feed.md) | Short outages left out of a feed, and an id for each outage |
 | [find](find.md) | Finding a gateway by a text |
 | [why](why.md) | Saying why a gateway is dark |
+| [operator-trial](operator-trial.md) | An operator's week on real agents, and what it found |
 | [chains](chains.md) | Chains that OpenSSL makes and Go refuses |
 
 ## Testing

@@ -114,6 +114,12 @@ func (v *victim) revoke() {
 	v.d.station.sh("cd %s; %s=1 %s revoke %s --authority ca --api %s", v.d.dir, asProgram, self(v.t), v.id, v.d.center.agent.API)
 }
 
+func (v *victim) replaceBehindFirewall() {
+	v.revoke()
+	v.filter("drop", "input")
+	v.restart("ca")
+}
+
 func self(t *testing.T) string {
 	path, err := filepath.Abs(program(t, nil).Path)
 	must(t, err)
@@ -169,6 +175,14 @@ var mishaps = []mishap{
 		v.awaitReturn()
 		v.cutPower()
 	}},
+	{
+		name: "a spare behind a firewall", happen: (*victim).replaceBehindFirewall,
+		guess: directory.CauseFirewall, evidence: directory.EvidenceGreeting, earlier: directory.CauseRevoked,
+	},
+	{
+		name: "a leaf's spare behind a firewall", leaf: true, happen: (*victim).replaceBehindFirewall,
+		evidence: directory.EvidenceGreeting, earlier: directory.CauseRevoked,
+	},
 	{name: "a crash after a last gasp and a return", guess: directory.CauseCrash, evidence: directory.EvidenceHeard, happen: func(v *victim) {
 		must(v.t, v.agent.Process.Signal(syscall.SIGPWR))
 		v.agent.awaitLog(v.t, "the power has held")

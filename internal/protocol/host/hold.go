@@ -95,14 +95,14 @@ func (h *Host) Leased(leaf skipplus.ID) bool {
 	return e != nil && h.Self.Now < e.until
 }
 
-// Expel ends the lease of a run that has been revoked. It is not expected back.
-func (h *Host) Expel(leaf skipplus.ID, boot uint64) {
+// Expel ends the lease of a run whose certificate has been revoked, or else is trusted no longer. It is not expected back.
+func (h *Host) Expel(leaf skipplus.ID, boot uint64, revoked bool) {
 	e := h.leases.find(leaf)
 	switch {
 	case e == nil:
 		return
 	case e.boot == boot:
-		e.left, e.expelled, e.until = true, true, min(e.until, h.Self.Now)
+		e.left, e.expelled, e.revoked, e.until = true, true, revoked, min(e.until, h.Self.Now)
 	case e.former.boot == boot && !e.former.several:
 		e.former.until = base.LongAgo
 	}
@@ -115,9 +115,11 @@ func (h *Host) admit(from *session.Sender, m *wire.Hold) *entry {
 	e, now := h.leases.find(from.ID), h.Self.Now
 	switch {
 	case e != nil && e.boot == from.Boot:
-		if e.left || from.Counter <= e.counter {
+		if e.left && !e.expelled || from.Counter <= e.counter {
 			return nil
 		}
+		// An expelled run has lost its key, so this one has shown a new certificate.
+		e.left, e.expelled, e.revoked = false, false, false
 		return e
 	case e != nil && m.Goodbye && now < e.until:
 		if e.former.boot == from.Boot && !e.former.several {

@@ -24,5 +24,5 @@ func (h *Host) Recollect(id skipplus.ID, r *wire.Recollection) {
 	for _, trouble := range traits.Troubles {
 		sign.Warnings = append(sign.Warnings, trouble.Code)
 	}
-	r.Signs, r.Revoked = append(r.Signs, sign), r.Revoked || e.expelled
+	r.Signs, r.Revoked = append(r.Signs, sign), r.Revoked || e.revoked
 }

@@ -49,8 +49,8 @@ type run struct {
 	// described: the profile has been given. left: it has said goodbye, and power: for lack of that.
 	// slow and alone are as in its last Hold.
 	described, left, power, slow, alone bool
-	// expelled: it has left only in that its certificate has been revoked.
-	expelled bool
+	// expelled: it has left only in that its certificate counts no longer. revoked: that is why, and not that its authority was dropped.
+	expelled, revoked bool
 	// proved: it has answered this host since leasedAt, when its lease began. Until then its Holds may be replays.
 	proved   bool
 	leasedAt base.Time

@@ -106,6 +106,7 @@ func (l *Leaves) admit(from wire.Pointer, chain []byte, m *wire.Badge) bool {
 		l.reply(share, from.Address, pack(&wire.Badge{Boot: m.Boot, Ending: ending}))
 		return false
 	}
+	l.Self.NoteClaim(from, wire.SignGreeting)
 	l.add(certified{boot: m.Boot, holder: holder, key: key, tag: tagOf(m.Public), chain: string(chain)})
 	return true
 }

@@ -36,7 +36,7 @@ type HostParts struct {
 	Revocations func() keyring.Saved
 	// Leased reports whether a leaf has a lease, and Expel ends that of a run.
 	Leased func(leaf skipplus.ID) bool
-	Expel  func(leaf skipplus.ID, boot uint64)
+	Expel  func(leaf skipplus.ID, boot uint64, revoked bool)
 }
 
 // Leaves are the keys that a host has with its leaves. Any may be dropped at any time, since a leaf is then asked again.
@@ -210,14 +210,16 @@ func (l *Leaves) follow() {
 	}
 	l.followedAt = l.Self.Now
 	l.followed.Set(sum)
-	l.expel(func(r *run) bool { return len(held.Ending(r.holder)) > 0 })
+	l.expel(l.revoked)
 }
+
+func (l *Leaves) revoked(r *run) bool { return len(l.Revocations().Ending(r.holder)) > 0 }
 
 func (l *Leaves) expel(chosen func(*run) bool) {
 	for id, runs := range l.byID {
 		for i := 0; runs != nil && i < len(runs); i++ {
 			if r := &runs[i]; r.boot != 0 && chosen(r) {
-				l.Expel(id, r.boot)
+				l.Expel(id, r.boot, l.revoked(r))
 				*r = run{}
 			}
 		}

@@ -51,7 +51,7 @@ func (t *trial) cause() (directory.Cause, string) {
 	switch farewell := t.farewell(); {
 	case denied && t.revoked():
 		return directory.CauseRevoked, "The certificate that it last ran with is revoked, so it is shut out."
-	case denied && t.Retired:
+	case denied && t.retired():
 		return directory.CauseRetired, "It is dark on purpose: an operator has retired it."
 	case t.unreachable():
 		return directory.CauseUnreachable, "It runs and its calls arrive, but it says that no gateway answers it."
@@ -76,8 +76,26 @@ func (f *Facts) listShowsRunAfter(at time.Time, noticed time.Duration) bool {
 }
 
 func (t *trial) revoked() bool {
-	seenNear := t.lastMember.newest(func(s *sign) bool { return isWord(s) && s.from.Near && s.from.Revoked }) != nil
-	return seenNear && !t.listShowsRunAfter(t.lastMember[0].at, lateWord)
+	words := t.lastMember.those(isWord)
+	ended := words.those(func(s *sign) bool { return s.from.Revoked })
+	// A leaf keeps its run when it takes a new certificate, so a host that has not heard it since knows only the old one.
+	if ended.newest(func(s *sign) bool { return s.from.Near }) == nil || words[0].at.Sub(ended[0].at) > skew {
+		return false
+	}
+	return !t.listShowsRunAfter(t.lastMember[0].at, lateWord) && !t.spareHasCalled()
+}
+
+// spareHasCalled reports whether a caller with other credentials has used its id since the revoked one was last heard.
+func (t *trial) spareHasCalled() bool {
+	own := t.all.newest(func(s *sign) bool { return isWord(s) || s.Kind == wire.SignRevoked })
+	other := t.all.newest(func(s *sign) bool { return s.Kind.Claim() && s.Kind != wire.SignRevoked })
+	return other != nil && other.at.Sub(own.at) > skew
+}
+
+// retired is false for one that has tried to return since.
+func (t *trial) retired() bool {
+	call := t.all.newest(func(s *sign) bool { return !isWord(s) })
+	return t.Retired && (call == nil || call.at.Sub(t.Outage.RetiredAt) <= skew)
 }
 
 // farewell returns the cause that its last word gave. It returns none if another run may have followed.

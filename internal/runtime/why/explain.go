@@ -113,7 +113,7 @@ func (t *trial) evidence() evidence {
 		e.seen(directory.EvidenceRefused, t.claim, "A caller claimed its id"+repeated(t.claim)+", and has "+t.refusedFor()+".")
 	}
 	if t.greeting != nil {
-		e.seen(directory.EvidenceGreeting, t.greeting, "A greeting with its signature asked for the fleet's key"+repeated(t.greeting)+". It could be a recording.")
+		e.seen(directory.EvidenceGreeting, t.greeting, "A greeting with its signature asked for a key"+repeated(t.greeting)+". It could be a recording.")
 	}
 	t.addRecords(&e)
 	if t.PortClosed {

@@ -59,9 +59,10 @@ func (t *trial) guessAtRefusal(g *guesses) {
 	default:
 		g.add(t.claimedCause(), "The refused caller may be this gateway. It may also be any other machine.")
 	}
-	// A witness that knows its certificate, and has not called that revoked, has seen a spare.
+	// A greeting that was answered is a spare's. So is a word whose witness has not called its certificate revoked.
 	word := t.lastMember.newest(isWord)
-	if t.revoked() || !t.RevokedBefore.IsZero() && (word == nil || word.from.Revoked || word.at.Before(t.RevokedBefore)) {
+	noSpare := t.greeting == nil && (word == nil || word.from.Revoked || word.at.Before(t.RevokedBefore))
+	if t.revoked() || !t.RevokedBefore.IsZero() && noSpare {
 		g.add(directory.CauseRevoked, "Certificates for its id are revoked. It may have been enrolled again since.")
 	}
 }

@@ -55,6 +55,11 @@ func listed(seconds time.Duration, reason string, watched bool) func(*Facts) {
 	}
 }
 
+func retired(f *Facts) {
+	listed(600, "silent", true)(f)
+	f.Retired, f.Outage.RetiredAt = true, now.Add(-5*time.Minute)
+}
+
 func TestACauseIsNamedOnlyIfNothingLaterCouldBeAnother(t *testing.T) {
 	const unknown = directory.CauseUnknown
 	gasp, heard := near(ago(600, wire.SignLastGasp, 1)), near(ago(600, wire.SignHeard, 1))
@@ -89,6 +94,14 @@ func TestACauseIsNamedOnlyIfNothingLaterCouldBeAnother(t *testing.T) {
 		"a revocation":                  {told(revoking(heard)), directory.CauseRevoked, ""},
 		"a revocation and a spare":      {told(revoking(heard), near(ago(60, wire.SignHeard, 2))), unknown, ""},
 		"a revocation, a listed spare":  {told(revoking(heard)).with(listed(60, "silent", true)), unknown, ""},
+		"revoked, and a spare greets":   {told(revoking(heard), far(lasting(60, ago(5, wire.SignGreeting, 0)))), unknown, directory.CauseFirewall},
+		"revoked, and a foreign spare":  {told(revoking(heard), far(ago(5, wire.SignUntrusted, 0))), unknown, directory.CauseWrongAuthority},
+		"revoked, and a foreign leaf":   {told(revoking(heard), near(ago(5, wire.SignWrongKey, 0))), unknown, directory.CauseWrongKey},
+		"revoked, and then told so":     {told(revoking(heard), near(ago(5, wire.SignWrongKey, 0)), near(ago(6, wire.SignRevoked, 0))), directory.CauseRevoked, ""},
+		"revoked, but renewed since":    {told(revoking(heard), near(ago(60, wire.SignHeard, 1))), unknown, ""},
+		"retired, and back but deaf":    {told(heard, near(deaf)).with(retired), directory.CauseUnreachable, directory.CauseFirewall},
+		"retired, and then a claim":     {told(heard, far(ago(5, wire.SignUntrusted, 0))).with(retired), unknown, directory.CauseWrongAuthority},
+		"a claim, and then retired":     {told(heard, far(ago(400, wire.SignUntrusted, 0))).with(retired), directory.CauseRetired, ""},
 		"a revocation that nobody saw":  {told().with(func(f *Facts) { f.RevokedBefore = now }), unknown, directory.CauseRevoked},
 		"a retirement":                  {told(gasp).with(listed(600, "power", true)).with(func(f *Facts) { f.Retired = true }), directory.CauseRetired, ""},
 		"deafness":                      {told(heard, near(deaf)), directory.CauseUnreachable, directory.CauseFirewall},

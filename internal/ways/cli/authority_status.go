@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -126,8 +125,7 @@ func (f *authorityStatusFlags) known(ctx context.Context, agent *client.Client, 
 	for _, dark := range outage.Dark {
 		ids = append(ids, dark.Gateway.ID)
 	}
-	if err != nil || !outage.Complete {
-		cause := cmp.Or(err, errors.New("the agent's picture is "+string(picture.Status)))
+	if cause := cmp.Or(err, doubtOf(outage, picture)); cause != nil {
 		doubts = []string{fmt.Sprintf("the list of dark gateways is not complete (%v), so ask again, ask a control center, or give --inventory", cause)}
 	}
 	return ids, doubts

@@ -169,6 +169,42 @@ func TestAReloadThatDropsAnAuthorityShutsItsGatewaysOut(t *testing.T) {
 	if slices.Contains(keysOf(skipped[0]), keysOf(f.members[0])[0]) {
 		t.Fatal("it has the key")
 	}
+	for _, n := range skipped {
+		n.SetCredentials(next.Enroll(n.ID()))
+	}
+	f.mustAll(skipped, f.Now(), 30*time.Second, "it is back by a reload", f.isFound)
+}
+
+func (f *leafFleet) isFound(n *Node) bool { return f.members[0].Lookup(n.ID()).Outcome == search.Found }
+
+func TestARevokedLeafIsBackAfterAReloadWithANewCertificate(t *testing.T) {
+	authority := issuer.New("fleet")
+	f := newCertifiedLeafFleet(t, authority, 1, 4)
+	n := f.leaves[1]
+	f.members[0].Revoke(authority.Revocation(n.Config.Credentials.Number))
+	f.RunFor(time.Minute)
+	if f.isFound(n) {
+		t.Fatal("it is found though it is revoked")
+	}
+	n.SetCredentials(authority.Enroll(n.ID()))
+	f.mustAll([]*Node{n}, f.Now(), 30*time.Second, "it is back by a reload", f.isFound)
+}
+
+func TestALeafThatAHostHasMissedRenewingCanFallBackOnThatHost(t *testing.T) {
+	old, next := issuer.New("old"), issuer.New("new")
+	f := newCertifiedLeafFleet(t, old, 1, 4)
+	r, n := reloading{f, map[*Node]issuer.Certificate{}, 0}, f.leaves[1]
+	r.step("trust both", old, next.Trust(old))
+	f.members[0].Revoke(next.Renewal(slices.Values([]wire.Entry{}))...)
+	unblock := f.Block([]*Node{n}, f.hosts[:1])
+	r.step("enroll", next, next.Trust(old))
+	r.step("trust only the new", nil, next.Trust())
+	unblock()
+	f.Block([]*Node{n}, f.hosts[1:])
+	f.RunFor(5 * time.Minute)
+	if !f.isFound(n) {
+		t.Fatalf("a lookup says %+v", f.members[0].Lookup(n.ID()))
+	}
 }
 
 func TestAReplacedCertificateMayBeRevokedWithinSeconds(t *testing.T) {

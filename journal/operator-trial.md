@@ -1,0 +1,51 @@
+# An operator's week on real agents
+
+Somebody who had written none of it tried `why`, reloads, replacing the authority, `find` and `forward --down-after`, from the manual.
+The fleets had 21 to 45 agents with certificates, among them two centers, two hosts and 2 to 5 leaves. They ran on loopback and two busy cores, under 10 to 40 recorded lookups and ranges a second. Each row below is one run.
+
+## What the manual promises
+
+- `why` names a cause or says that it cannot tell, and keeps guesses apart. A spare is judged by its own certificate.
+- A reload takes names, tags, ports, seeds and credentials with no outage. A bad file changes nothing, and is named.
+- Replacing the authority needs no restart, and `authority status` exits 0 only when the next step is safe.
+- Two centers' feeds give each outage beyond the delay once, by its id, whatever crashes.
+
+## What was played
+
+| Trial | Result |
+|---|---|
+| Crash, last gasp, goodbye, firewall, wrong authority, fade, revocation and retirement, asked at a center and at a member | No wrong cause |
+| Second deaths: after a return, while a center was off, and beyond a cut that then healed | No wrong cause |
+| A spare after a revocation, behind a firewall or of another authority. A retired gateway that returns so | **Wrong**, in all 7 cases. Fixed |
+| A gasp or goodbye, and then a start beyond a cut | The old cause, on the larger side. See below |
+| Every tag, in files with CRLF, a byte order mark, UTF-16, cut short or empty. Then the authority, with such files and a step too early | 4,895 answers, none wrong or refused, no `down`, no restart |
+| The same steps as fast as `authority status` allowed, at 5% loss and 40 to 300 ms, with three gateways cut off for a second at each | 3,249 answers, none wrong, 9 refused, no `down` |
+| Each step in five groups over 50 s, with leaves that crash in between | 2,567 answers, none wrong or refused, no `down` |
+| Steps in the wrong order, and gateways that miss one | Members refuse step 5 before step 4. **A leaf that had been shut out never returned by a reload.** Fixed |
+| Two forwarders with a delay of 15 s, through link drops, pauses, crashes, gasps and stops of 3 to 60 s, and 22 crashes of a forwarder | 21 of 48 outages were long, and exactly those were opened and closed |
+| The same with 6 and with 5 crashes of a center | 21 of 47, and 22 of 45, exactly. Each such crash began a new epoch |
+| The page in Chromium: `why`, a search by name and by a tag with markup, and the fleet's counts | As in the manual |
+
+Could a dropped authority get an honest member barred? In the simulator, 72 fleets of 40 took step 5 between 0.5 and 60 s after step 4, some with blocked pairs or a blink between the two. No request failed, and no watch told of a `down`.
+
+## What was wrong
+
+**A host refused a leaf's run for good once it had expelled it.** A leaf keeps its boot number in a reload, and an expelled run counted as one that had said goodbye.
+So neither a revoked leaf nor one that had missed step 4 came back without a restart. It also struck in a correct replacement: a host that the leaf could not reach during step 4 expelled it at step 5, while `authority status` was content with the other host. The leaf was then denied as soon as it had to fall back on the first.
+An expelled run has no key, so a keep-alive that opens follows a new badge, and now ends the expulsion. The other choice was a new boot number at each reload, which would record a restart that never was.
+
+**`why` said `revoked` of a spare that could not get in,** which is just when an operator asks. It also said `retired` of a gateway that was calling.
+Both now give way to a later call. Hosts note a leaf's badge as a greeting, since a spare leaf left no sign at all.
+The first rule counted any datagram under a wrong key as a spare's, and the test on real agents failed: a revoked leaf's last keep-alive is one. Such datagrams must now go on for 3 s.
+
+**`why` said `revoked` of a leaf whose authority had been dropped,** since hosts did not keep the reason for an expulsion. It would also have believed a host that knew only a leaf's replaced certificate.
+
+`authority status` gave "the picture is live" as the reason for an incomplete list, and the warning `revoked` asked for a restart where a reload does.
+
+## What is left
+
+- A gateway that gasps or says goodbye, and starts again where the asker's side hears nothing of it, keeps `power_cut` or `stopped`. That side has had the same datagrams as if it had stayed off. Naming no cause for that reason would mean never naming these two. A center could at least turn them into guesses when the rest of the feeder fell silent well after the farewell.
+- Two members that had missed step 4 got `retry` after step 5, one for 30 s until it was mended and one for 45 s. They still reached each other. The cause was not traced.
+- A leaf cannot tell that new credentials will cut it off, as step 4 before its hosts' step 2 does. It then warns `isolated` and not `untrusted_certificate`, and tries its badge only every two minutes.
+- A spare that calls only gateways that are not asked still leaves the cause `revoked`.
+- MQTT, your own CA, and more than 45 real agents were not tried.
