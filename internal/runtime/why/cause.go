@@ -88,7 +88,10 @@ func (t *trial) revoked() bool {
 // spareHasCalled reports whether a caller with other credentials has used its id since the revoked one was last heard.
 func (t *trial) spareHasCalled() bool {
 	own := t.all.newest(func(s *sign) bool { return isWord(s) || s.Kind == wire.SignRevoked })
-	other := t.all.newest(func(s *sign) bool { return s.Kind.Claim() && s.Kind != wire.SignRevoked })
+	other := t.all.newest(func(s *sign) bool {
+		// A revoked leaf's last datagrams are under a key that its hosts have dropped. It then falls silent.
+		return isGreeting(s) || s.Kind == wire.SignUntrusted || s.Kind == wire.SignWrongKey && millis(s.ForMs) > skew
+	})
 	return other != nil && other.at.Sub(own.at) > skew
 }
 

@@ -108,7 +108,7 @@ func (t *trial) evidence() evidence {
 	if lossy := t.worstLoss(); lossy != nil {
 		e.seen(directory.EvidenceLoss, lossy, fmt.Sprintf("It said that %d%% of its probes went unanswered.", lossy.Loss))
 	}
-	// A revoked leaf's last datagrams are under a key that its hosts have dropped.
+	// A revoked leaf's own last datagrams claim nothing new.
 	if t.claim != nil && (t.claim.Kind != wire.SignWrongKey || !t.revoked()) {
 		e.seen(directory.EvidenceRefused, t.claim, "A caller claimed its id"+repeated(t.claim)+", and has "+t.refusedFor()+".")
 	}
