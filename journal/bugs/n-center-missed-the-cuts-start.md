@@ -19,6 +19,7 @@ A gateway that lost power with its neighbors before the cut is then listed with 
 
 ## Tried in vain
 Doing so also for one that was dark before the cut, and was only checked again near its start. That lost a good retirement on seed 800579.
+Letting a witness on the center's own side raise that doubt during the cut lost one on seed 900603. It now waits for the heal, when it can ask all.
 
 ## Test
 `TestARunBeyondACutIsListedThoughTheCenterHasMissedItsStart` in lab/run/recorded.

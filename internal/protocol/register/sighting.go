@@ -23,6 +23,9 @@ const maxSightings = 192
 // Retirements is the register of the gateways that are dark on purpose.
 type Retirements struct {
 	Register
+	// CutOff, if set, reports whether this gateway is on the small side of a cut.
+	CutOff func() bool
+
 	center bool
 	// sightings are of those that are or were neighbors.
 	sightings []sighting

@@ -98,10 +98,10 @@ func (r *Retirements) beforeNextSave(o outlived, retirement Entry) bool {
 	return onItsTimeline && o.nextSave > 0 && made.since(o.Moment) <= o.nextSave+timelineMargin
 }
 
-// unseenByMaker is the doubt on the large side.
+// unseenByMaker is the doubt on the large side. A gateway that is cut off may be on the maker's, and waits until it can ask the rest.
 func (r *Retirements) unseenByMaker(o outlived, retirement Entry) bool {
 	lost, known := r.unseenSince(retirement)
-	if !known || lost.Timeline != o.Timeline {
+	if !known || lost.Timeline != o.Timeline || r.CutOff != nil && r.CutOff() {
 		return false
 	}
 	made, _ := momentOf(retirement)
