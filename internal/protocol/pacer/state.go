@@ -43,9 +43,6 @@ func (p *Pacer) Flooded() bool { return p.self.Now < p.floodedUntil }
 // Slowed reports whether the uplink carries less than the budget, and so sets the pace.
 func (p *Pacer) Slowed() bool { return p.capacity.slow() || p.Narrow() }
 
-// Local reports whether the neighbors answer as quickly as on a local network.
-func (p *Pacer) Local() bool { return p.RoundTrip() < p.self.Round/10 }
-
 // Narrow reports whether a jam has left a ceiling on what is sent.
 func (p *Pacer) Narrow() bool { return p.jam.ceiling > 0 }
 
