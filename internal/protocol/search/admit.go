@@ -14,6 +14,8 @@ const (
 	lavishLoad = 0.15
 	// Copies and receipts take the budgets of others too, so they end at lavishRate requests a second, whatever this one is.
 	lavishRate = 600
+	// A busy client stays so through a lull of busyLasts.
+	busyLasts = 2 * time.Second
 	// The lobby is looked at looksPerRound times a round.
 	looksPerRound = 4
 )
@@ -105,7 +107,10 @@ func (ss *Searches) letIn() base.Time {
 func (ss *Searches) begin(s *search) {
 	now, link := ss.Self.Now, ss.Pacer
 	// On a local network a retry costs a busy client less than copies and receipts do.
-	local := link.Local() && ss.requests.Level > 2
+	if ss.requests.Level > 2 {
+		ss.busyAt = now
+	}
+	local := link.Local() && ss.busyAt != 0 && (now-ss.busyAt).Abs() < busyLasts
 	light := (ss.requests.Share(now, link.Takes(1)) <= lavishLoad || ss.requests.Level < 2) && ss.requests.Share(now, time.Second) < lavishRate
 	s.lavish = light && !local && link.Afford(2)
 	if s.flanked {
