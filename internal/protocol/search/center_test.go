@@ -115,7 +115,7 @@ func TestACenterWithManyFeedersGathersThemAndServesNoOldList(t *testing.T) {
 	f := newFleet(t)
 	g, _ := f.farPair()
 	f.listMany(g, each, hops, 1)
-	if sent := f.listMany(g, each, hops, 1); sent > each*hops/2 {
+	if sent := f.listMany(g, each, hops, 1); sent > 2*hops {
 		t.Errorf("%d ranges took %d queries", each*hops, sent)
 	}
 	f.run(time.Second)
