@@ -212,6 +212,11 @@ func (j *leafJudge) toldOfLoss(leaf int32, site int, k *leafCut, during span) bo
 		if other.from >= during.to || other.to < from || brief || slices.ContainsFunc(j.sites[leaf][1-site], reaches) {
 			continue
 		}
+		// Only a host that has run meanwhile can have taken its word back.
+		missed := span{other.from + longestLeafFade, min(other.to, during.to)}
+		if !slices.ContainsFunc(j.sites[leaf][1-site], func(host int32) bool { return j.lives[host].mayHaveRun(missed) }) {
+			continue
+		}
 		if other.to > during.to-j.settings.Keepalive-2*calledAfterReturn {
 			return false
 		}

@@ -137,6 +137,14 @@ func TestARunningLeafIsDeniedUnmarkedOnlyWhereNoProtocolCouldTell(t *testing.T) 
 		})},
 		{"it lost both, and one failed before it was back there", "", denyAfter(lostBothUntil(110*sec, 100*sec))},
 		{"that failed long after it was back", "L2", denyAfter(lostBothUntil(100*sec, 190*sec))},
+		{"it lost a site, and the other only once that had failed", "L2", denyAfter(func(h *history) {
+			h.blockLeaves(5*sec, "site1", leaf)
+			h.loseSites(65*sec, 0)
+			cut := scenario.Fault{At: 70 * sec, Op: scenario.OpBlock, Group: h.group([]int{leaf}), To: "site0"}
+			h.fault(cut)
+			cut.At, cut.Op = 80*sec, scenario.OpUnblock
+			h.fault(cut)
+		})},
 		{"a site failed, and then it lost the other", "", denyAfter(func(h *history) {
 			h.loseSites(50*sec, 0)
 			h.blockLeaves(150*sec, "site1", leaf)
