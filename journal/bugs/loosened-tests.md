@@ -319,3 +319,28 @@ A model that had written none of them read the lines that tests, checkers, gener
 The last commit that was read is 274b35fc.
 
 The recorder's excuses for listings have since been [narrowed](../recorder.md#the-searches-of-the-keeper).
+
+## Changes after b169002c
+
+A model that had written none of them read each line that a test, checker, generator, script or `verify` lost, and each line added inside an older function. Its own changes, in bold, have had no second reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The lab's checker for leaves | A lost disk excuses no unmarked denial. L3's time holds while hosts fail, and L4's 30 s for a long keep-alive | Stricter |
+| The same, for a leaf that had lost both sites | A cut of over 5 s from the second site voids that site's word | [The proof](n-carrier-loses-some-leaves.md) covers it only if that site ran and missed the leaf. It also took a cut from a site that was already down. **Tightened,** with a planted case that failed before. It still takes 5 s, where a lease lasts 15 s. No promise covers either |
+| Three marks of leaves' bugs | They became plain demands, and a long keep-alive after empty disks has a new mark | Stricter. That rest is an open bug with no proof, and is listed so |
+| What a host saves | Two tests follow the file's new content | As strict. What the file held is now demanded of the list of hosts, with an empty disk too |
+| The recorder's search | Its excuses for listings are narrower, and its marks are plain demands with more cases | Stricter. The storm's test may wait longer before it retires, which only its new case needs |
+| The same, for two disks | It panicked if the center lost power as it confirmed | Stricter: it then allows no later decision |
+| An undoing that crossed a retirement | It demanded no `order_unknown`, and now demands it | The old demand was [the bug](n-undoing-in-doubt-beats-a-retirement.md). A new case keeps it where nothing crossed |
+| Silences of 9 s | The mark's 2 of 12 is a plain bound, and the history has a new test | As strict |
+| Old disks on an island | Restarts are a plain demand. One new test ignores expired ids in a small fleet | Stricter. **The known issue now names that case too** |
+| A damaged line of the history | It skips the event of a renaming | As strict: each other event must still have its profile |
+| A standing call's rig | It receives a byte in each step | As strict. A new test has the deaf gateway |
+| A death beyond a cut | Its date may be 1 ms early | Fair: both times are rounded down, and the wrong date is seconds earlier |
+| A center's many feeders | 250 ranges could take 50 queries, and then 125 | **Looser,** since a center now calls popular feeders itself. It takes 90, so **the bound is 100.** It is a cost, and the answers are checked as before |
+| The simulator's crowded machine | An overrun process skips a stale backlog, at 2 µs a datagram | An easier model, but the agent does the same. This reader did not measure the 2 µs |
+| `verify` | It has two caches, and saves its record first | No rule changed |
+| Generators | Two new scenarios, and centers as watchers | Older seeds give the same runs, by reading |
+
+No new proof of a limit was offered.

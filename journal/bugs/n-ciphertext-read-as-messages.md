@@ -18,3 +18,10 @@ What is opened has a buffer of its own.
 
 ## Test
 `TestSendingInTheMiddleOfADatagramLeavesTheRestOfItAlone` in protocol/session.
+
+## The same mistake elsewhere
+A second model searched with a build that gave each datagram and decoded message pages of its own, and barred those once it had been handled. That build also reported a datagram that was begun or encoded over, a field left from an earlier message, and a core that was used after its turn had given the workspace back.
+It played 62 chaos runs, with keys, certificates and leaves, five scenarios, and the tests of `node`. Beyond 20,000 messages of a kind it guarded one in 16.
+
+Nothing kept a message, but a `Condition`, whose lists are taken from the decoder on purpose. The roster did queue news while a Sync was being put together, in the same buffer. That was harmless only because the news is shorter than the 22 bytes kept for a From. `Encode` now has a buffer of its own, which `TestEncodingInTheMiddleOfADatagramLeavesThatAlone` demands.
+The decoders of `proof` and `keyring`, and the pools of `transport`, were only read.
