@@ -130,13 +130,21 @@ Those causes are from the logs and the code. The fixes went in together, so only
 | A folder in doubt | Any crossing | Only if that agent has restarted since |
 
 About 2,400 more runs, on builds in between, found three older bugs: [a center that loses power as it retires](bugs/n-center-dies-before-its-word.md), [a cut into exact halves](bugs/n-neither-half-is-cut-off.md) and [a bare undoing](bugs/n-recalled-undoing-is-bare.md). The first two hid an outage.
-So a sweep with no failure bounds the rate at about one in a thousand, and no more.
+Another 4,000 found [an order that the timelines showed](bugs/n-past-shows-the-order.md), [a center that has missed a cut's start](bugs/n-center-missed-the-cuts-start.md), and two mistakes in the fix of the latter.
+
+**The last sweep was stopped after about 870 runs, of which 2 failed.** Both are of the plain search, hide an outage, fail on the build before all these fixes too, and have not been traced.
+
+| Seed | By its log |
+|---|---|
+| 1000466 | A center that is cut off alone loses power, and then retires a gateway that runs beyond the cut. Its power is about to fail again |
+| 1010090 | A center that is cut off alone retires a gateway that has just started beyond the cut. That side loses power 20 s later |
 
 The search between two fleets [found a leak](bugs/n-record-saved-before-its-lineage.md) in 5 of its first 40 runs. After the fix, 200 fresh runs of it passed, as did 200 of the revocations (seeds 40000 to 40199).
 
 ## What is left
 
 - **Each row of `--gateways` still has a keeper and a record of its own.** [Its page](bugs/r145-each-api-of-a-site-keeps-a-record.md) says what stands in the way.
+- **Trace the two seeds** of the last sweep, and then play 2,000 fresh runs of each search. Every sweep so far has found about one failure in a thousand.
 - **No search has a step for a storm,** since its steps are 20 s apart. Two tests play storms.
 - **A listing can lack `order_unknown`** at a center that has restarted since an undoing by a wrong clock.
 - **A witness that was off during the second of two retirements** has not spent its sighting. By reading, it can still end the first, if the merge keeps that one. The entry would need both moments.
