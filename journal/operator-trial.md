@@ -23,7 +23,8 @@ The fleets had 21 to 45 agents with certificates, among them two centers, two ho
 | Each step in five groups over 50 s, with leaves that crash in between | 2,567 answers, none wrong or refused, no `down` |
 | Steps in the wrong order, and gateways that miss one | Members refuse step 5 before step 4. **A leaf that had been shut out never returned by a reload.** Fixed |
 | Two forwarders with a delay of 15 s, through link drops, pauses, crashes, gasps and stops of 3 to 60 s, and 22 crashes of a forwarder | 21 of 48 outages were long, and exactly those were opened and closed |
-| The same with 6 and with 5 crashes of a center | 21 of 47, and 22 of 45, exactly. Each such crash began a new epoch |
+| The same with 6 and with 5 crashes of a center | 21 of 47, and 22 of 45, exactly. Each such crash began a new epoch. The checker flagged one range without a leaf in the first. It had dated last gasps 0.2 s late, which probably explains that, and with that mended the second had none |
+| `revoke --serial --replaced` for two members and a leaf | Exit 2 before their reloads, and 0 after, with no `down`. On a poor link it still refused 0.5 s after the leaf's reload |
 | The page in Chromium: `why`, a search by name and by a tag with markup, and the fleet's counts | As in the manual |
 
 Could a dropped authority get an honest member barred? In the simulator, 72 fleets of 40 took step 5 between 0.5 and 60 s after step 4, some with blocked pairs or a blink between the two. No request failed, and no watch told of a `down`.
@@ -32,7 +33,7 @@ Could a dropped authority get an honest member barred? In the simulator, 72 flee
 
 **A host refused a leaf's run for good once it had expelled it.** A leaf keeps its boot number in a reload, and an expelled run counted as one that had said goodbye.
 So neither a revoked leaf nor one that had missed step 4 came back without a restart. It also struck in a correct replacement: a host that the leaf could not reach during step 4 expelled it at step 5, while `authority status` was content with the other host. The leaf was then denied as soon as it had to fall back on the first.
-An expelled run has no key, so a keep-alive that opens follows a new badge, and now ends the expulsion. The other choice was a new boot number at each reload, which would record a restart that never was.
+An expelled run has no key, so a keep-alive that opens follows a new badge, and now ends the expulsion. A real leaf that had missed step 4 was back 0.9 s after its reload. The other choice was a new boot number at each reload, which would record a restart that never was.
 
 **`why` said `revoked` of a spare that could not get in,** which is just when an operator asks. It also said `retired` of a gateway that was calling.
 Both now give way to a later call. Hosts note a leaf's badge as a greeting, since a spare leaf left no sign at all.
@@ -45,7 +46,7 @@ The first rule counted any datagram under a wrong key as a spare's, and the test
 ## What is left
 
 - A gateway that gasps or says goodbye, and starts again where the asker's side hears nothing of it, keeps `power_cut` or `stopped`. That side has had the same datagrams as if it had stayed off. Naming no cause for that reason would mean never naming these two. A center could at least turn them into guesses when the rest of the feeder fell silent well after the farewell.
-- Two members that had missed step 4 got `retry` after step 5, one for 30 s until it was mended and one for 45 s. They still reached each other. The cause was not traced.
+- Two members that had missed step 4 got `retry` after step 5, one for 30 s until it was mended and one for 45 s. In the simulator, one such member is denied after 29 to 35 s and two after 35 to 42 s, in nine fleets of 30. The cause was not traced. Dropping a neighbor as soon as it shows such a certificate would be quicker, but changes the rule for denials.
 - A leaf cannot tell that new credentials will cut it off, as step 4 before its hosts' step 2 does. It then warns `isolated` and not `untrusted_certificate`, and tries its badge only every two minutes.
 - A spare that calls only gateways that are not asked still leaves the cause `revoked`.
 - MQTT, your own CA, and more than 45 real agents were not tried.
