@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -100,6 +101,8 @@ func MeasureCenters(ctx context.Context, plan CenterPlan) (err error) {
 	if err := c.startFleet(ctx, s); err != nil {
 		return err
 	}
+	// Go would shrink its threads to the cores that are left, and the fleet's loops would keep them all from the clients.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1))
 	if c.cores, err = divideCores(plan.Cores); err != nil {
 		return err
 	}
@@ -201,7 +204,9 @@ func (c *center) bear(ctx context.Context, l centerLoad) (result CenterResult, e
 		c.tally = newTally(c.demand.ids, c.addresses)
 		c.until = c.began.Add(c.plan.Window)
 		err := l.play(c, ctx)
-		w.AgentSeconds = time.Since(c.began).Seconds()
+		if w.AgentSeconds = time.Since(c.began).Seconds(); l.steady {
+			w.AgentSeconds = c.plan.Window.Seconds() // The wait for the last answers is no part of its rate.
+		}
 		return err
 	}
 	if l.restarts {
