@@ -66,7 +66,7 @@ These are single simulated runs, with attempts of 3 s. The simulator charges not
 
 - **The slowest damaged feeders** spend 0.7 s before anybody tries their last dead member, 0.5 s for the origin's budget, and 0.4 s on a lost query. The trial itself takes 2.4 s.
 - **Half of what a seed is offered** is the sample of eight ids with which each knock names its fleet. Four would give about 66%, but change how a merge is told from a return, so that was not tried. Saving which seeds have answered would spare them at any size, which no spread can at 100,000.
-- **A listing** asks for one page after another.
+- **A listing** asked for one page after another. [It no longer does](center-speed.md#listing-and-watching).
 
 ## One setting for a center
 
