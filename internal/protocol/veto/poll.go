@@ -1,17 +1,20 @@
 package veto
 
 import (
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
 	maxPolls = 16
-	// A poll asks polledAtOnce neighbors in each of pollRounds. More must say yes than there may be hubs, or bridges by chance.
+	// A poll asks polledAtOnce others in each of pollRounds. More must say yes than there may be hubs, or bridges by chance.
 	polledAtOnce, pollRounds, enoughReach = 5, 3, mostHubs + 1
 	// It is repeated before the answers lapse.
 	pollEvery, answerLasts = 2 * safety.VetoLasts, 3 * safety.VetoLasts
@@ -23,7 +26,7 @@ type Polls struct {
 	polls []poll
 }
 
-// poll asks some neighbors whether they reach a gateway with no relay.
+// poll asks some others whether they reach a gateway with no relay.
 type poll struct {
 	id skipplus.ID
 	// So many rounds have begun, the last at roundAt.
@@ -46,7 +49,7 @@ func (v *Polls) poll(gateway wire.Pointer) {
 		v.polls = append(v.polls, poll{id: gateway.ID, roundAt: base.LongAgo})
 	}
 	p := v.findPoll(gateway.ID)
-	if p == nil || v.weak() || v.Self.Lagging() {
+	if p == nil || v.swamped() || v.Pacer.Slowed() || v.Self.Lagging() {
 		return
 	}
 	switch rest := v.Self.Now - p.roundAt; {
@@ -56,15 +59,36 @@ func (v *Polls) poll(gateway wire.Pointer) {
 		return
 	}
 	p.rounds, p.roundAt = p.rounds+1, v.Self.Now
-	left := polledAtOnce
-	for _, i := range v.Self.Random.Perm(len(v.Table.Neighbors)) {
-		n := v.Table.Neighbors[i]
-		// One that would try it through a relay would only add to that one's load.
-		relays := n.Blocked && v.Table.Hints.Holds(n.Slot, gateway.ID)
-		if left > 0 && v.answersDirectly(n) && sound(n) && !relays {
-			v.Detector.Helpers.Seek(n.Address, []wire.Pointer{gateway}, false)
-			left--
+	for _, helper := range v.drawPolled(gateway.ID) {
+		v.Pacer.Post(pacer.Chores, helper, &wire.Seek{Poll: true, Pointers: []wire.Pointer{gateway}})
+	}
+}
+
+// drawPolled picks from all whom the views name. The neighbors alone would not do, since a gateway may be blocked from just those.
+func (v *Polls) drawPolled(subject skipplus.ID) []netip.AddrPort {
+	var fit []netip.AddrPort
+	hints := &v.Table.Hints
+	for i, hint := range hints.Entries {
+		if i > 0 && hints.Entries[i-1].ID == hint.ID || hint.ID == subject || hint.ID == v.Self.ID {
+			continue
 		}
+		address, n := hints.Pointer(hint).Address, v.Table.Neighbors.Find(hint.ID)
+		if !v.Port.Relays(address) && (n == nil || !n.Doubted() && sound(n)) {
+			fit = append(fit, address)
+		}
+	}
+	v.Self.Random.Shuffle(len(fit), func(i, j int) { fit[i], fit[j] = fit[j], fit[i] })
+	return fit[:min(len(fit), polledAtOnce)]
+}
+
+// OnPoll takes in a poll's question or its answer, which a helper has passed on.
+func (v *Polls) OnPoll(from *session.Sender, m *wire.Sought) {
+	switch {
+	case from.Via.IsValid():
+	case !m.Answering && v.Pacer.Waiting(pacer.Chores) < base.DefaultBudget:
+		v.Pacer.Post(pacer.Chores, from.Address, &wire.Seek{Answering: true, Poll: true, Pointers: []wire.Pointer{m.By}})
+	case m.Answering:
+		v.onReached(m.By.ID, from.ID)
 	}
 }
 

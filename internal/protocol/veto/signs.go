@@ -200,7 +200,7 @@ func (v *Signs) holdAsWay() {
 
 // beginHold has the losses that began at one time held until another, or until their deadline.
 func (v *Signs) beginHold(began, until base.Time) {
-	if v.healing() {
+	if v.healing() || v.blockedAlone() {
 		return
 	}
 	now, longest := v.Self.Now, safety.HoldDeadline

@@ -76,11 +76,13 @@ func (m *Direct) fields(c *codec) { integer(c, &m.Step, 1) }
 type Seek struct {
 	// Answering: the sender is the one that was missed. Otherwise they are.
 	Answering bool
-	Pointers  []Pointer
+	// Poll: nobody is missed. The question is only whether the receiver and they reach each other.
+	Poll     bool
+	Pointers []Pointer
 }
 
 func (m *Seek) fields(c *codec) {
-	c.flags(&m.Answering)
+	c.flags(&m.Answering, &m.Poll)
 	c.pointers(&m.Pointers)
 }
 
@@ -92,12 +94,14 @@ type Sought struct {
 	Stray bool
 	// Direct: the sender has heard it with no relay.
 	Direct bool
+	// Poll is as in the Seek. Such a question is no word of the asker.
+	Poll bool
 	Queued
 }
 
 func (m *Sought) fields(c *codec) {
 	c.pointer(&m.By)
-	c.flags(&m.Answering, &m.Stray, &m.Direct)
+	c.flags(&m.Answering, &m.Stray, &m.Direct, &m.Poll)
 	integer(c, &m.Waited, 1)
 }
 
