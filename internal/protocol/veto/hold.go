@@ -24,7 +24,11 @@ const (
 
 // hold is word that a block may have begun at one time, and that its proof may take until another.
 // Until then a block looks just like a power cut, so losses wait. A hold names nobody, since nobody knows whom a block hides.
-type hold struct{ began, until base.Time }
+type hold struct {
+	began, until base.Time
+	// brief: it rests on no word, and began in a storm that is already under way. It gets no time to spare.
+	brief bool
+}
 
 func (h hold) takes() base.Time { return h.until - h.began }
 
@@ -33,7 +37,7 @@ func (h hold) extended() bool { return h.takes() > safety.HoldDeadline+leastGrac
 
 // allows is how long after its own first missed try a loss waits. Only those of the hold's own moment wait past the deadline.
 func (h hold) allows(missedAt, moment base.Time) base.Time {
-	if (missedAt - h.began).Abs() >= moment {
+	if h.brief || (missedAt-h.began).Abs() >= moment {
 		return min(h.takes(), safety.HoldDeadline)
 	}
 	allowed := max(h.takes(), h.until-missedAt) // the witness may have missed its first a little later
@@ -45,7 +49,7 @@ func (h hold) allows(missedAt, moment base.Time) base.Time {
 
 // covers reports whether another hold adds nothing to this one, given so much slack in its length and in its end.
 func (h hold) covers(other hold, shorter, sooner base.Time) bool {
-	if other.extended() && (h.began-other.began).Abs() >= safety.VetoEvery {
+	if h.brief && !other.brief || other.extended() && (h.began-other.began).Abs() >= safety.VetoEvery {
 		return false
 	}
 	return h.takes() >= other.takes()-shorter && h.until >= other.until-sooner
@@ -74,7 +78,7 @@ func (all *holdList) add(h hold, now base.Time, outdoes func(a, b hold) bool) {
 	}
 	nearest := slices.MinFunc(*all, func(a, b hold) int { return cmp.Compare(a.apartFrom(h), b.apartFrom(h)) })
 	began := max(h.began, nearest.began)
-	(*all)[slices.Index(*all, nearest)] = hold{began: began, until: min(began+max(h.takes(), nearest.takes()), now+safety.LongestVeto)}
+	(*all)[slices.Index(*all, nearest)] = hold{began: began, until: min(began+max(h.takes(), nearest.takes()), now+safety.LongestVeto), brief: h.brief && nearest.brief}
 }
 
 func (all *holdList) audit(now base.Time) {
@@ -108,6 +112,8 @@ type Holds struct {
 	passed, offered toldHolds
 	// witnesses are the last gateways to have told of one, and when each word ends. extenders have told of an extended one.
 	witnesses, extenders base.Notices
+	// heldSince is when the last spell began in which one or another has stood.
+	heldSince base.Time
 	// vagueness is how much further apart than usual gateways may date one block, among poor links.
 	vagueness base.Time
 	// lone is the last to end of those that were offered, on the word of loneWitness.
@@ -119,8 +125,30 @@ type Holds struct {
 func (v *Holds) stand(h hold) {
 	trip := v.meanTrip()
 	v.vagueness = safety.Stretch(safety.SameBlock, trip)
-	h.until = min(h.until+safety.Stretch(h.takes(), trip), v.Self.Now+safety.LongestVeto)
+	until := h.until + safety.Stretch(h.takes(), trip)
+	if trip < safety.UsualRoundTrip && v.inStorm(h.began) {
+		until = min(until, max(h.until, h.began+safety.HoldDeadline)) // the promises give more time only beyond that round trip
+	}
+	if !h.brief {
+		h.until = min(until, v.Self.Now+safety.LongestVeto)
+	}
+	if !v.anyStands() {
+		v.heldSince = v.Self.Now
+	}
 	v.standing.add(h, v.Self.Now, hold.keepsAllOf)
+}
+
+func (v *Holds) anyStands() bool {
+	return slices.ContainsFunc(v.standing, func(h hold) bool { return v.Self.Now <= h.until+retellAfter })
+}
+
+// inStorm reports whether a loss has followed others by seconds. After a calm, the far end of a pair may be missed long after those behind it.
+// But by now all neighbors around here are being watched.
+func (v *Holds) inStorm(missedAt base.Time) bool {
+	before := missedAt - safety.SameBlock
+	all, _ := v.lossesSince(missedAt - safety.LongestVeto)
+	recent, _ := v.lossesSince(before)
+	return all-recent >= wallCrossings || v.anyStands() && v.heldSince < before
 }
 
 // keeps reports whether a loss still waits, if it is given some more time.
@@ -144,6 +172,7 @@ func (v *Holds) witness(id skipplus.ID, h hold, now base.Time) bool {
 }
 
 func (v *Holds) auditHolds(now base.Time) {
+	v.heldSince = min(v.heldSince, now)
 	v.standing.audit(now)
 	v.passed.audit(now)
 	v.offered.audit(now)
@@ -180,7 +209,7 @@ func (v *Holds) onHold(m *wire.Tie, from skipplus.ID, hearsAcross bool, concerns
 	}
 	now := v.Self.Now
 	until := now + min(m.Lasts.Duration(), safety.LongestVeto)
-	h := hold{max(now-m.Age(), until-safety.LongestProof), until}
+	h := hold{max(now-m.Age(), until-safety.LongestProof), until, m.Brief}
 	if m.Hops >= loneHops {
 		if hearsAcross && !h.extended() {
 			v.witness(v.Self.ID, h, now)
@@ -230,7 +259,7 @@ func (v *Holds) tellHold(h hold, word wire.Tie, from skipplus.ID, told *toldHold
 }
 
 func (h hold) word(hops uint8, now base.Time) wire.Tie {
-	return wire.Tie{Awaited: true, Hops: hops, Lasts: wire.SpanOf(h.until - now), AgeTenths: tenths(now - h.began)}
+	return wire.Tie{Awaited: true, Brief: h.brief, Hops: hops, Lasts: wire.SpanOf(h.until - now), AgeTenths: tenths(now - h.began)}
 }
 
 // repeatHolds adds those that were told to the Sync that is under way. A full link sends little else, and may be the only one that has them.

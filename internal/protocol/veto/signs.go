@@ -37,30 +37,36 @@ func (v *Signs) holdForSuspects() {
 		}
 		missedAt, slow := n.Challenge().FirstAt, v.distance(n)
 		if slow >= slowEnd && v.Self.Now > missedAt+slow {
-			v.holdSuspect(missedAt, safety.SlowEnd(slow))
+			v.holdSuspect(missedAt, safety.SlowEnd(slow), v.inStorm(missedAt))
 			v.askHolders(n)
 		}
 		least := beyond
 		if wordAt > missedAt {
 			least = max(least, safety.VetoLasts) // the proof takes longer than a verdict
 		}
-		takes := max(safety.SlowEnd(n.Slowest()), least)
+		lost := n.PresumedDead() || least > 0
+		if !lost || !n.Accused() {
+			continue
+		}
 		if v.seconded() && !v.Explains(Loss{At: v.Self.Now, DirectAt: n.DirectAt}) {
-			takes = max(takes, safety.HoldDeadline) // the block may have grown, and its bridge is slow for being full
+			least = max(least, safety.HoldDeadline) // the block may have grown, and its bridge is slow for being full
 		}
 		if n.Slowest() >= slowEnd && v.CutOff() {
-			takes = max(takes, safety.HoldDeadline) // all its word must come through the poor link, which the large side floods
+			least = max(least, safety.HoldDeadline) // all its word must come through the poor link, which the large side floods
 		}
-		lost := n.PresumedDead() || least > 0
-		if lost && n.Accused() {
-			v.holdSuspect(missedAt, takes)
+		if least == 0 && v.inStorm(missedAt) {
+			v.holdSuspect(missedAt, safety.Bridge(n.Slowest()), true)
+		} else {
+			v.holdSuspect(missedAt, max(safety.SlowEnd(n.Slowest()), least), false)
 		}
 	}
 }
 
 // holdSuspect begins a hold of some length. A weak gateway tells nobody, since its own link may be why it misses several.
-func (v *Signs) holdSuspect(missedAt, takes base.Time) {
-	switch h := (hold{missedAt, missedAt + min(takes, safety.HoldDeadline)}); {
+func (v *Signs) holdSuspect(missedAt, takes base.Time, brief bool) {
+	switch h := (hold{missedAt, missedAt + min(takes, safety.HoldDeadline), brief}); {
+	case !v.weak() && brief:
+		v.offerHold(h)
 	case !v.weak():
 		v.beginHold(missedAt, missedAt+takes)
 	case takes > safety.Verdict && h.until > v.Self.Now:
@@ -183,7 +189,12 @@ func (v *Signs) awaitsNews(began base.Time) bool {
 // holdForPleas begins a hold if two gateways have just asked about two others, of which word has come through this one.
 func (v *Signs) holdForPleas() {
 	fresh := func(c *complaint) bool { return c.asked && c.at > v.Self.Now-safety.VetoEvery }
-	if v.pairs(fresh) >= wallCrossings {
+	hears := func(c *complaint) bool {
+		n := v.Table.Neighbors.Find(c.id)
+		return fresh(c) && n != nil && v.answersDirectly(n)
+	}
+	// Pleas go on for a while after their way has been cut off too.
+	if v.pairs(fresh) >= wallCrossings && (v.pairs(hears) > 0 || len(v.leases) == 0) {
 		v.holdAsWay()
 	}
 }
@@ -200,9 +211,6 @@ func (v *Signs) holdAsWay() {
 
 // beginHold has the losses that began at one time held until another, or until their deadline.
 func (v *Signs) beginHold(began, until base.Time) {
-	if v.healing() || v.blockedAlone() {
-		return
-	}
 	now, longest := v.Self.Now, safety.HoldDeadline
 	// An extension must be told, and meet a second, well before the deadline.
 	switch extended := safety.HoldDeadline + retellAfter; {
@@ -212,8 +220,15 @@ func (v *Signs) beginHold(began, until base.Time) {
 	case v.awaitsNews(began):
 		longest, until = extended, began+extended
 	}
-	until = min(until, began+longest, now+safety.LongestVeto)
-	if until > began+safety.Verdict && until > now {
-		v.takeLoneHold(hold{began, until}, v.Self.ID, v.Self.ID)
+	v.offerHold(hold{began: began, until: min(until, began+longest, now+safety.LongestVeto)})
+}
+
+// offerHold gives this gateway's word for a hold that adds to a verdict's time.
+func (v *Signs) offerHold(h hold) {
+	if v.healing() || v.blockedAlone() {
+		return
+	}
+	if h.takes() > safety.Verdict && h.until > v.Self.Now {
+		v.takeLoneHold(h, v.Self.ID, v.Self.ID)
 	}
 }
