@@ -141,6 +141,9 @@ func TestTenureFollowsTheTable(t *testing.T) {
 		"another's word that it hears it": {func(w *wired, n *overlay.Neighbor) {
 			w.own.dispatchRepair(repairtest.From(n.ID), nil, &wire.Sought{By: coretest.Peer(absentID), Answering: true})
 		}, tenure.Vetoed},
+		"its poll": {func(w *wired, n *overlay.Neighbor) {
+			w.own.dispatchRepair(repairtest.From(n.ID), nil, &wire.Sought{By: coretest.Peer(absentID), Poll: true})
+		}, tenure.Absent},
 		"an acknowledged gateway calls": {func(w *wired, _ *overlay.Neighbor) {
 			w.own.dispatchRepair(repairtest.From(absentID), nil, &wire.Sync{Wanted: true, Joined: true, Nonce: 1 << 8})
 		}, tenure.Vetoed},

@@ -291,3 +291,37 @@ func TestNeighborsThatAreShortOfCPUDoNotLengthenAHold(t *testing.T) {
 		t.Errorf("it was held for %v", held)
 	}
 }
+
+func TestAHoldBesideASlowWitnessIsBriefOnceAStormIsUnderWay(t *testing.T) {
+	const slowest = 900 * time.Millisecond
+	for earlier, want := range map[int]time.Duration{0: safety.SlowEnd(slowest), 2: safety.Bridge(slowest)} {
+		r := newRig()
+		for _, id := range left[:earlier] {
+			r.lose(id)
+		}
+		for range 2 * safety.SameBlock / time.Second {
+			r.Detector.Try(r.Neighbor(left[3]), new(wire.Sync)) // only the detector's own doubt has it look for signs
+			r.wait(time.Second)
+		}
+		r.Detector.Judge()
+		for _, id := range right[:2] {
+			r.Neighbor(id).Synced(r.Self.Now, &wire.Sync{Slowest: uint8(slowest / wire.SlackUnit)})
+			r.miss(id)
+			r.Table.PresumeDead(r.Neighbor(id))
+			r.PresumedDead(r.Neighbor(id))
+		}
+		r.review()
+		if held := r.heldFor(right[0], func(time.Duration) {}); (held - want).Abs() > 2*step {
+			t.Errorf("after %d losses, the next was held for %v, not %v", earlier, held, want)
+		}
+	}
+}
+
+func TestPleasToAWayThatIsCutOffTooBeginNoHold(t *testing.T) {
+	r := bereft(right[:2]...)
+	r.OnPlea(repairtest.From(left[0]), &wire.Plea{Missed: right[:1]})
+	r.OnPlea(repairtest.From(left[1]), &wire.Plea{Missed: right[1:2]})
+	if told := repairtest.Only[*wire.Tie](r.Take()); len(told) > 0 {
+		t.Errorf("it told %d", len(told))
+	}
+}

@@ -36,3 +36,24 @@ func TestGatewaysThatManyReachDirectlyProveNoTie(t *testing.T) {
 		}
 	}
 }
+
+func TestAPollAsksBeyondTheNeighbors(t *testing.T) {
+	lost, strangers := right[:2], repairtest.Span(500, 590, 10)
+	r := bereft(lost...)
+	for _, n := range r.Table.Neighbors {
+		r.Show(n.ID, strangers...)
+	}
+	for range 3 * safety.LongestVeto / step {
+		r.Self.Now += step
+		r.testimony(wire.Testimony{Walled: true}, 0, lost...)
+		r.review()
+		for _, asked := range repairtest.Only[*wire.Seek](r.Take()) {
+			if asked.Message.Poll && asked.To >= strangers[0] {
+				r.OnPoll(repairtest.From(asked.To), &wire.Sought{By: asked.Message.Pointers[0], Answering: true, Poll: true})
+			}
+		}
+	}
+	if r.Tied() {
+		t.Error("gateways that only the neighbors miss prove a tie")
+	}
+}
