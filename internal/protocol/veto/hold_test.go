@@ -325,3 +325,27 @@ func TestPleasToAWayThatIsCutOffTooBeginNoHold(t *testing.T) {
 		t.Errorf("it told %d", len(told))
 	}
 }
+
+func TestWordThroughOneWayHoldsTheOtherLossesBeforeTheirVerdicts(t *testing.T) {
+	for name, c := range map[string]struct {
+		ways, words int
+		held        bool
+	}{
+		"it keeps coming":          {ways: 1, words: 3, held: true},
+		"it may be of the dead":    {ways: 1, words: 1},
+		"two have had that answer": {ways: 2, words: 3},
+	} {
+		r := bereft(right[:2]...)
+		for turn := range 4 {
+			for _, way := range left[:c.ways] {
+				if turn < c.words {
+					r.OnSought(repairtest.From(way), &wire.Sought{By: coretest.Peer(right[0]), Answering: true, Direct: true})
+				}
+			}
+			r.pass(step, func() {})
+		}
+		if r.Held(right[1]) != c.held {
+			t.Errorf("%s: held: %v", name, !c.held)
+		}
+	}
+}

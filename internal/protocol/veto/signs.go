@@ -101,7 +101,10 @@ func (v *Signs) holdForCrossings() {
 			v.beginHold(c.missedAt, max(c.since, c.livedAt)+c.slowest+safety.VetoEvery)
 		case c.walled && c.proves() && c.heardAt > c.since && !v.Tied():
 			v.beginHold(c.missedAt, c.heardAt+safety.VetoLasts)
-		case !c.outOfReach() || c.longRelayed || v.mending() || v.Tied() || v.heldHere(c):
+		case c.longRelayed || v.mending() || v.Tied():
+		case c.racesVerdict(v.Self.Now) && !v.returned(c.id) && !v.Detector.Own.Returned():
+			v.offerHold(hold{c.missedAt, c.missedAt + safety.Verdict + leastGrace, true})
+		case !c.outOfReach() || v.heldHere(c):
 		case c.poorWitness: // word that it answers may be seconds behind word that it runs
 			v.beginHold(c.missedAt, c.livedAt+safety.VetoLasts+safety.VetoEvery)
 		case c.isNews():
