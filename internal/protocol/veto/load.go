@@ -149,6 +149,11 @@ func (v *Load) answersDirectly(n *overlay.Neighbor) bool {
 	return !n.Doubted() && !v.Port.Relays(n.Address)
 }
 
+// joining reports whether a neighbor has just said that it is. It tells nobody when it is acknowledged, and its next Sync may be minutes away.
+func (v *Load) joining(n *overlay.Neighbor) bool {
+	return n.Joining && v.Self.Now-n.HeardAt() < safety.LongestFade
+}
+
 // returned reports whether a neighbor has just said that its link has come back. For a moment it is heard only through others, as if behind a block.
 func (v *Load) returned(id skipplus.ID) bool {
 	n := v.Table.Neighbors.Find(id)

@@ -137,3 +137,15 @@ func TestOnlyASmallFleetKeepsAVetoOutsideTheRangeForTwoLeases(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyFreshWordThatAGatewayIsJoiningKeepsItsVetoBack(t *testing.T) {
+	for silence, want := range map[time.Duration]bool{step: false, safety.LongestFade: true} {
+		r := newRig()
+		r.Neighbor(right[0]).Joining = true
+		r.miss(right[0])
+		r.wait(silence)
+		if r.OnVouched(right[0]); r.Names(right[0]) != want {
+			t.Errorf("%v after it said so, a veto: %v", silence, !want)
+		}
+	}
+}
