@@ -66,6 +66,7 @@ The rest of this page lists every decision by its subject.
 | [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch is in the patches |
 | [holds](holds.md) | A hold has one deadline, which only news extends, and needs two witnesses | Stands |
 | [poor-links](poor-links.md) | Holds grow among poor links. Returns and singly blocked gateways are no sign of a block | Stands |
+| [false-holds](false-holds.md) | What late requests wait for. A hold spares later losses, ends at a heal, and is brief in a storm that is under way | Stands |
 | [ties](ties.md) | What it costs to deny nobody behind a block with life behind it | Stands |
 | [merges](merges.md) | Two fleets that meet | Stands |
 | [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |

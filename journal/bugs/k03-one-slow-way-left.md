@@ -50,6 +50,6 @@ The two fixes were replayed only together. In a larger fleet, the second is left
 
 **What is left.** We called it fixed after 1,500 clean replays, which was too few. With the changes above, seeds 1350, 1360 and 1860 of the first 2,500 denied.
 In all three, no veto had been lodged when the others died. The first reached the way 3.3 to 6.4 s later, since its link was full. In two, one gateway denied, under 0.5 s too soon. In the third, 14 did.
-Not traced: why nobody lodged in the 2 s before the deaths. Not tried: having a gateway that hears only one neighbor send its first mayday before it misses three quarters.
+Nobody lodged in the 2 s before the deaths, perhaps because they [still took the gateway for a joiner](../false-holds.md#two-denials). That is mended, and the 2,500 were not replayed. Not tried: having a gateway that hears only one neighbor send its first mayday before it misses three quarters.
 
 **Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied` and `veto/hemmed_test.go`. `TestNobodyIsDeniedWhenAllWhoLodgeDieAsTheWayFades` allows one replay of ten. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

@@ -1,6 +1,6 @@
 # As a block begins, gateways behind a slow or narrow pair are denied for seconds
 
-Status: open. What is left is rare, and mostly among many poor links.
+Status: open. What is left is among many poor links, and is common only where all are in bad weather.
 
 ## Found by
 The model that mended [the lasting denials](r129-tied-district-is-denied.md), in the simulator and with the strict checker.
@@ -42,6 +42,8 @@ At a round trip of 2.85 s, 3 fleets of 24 denied. The tie's word reached the lar
 ## Since holds grow among poor links
 [Seven more causes](../poor-links.md#denials-among-poor-links) were traced and mended. Seeds 77410038025 and 8200108 are among them.
 
+A district that fades as its block begins, behind a healthy pair, [is mended too](../false-holds.md#two-denials).
+
 ## What is left
 A block's first seconds. That is no limit: in each trace, word that tells the block from a power cut came within the time that the promises allow. To wait for it always would make every storm take 8.3 s or more.
 
@@ -51,7 +53,7 @@ A block's first seconds. That is no limit: in each trace, word that tells the bl
 | Every link is poor | `every-witness-of-a-block-is-weak`: 1 of 8, and 5 of 6 before | Not traced again |
 | Both ends are narrow, and the far one is blocked one way | `pair-is-blocked-one-way`: 1 of 16, and all before | Not traced again |
 | A district on 64 kbit/s is blocked one way | 1 of 20 fleets, as before | The far end's link was not yet known to be narrow, so word of it alone extended nothing |
-| The whole district fades for 1.3 s as its block begins, behind a healthy pair | 2 of 30 fleets, as before, for 0.1 s | The first hold needs 0.8 s after the fade, and a verdict only 0.45 s |
+| Every link is in bad weather, with round trips of 0.65 s and 13% loss | 8 of 15 fleets of 100, from 7 to 12 s | Alarms spread slowly under loss, so the far end is first accused after 5 to 7 s. A keeper with one suspect begins no hold, and weak gateways tell none of theirs |
 
 ## Test
-`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins`, `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied` and `TestADistrictThatFadesAsItsBlockBeginsIsSeldomDenied`. Seven cases are marked in `TestTheHardestCasesKeepThePromises`.
+`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins`, `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied` and `TestADistrictThatFadesAsItsBlockBeginsIsNotDenied`. `TestADistrictBehindAPairInBadWeatherIsNotDenied` may fail, and seven cases are marked in `TestTheHardestCasesKeepThePromises`.

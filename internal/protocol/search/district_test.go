@@ -28,9 +28,9 @@ type blockedDistrict struct {
 	tie         tieKind
 	// tieLink is added to the link of the bridge, or of the pair's inner end.
 	tieLink link.Profile
-	// links is added to those of the whole district.
-	links  link.Profile
-	oneWay bool
+	// links is added to those of the whole district, and weather to those of the whole fleet.
+	links, weather link.Profile
+	oneWay         bool
 	// twoDistricts: as many others are blocked from all the rest, but for a pair of their own.
 	twoDistricts bool
 	// So many gateways on each side die as the block begins. So many restart a third of the way through it, or stop for good then.
@@ -106,6 +106,7 @@ func (d blockedDistrict) block(t *testing.T, world *sim.World, random *rand.Rand
 	}
 	world.Degrade([]*sim.Node{weak}, d.tieLink)
 	world.Degrade(inside, d.links)
+	world.Degrade(nodes, d.weather)
 	world.RunFor(time.Minute)
 	for _, between := range blocks {
 		if world.Block(between[0], between[1]); !d.oneWay {
