@@ -85,13 +85,14 @@ Such word now begins a hold of 3.6 s, if it comes through just one way, and a di
 | **Once it has come twice** | 0 of 30 | 7, 9, 30 |
 
 We first blamed lost tries for the false ones. They were the dead, each heard once just before its end.
+A busy district had the same race with no fade. Of six such fleets of 1,000, four denied before, and none does now.
 
 **The only way fades as a storm begins.** The word came in time, and nobody lodged a veto. A joiner gets none, and tells nobody when it is acknowledged. So for up to a sweep, its neighbors still took it for one.
 That word now counts for 1.5 s. The one storm of 400 that denied no longer does.
 
 ## As it stands
 
-RESULTS
+No search of the scoreboard denies in more runs than on 0.6.1, and the saved cases do in 14 replays of 384, against 36.
 
 ## What is left
 
