@@ -33,6 +33,8 @@ A connection's headers are parsed again only if they change. We kept `net/http`'
 | DNS | 14.3, 15.3, 18.5 | 14.5, **14.1**, **16.8** |
 | Feeders: µs of CPU for each | 832, 809, 677 | 392, 344, 326 |
 
+DNS was about 7% dearer in those runs. In three more it cost 60, 62 and 59 µs, against 66, 71 and 51 before, so that was noise. Keeping eight times as many goroutines idle gained nothing for it or for HTTP.
+
 **The target of 22,000 with no pipelining is missed.** We had expected the prototype's 30%, and saw about 10%. The larger gain is that a waiting lookup is charged 4 KiB in place of 28.
 
 ## What a small fleet hides
@@ -55,6 +57,9 @@ A tenth of field load is feeders, and each calls about 30 members. That is more 
 | **They gather for a round. One that several wait for is called, and any other goes to a collector** | 51,000 | 57; 213 | **0.66; 3.65**; 4.62 |
 
 None gave up a request. The first row has the best tails in a storm, but the simulator charges no CPU, and real agents cannot pay for it: see the next table. All this begins only when feeders would take a quarter of the budget.
+In a unit test, 250 ranges of one feeder in a second took 940 queries before, up to 50 through collectors, and 90 as chosen.
+
+At 33,000 a second among 16,000 (`-rate 33000`), the budget is used up: 39,000 datagrams leave each second. Nothing was refused in 3 s, but a lookup took 106 ms at the median and 670 at p99, and a feeder 606 and 1,822. That load wants a larger budget, which was not tried.
 
 ## Under load
 

@@ -132,3 +132,26 @@ func TestACenterWithManyFeedersGathersThemAndServesNoOldList(t *testing.T) {
 		t.Errorf("%d were answered", len(g.answers))
 	}
 }
+
+func TestOnlyABusyCenterLeavesOneClientsFeederToACollector(t *testing.T) {
+	rare := skipplus.Range{From: 495, To: 565}
+	for _, busy := range []bool{false, true} {
+		f := newFleet(t)
+		g, _ := f.farPair()
+		if busy {
+			f.listMany(g, 5, 50, 1)
+		}
+		asked := map[wire.Purpose]bool{}
+		f.lost = func(from, _ skipplus.ID, m wire.Message) bool {
+			if q, asks := m.(*wire.Query); asks && from == g.Self.ID && q.Range == rare && !q.Origin.IsValid() {
+				asked[q.Purpose] = true
+			}
+			return false
+		}
+		g.searches.Range(search.RangeRequest{Tag: 2, Range: rare, Limit: 256, Timeout: timeout})
+		f.run(time.Second)
+		if g.count(2, search.Complete) != 1 || asked[wire.List] != busy || asked[wire.Open] == busy {
+			t.Errorf("busy: %t. It asked for %v, and %d lists were complete", busy, asked, g.count(2, search.Complete))
+		}
+	}
+}
