@@ -93,16 +93,19 @@ func TestLookupsThatShareASearchCountAgainstTheCapAndAllEnd(t *testing.T) {
 	}
 }
 
-// listMany has a gateway ask for the feeder so many times in each hop, and returns how many queries it has sent.
-func (f *fleet) listMany(g *gateway, each, hops int, tag uint64) (sent int) {
+// A busy center is asked for the feeder rangesAHop times in each of busyHops.
+const rangesAHop, busyHops = 5, 50
+
+// listMany has a gateway ask so, and returns how many queries it has sent.
+func (f *fleet) listMany(g *gateway, tag uint64) (sent int) {
 	f.lost = func(from, _ skipplus.ID, m wire.Message) bool {
 		if _, asks := m.(*wire.Query); asks && from == g.Self.ID {
 			sent++
 		}
 		return false
 	}
-	for range hops {
-		for range each {
+	for range busyHops {
+		for range rangesAHop {
 			g.searches.Range(search.RangeRequest{Tag: tag, Range: feeder, Limit: 256, Timeout: timeout})
 		}
 		f.run(hop)
@@ -111,16 +114,15 @@ func (f *fleet) listMany(g *gateway, each, hops int, tag uint64) (sent int) {
 }
 
 func TestACenterWithManyFeedersGathersThemAndServesNoOldList(t *testing.T) {
-	const each, hops = 5, 50
 	f := newFleet(t)
 	g, _ := f.farPair()
-	f.listMany(g, each, hops, 1)
-	if sent := f.listMany(g, each, hops, 1); sent > 2*hops {
-		t.Errorf("%d ranges took %d queries", each*hops, sent)
+	f.listMany(g, 1)
+	if sent := f.listMany(g, 1); sent > 2*busyHops {
+		t.Errorf("%d ranges took %d queries", rangesAHop*busyHops, sent)
 	}
 	f.run(time.Second)
 	f.crash(330)
-	f.listMany(g, each, hops, 2)
+	f.listMany(g, 2)
 	f.bury()
 	f.run(timeout)
 	for _, a := range g.answers {
@@ -128,7 +130,7 @@ func TestACenterWithManyFeedersGathersThemAndServesNoOldList(t *testing.T) {
 			t.Fatalf("a range with the tag %d got %+v", a.Tag, a)
 		}
 	}
-	if len(g.answers) != 3*each*hops {
+	if len(g.answers) != 3*rangesAHop*busyHops {
 		t.Errorf("%d were answered", len(g.answers))
 	}
 }
@@ -139,7 +141,7 @@ func TestOnlyABusyCenterLeavesOneClientsFeederToACollector(t *testing.T) {
 		f := newFleet(t)
 		g, _ := f.farPair()
 		if busy {
-			f.listMany(g, 5, 50, 1)
+			f.listMany(g, 1)
 		}
 		asked := map[wire.Purpose]bool{}
 		f.lost = func(from, _ skipplus.ID, m wire.Message) bool {
