@@ -113,6 +113,7 @@ The rest of this page lists every decision by its subject.
 | [repair-rules](repair-rules.md) | SKIP+ within a budget | Stands |
 | [convergence](convergence.md) | Why repair converges | Stands |
 | [repair-backlog](repair-backlog.md) | Taking turns when repair falls behind | Stands |
+| [fleet-cpu](fleet-cpu.md) | The datagrams and CPU of a storm, slow joiners, and 100,000 members | Stands |
 | [repair-at-size](repair-at-size.md) | Confirmations in a large cold start, returners at the seeds, and a center's first list | Stands |
 | [failure-detection](failure-detection.md) | How silence becomes a verdict | Stands |
 | [quicker-verdicts](quicker-verdicts.md) | Verdicts on mixed links, and what they send | Stands |

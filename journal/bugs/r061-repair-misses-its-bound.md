@@ -17,5 +17,10 @@ In part. An offer that is repeated unchanged keeps its nonce. That alone hardly 
 
 A confirmation now also skips a long queue. That had to wait until word of a tie ended promptly after a heal. The case then missed the bound in 2 replays of 8, against 5 before both changes, and two more idled at 407 and 431 bytes a second.
 
+Pleas and testimony then took over a quarter of what that gateway sent, ahead of the echoes that would have ended its doubts. On a budget of under a quarter of the default, they now wait in three passes of four while repair is behind.
+Repair then took 65 s in the mean of 12 replays, against 79. To send only the echoes first took 87.
+
+The case still fails 4 replays of 12, as it does on 0.6.1: one misses the bound, against two, and three idle at 459 to 701 bytes a second. The idle traffic was not traced.
+
 ## Test
 `contact/handoff_test.go` has the fixed part. `TestRepairAndWatchesKeepTheirBounds` is marked to fail.
