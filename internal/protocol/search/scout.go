@@ -18,7 +18,7 @@ func (f ferry) scout(s *search) base.Time {
 	}
 	if missed := s.waiters[0].missed; s.want.Contains(missed) && !s.full() {
 		e := s.enter(missed)
-		e.opens = e.aliveAt < s.began
+		e.opens = !e.heard(s.began)
 	}
 	for i, members := 0, s.within(s.want); i < len(members); i++ {
 		e := &members[i]

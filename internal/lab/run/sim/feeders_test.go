@@ -296,10 +296,10 @@ func TestMostRangesCrossABlockBeforeItsWaysAreNamed(t *testing.T) {
 	}
 }
 
-func TestAGatewayThatReachesOnlyTheCentersListsFeeders(t *testing.T) {
+// walledFleet has a quarter that has reached only two centers for a while.
+func walledFleet(t *testing.T) (f fleet, nodes, walled []*Node) {
 	const centerBudget = 4096
-	t.Parallel()
-	f, nodes := newFleet(t, Settings{Seed: 1}, 100)
+	f, nodes = newFleet(t, Settings{Seed: 1}, 100)
 	centers, walled := []*Node{nodes[10], nodes[90]}, nodes[30:55]
 	for _, n := range centers {
 		n.Config.Budget = centerBudget
@@ -309,8 +309,28 @@ func TestAGatewayThatReachesOnlyTheCentersListsFeeders(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	f.cut(walled, except(nodes, centers...))
 	f.RunFor(15 * time.Second)
+	return f, nodes, walled
+}
+
+func TestAGatewayThatReachesOnlyTheCentersListsFeeders(t *testing.T) {
+	t.Parallel()
+	f, nodes, walled := walledFleet(t)
 	calls := f.finish(f.schedule(25*time.Second, 2, walled, *RangeCall(skipplus.Range{From: nodes[60].ID() - 1, To: nodes[80].ID() + 1})))
 	if refused := countRefused(calls); refused > len(calls)/20 {
+		t.Errorf("%d of %d attempts were refused", refused, len(calls))
+	}
+}
+
+// The keepers of many an id are beyond the firewall, and their denials never reach the origin.
+func TestAGatewayThatReachesOnlyTheCentersDeniesAbsentIDs(t *testing.T) {
+	t.Parallel()
+	f, nodes, walled := walledFleet(t)
+	var calls []*Call
+	for i, n := range nodes {
+		calls = append(calls, f.schedule(time.Second, 2, walled[i%len(walled):], *LookupCall(n.ID() + 1))...)
+		f.RunFor(100 * time.Millisecond)
+	}
+	if refused := countRefused(f.finish(calls)); refused > 0 {
 		t.Errorf("%d of %d attempts were refused", refused, len(calls))
 	}
 }
