@@ -193,8 +193,9 @@ func (v *Inquests) reviewInquests() {
 }
 
 // EndInquest follows any word from a gateway. Those who cannot reach it go on asking, and the tries of each new inquest would fill a way's budget.
+// So a way opens none into a gateway whose word it has just carried.
 func (v *Inquests) EndInquest(id skipplus.ID) {
-	if v.findInquest(id) != nil {
+	if v.findInquest(id) != nil || v.isWay() {
 		v.spoken.Renew(id, v.Self.Now, maxLeases)
 		v.dropInquest(id)
 	}

@@ -56,8 +56,11 @@ func (v *Thrift) Burdens(to netip.AddrPort) bool {
 	return v.Port.Relays(to) && v.isFullWay(v.Port.NextHop(to))
 }
 
-func (v *Thrift) isFullWay(address netip.AddrPort) bool {
-	return v.fullShare > mostlyFull && (v.Self.Now-v.fullAt).Abs() < safety.TieRemembered && v.Self.Joined && v.Tied() && v.wayIsAt(address)
+func (v *Thrift) isFullWay(address netip.AddrPort) bool { return v.wayIsFull() && v.wayIsAt(address) }
+
+// wayIsFull reports whether most of what has come across a tie says so, be that through a way or through a relay that uses one.
+func (v *Thrift) wayIsFull() bool {
+	return v.fullShare > mostlyFull && (v.Self.Now-v.fullAt).Abs() < safety.TieRemembered && v.Self.Joined && v.Tied()
 }
 
 func (v *Thrift) wayIsAt(address netip.AddrPort) bool {
@@ -69,7 +72,7 @@ func (v *Thrift) wayIsAt(address netip.AddrPort) bool {
 func (v *Thrift) Spares(to, via netip.AddrPort) bool {
 	now := v.Self.Now
 	arriving := (now - v.joiningAt).Abs() < safety.TieRemembered // the far side has not lost it, and must hear of it
-	if arriving || !v.isFullWay(via) || v.wayIsAt(to) || slices.Contains(v.Ends(), to) {
+	if arriving || !v.wayIsFull() || v.wayIsAt(to) || slices.Contains(v.Ends(), to) {
 		return false
 	}
 	if slices.ContainsFunc(v.detours, func(d detour) bool { return d.Address == to }) {
