@@ -349,3 +349,18 @@ func TestWordThroughOneWayHoldsTheOtherLossesBeforeTheirVerdicts(t *testing.T) {
 		}
 	}
 }
+
+func TestOneDistantNeighborDoesNotLengthenAHoldButManyDo(t *testing.T) {
+	for distant, lengthens := range map[int]bool{1: false, 4: true} {
+		r := newRig()
+		r.Befriend(repairtest.Span(50, 90, 10)...)
+		for _, id := range left[:distant] {
+			r.Neighbor(id).Echoed(r.Self.Now, safety.LongestRoundTrip)
+		}
+		r.lose(right[0])
+		r.hearHold(right[1], 1, 0, safety.VetoLasts)
+		if held := r.heldFor(right[0], func(time.Duration) {}); (held > safety.VetoLasts+2*step) != lengthens {
+			t.Errorf("beside %d, it was held for %v", distant, held)
+		}
+	}
+}

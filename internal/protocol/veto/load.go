@@ -15,6 +15,8 @@ import (
 const (
 	// Over a distant round trip, a try would take longer than those who gain a suspect's range wait.
 	distant = safety.LongestRoundTrip / 2
+	// Links slower than any narrow one say nothing of the fleet, while they are no more than one in outlierOneIn.
+	outlierOneIn = 6
 	// lateBy is a lag that alone may have a try repeated.
 	lateBy = 100 * time.Millisecond
 	// A round trip that has grown by more than jitter has met a queue.
@@ -134,13 +136,19 @@ func (v *Load) distance(n *overlay.Neighbor) base.Time {
 // Those are a sample of the fleet, where the nearer ones share this gateway's feeder.
 func (v *Load) meanTrip() base.Time {
 	all, sum := v.Table.Neighbors, base.Time(0)
-	far := (len(all) + 3) / 4
+	far, outliers, theirs := (len(all)+3)/4, 0, base.Time(0)
 	for _, n := range slices.Concat(all[:far], all[len(all)-far:]) {
 		trip := detector.AsLink(n)
 		if !v.late(n) { // lag swells the measure, and says nothing of the fleet's links
 			trip = max(trip, n.RoundTrip())
 		}
-		sum += min(trip, safety.LongestRoundTrip)
+		trip = min(trip, safety.LongestRoundTrip)
+		if sum += trip; trip > safety.CrowdedRelay {
+			outliers, theirs = outliers+1, theirs+trip
+		}
+	}
+	if outliers > 0 && outliers*outlierOneIn <= 2*far {
+		return (sum - theirs) / base.Time(2*far-outliers) // the deadline allows for a single slow way as it is
 	}
 	return sum / base.Time(max(2*far, 1))
 }
