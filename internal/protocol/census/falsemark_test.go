@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 const falseMark = "n-whole-fleet-is-marked"
@@ -50,5 +51,28 @@ func TestAFeedersFadeMarksNoAnswer(t *testing.T) {
 		if c.Answer.Partitioned {
 			t.Errorf("%v marked an answer at %v", c.Origin.ID(), c.Ended)
 		}
+	}
+}
+
+// A roster keeps the ids of junk, and of gateways that were taken down, for days.
+func TestIDsThatOnlyTheRosterHasDoNotMarkASmallFleet(t *testing.T) {
+	const running, listed, stopped = 12, 18, 4
+	world := sim.NewWorld(sim.Settings{Seed: 1})
+	fleet := newSite(world, listed)
+	var ids []skipplus.ID
+	for _, n := range fleet {
+		ids = append(ids, n.ID())
+	}
+	for _, n := range fleet[:running] {
+		n.SetRoster(ids)
+		n.Start(fleet[0].Address())
+	}
+	world.RunFor(2 * time.Minute)
+	for _, n := range fleet[:stopped] {
+		n.PowerCut()
+	}
+	world.RunFor(10 * time.Second)
+	if count := warned(fleet[stopped:running]); count > 0 {
+		t.Errorf("%d are marked, with two thirds running", count)
 	}
 }
