@@ -16,7 +16,7 @@ type Pacer struct {
 	self *base.Self
 	port *session.Port
 	// Spares reports whether a datagram of repair must do without its relay. A layer above sets it.
-	Spares func(to, via netip.AddrPort) bool
+	Spares func(to netip.AddrPort) bool
 
 	timing
 	capacity capacity
@@ -42,7 +42,7 @@ type Pacer struct {
 // New returns a pacer whose first round counts as spent.
 func New(self *base.Self, port *session.Port) Pacer {
 	p := Pacer{
-		Spares: func(_, _ netip.AddrPort) bool { return false },
+		Spares: func(netip.AddrPort) bool { return false },
 		self:   self, port: port, gate: newGate(self.Round, self.Budget),
 		timing: timing{floor: self.Round}, jam: newJam(self.Now), queue: newQueue(self.Now), fadedAt: base.LongAgo,
 		capacity:     capacity{most: float64(self.Budget*linkBytesPerDatagram) / self.Round.Seconds()},
@@ -101,7 +101,7 @@ func (p *Pacer) MaySend(at base.Time, share Share) bool {
 
 // Send meters the datagram under way and sends it. It is the only way out. The caller has asked the gate.
 func (p *Pacer) Send(to netip.AddrPort, share Share) {
-	if via := p.port.FirstHop(to); share != Lookups && via != to && p.Spares(to, via) {
+	if share != Lookups && p.port.FirstHop(to) != to && p.Spares(to) {
 		p.port.Via(to)
 	}
 	bytes := p.port.Emit(to, share != Lookups)

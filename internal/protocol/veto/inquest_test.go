@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/veto"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -35,5 +36,16 @@ func TestAGatewayThatHasAnsweredAnInquestIsNotTriedForEachNewQuestion(t *testing
 	}
 	if tries := len(repairtest.Only[*wire.Query](r.Take())); tries != 1 {
 		t.Errorf("it was tried %d times", tries)
+	}
+}
+
+func TestAWayOpensNoInquestIntoAGatewayWhoseWordItHasCarried(t *testing.T) {
+	r := newRig()
+	r.OnTie(repairtest.From(left[0]), &wire.Tie{Lasts: wire.SpanOf(safety.VetoLasts), Hops: 1, Way: coretest.Peer(own)}, func(func(veto.Loss) bool) bool { return false })
+	r.EndInquest(stranger)
+	r.OnInquest(repairtest.From(left[0]), &wire.Inquest{Subject: coretest.Peer(stranger)})
+	r.review()
+	if told := repairtest.Only[*wire.Inquest](r.Take()); len(told) != 1 || !told[0].Message.Runs {
+		t.Errorf("it said %+v", told)
 	}
 }

@@ -69,7 +69,7 @@ func (v *Thrift) wayIsAt(address netip.AddrPort) bool {
 
 // Spares reports whether to keep a datagram of repair from such a way, and counts it if not.
 // The way still carries those that prove the tie, and a ration of answers and of the edges that work.
-func (v *Thrift) Spares(to, via netip.AddrPort) bool {
+func (v *Thrift) Spares(to netip.AddrPort) bool {
 	now := v.Self.Now
 	arriving := (now - v.joiningAt).Abs() < safety.TieRemembered // the far side has not lost it, and must hear of it
 	if arriving || !v.wayIsFull() || v.wayIsAt(to) || slices.Contains(v.Ends(), to) {

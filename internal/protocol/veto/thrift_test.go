@@ -21,7 +21,7 @@ func spared(full ...bool) (count int) {
 		r.OnCarried(far.Address, says)
 	}
 	for range 10 {
-		if r.wait(time.Second / 10); r.Spares(far.Address, way.Address) {
+		if r.wait(time.Second / 10); r.Spares(far.Address) {
 			count++
 		}
 	}
@@ -34,5 +34,17 @@ func TestRepairIsRationedOnAWayThatStaysFull(t *testing.T) {
 	}
 	if count := spared(false, true, true, true, true); count > 0 {
 		t.Errorf("%d of 10 were kept from a way that was full for a moment", count)
+	}
+}
+
+// Most repair crosses through a neighbor that has a path by the way, and a way is named only after many seconds.
+func TestRepairIsRationedOnARelayThatIsNoNamedWay(t *testing.T) {
+	r, far := newRig(), coretest.Peer(stranger)
+	r.OnTie(repairtest.From(left[1]), &wire.Tie{Lasts: wire.SpanOf(safety.LongestVeto), Hops: 1}, func(func(veto.Loss) bool) bool { return false })
+	for range 20 {
+		r.OnCarried(coretest.Peer(right[0]).Address, true)
+	}
+	if !r.Spares(far.Address) {
+		t.Error("a stranger is tried through it")
 	}
 }
