@@ -41,6 +41,7 @@ The rest of this page lists every decision by its subject.
 | [old-releases](old-releases.md) | Only 0.6.1 runs beside this release | Stands |
 | [scoreboard-0.7](scoreboard-0.7.md) | The storms and searches beside 0.6.1, after the holds and the ferry were rebuilt | Some rows are worse |
 | [late-verdicts](late-verdicts.md) | Why verdicts come late, and why storms were marked | The marks are mended |
+| [check-refusals](check-refusals.md) | What the independent check refuses, by cause; who is waited for beside a starved machine | Churn is a third as late; the check still fails |
 | [mishaps](mishaps.md) | Scenarios of a bad rollout, a backhaul and a firewall; a center scouts for itself | Stands |
 | [soak](soak.md) | Why idle traffic rises under churn, and where it stops | Nothing changed |
 | [founding](founding.md) | A new fleet is founded on word that all are at rest | Stands |

@@ -68,6 +68,5 @@ Only the last may be spare, and has about 85 lines. It stays, since by calculati
 - Decide between P9 and the shared stall. A Sync that named its sender's machine would settle it in the field, where each gateway has its own, but not in a test on one machine.
 - A hold runs from each keeper's own first missed try, which can be 2.5 s after the death. An adopted verdict shows an earlier one.
 - Search thousands of runs without awaited trials, and delete them if none denies.
-- A fleet of up to 32 takes its roster's length for its size, junk included. With six junk ids among 18 gateways, a pause of two then had answers marked (`fernlab chaos --mode garbage --shapes leaves --seed 85000`). That rule guards the small side of a cut, so it was not loosened without a search.
 - `TestMostVerdictsOnASlowMachineFallWithinAClientsPatience` fails on 5 of 20 shifts. A dead gateway that had stated a lag of 1.9 s gets nine tries half a lag apart, and a wait of 2 s, which is 10.6 s. [That spacing is a margin](slow-machines.md).
 - `TestEveryProcedureOfTheManualBearsFaultsAtEachStep` fails on 1 of 8 shifts. A gateway that has dropped an authority, and rejoins late, waits for two more changes of key. That can take over the test's 80 s.

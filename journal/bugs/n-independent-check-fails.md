@@ -1,6 +1,6 @@
 # The independent check still fails at 1,000
 
-Status: open.
+Status: open. [A later page](../check-refusals.md) sorts the refusals of 0.7 by cause.
 
 ## Found by
 The independent check, `make verify SEED=2498108` at 4ed976c, with nothing beside it. It was run once.

@@ -39,5 +39,8 @@ By calculation, such a failure follows one onset of 30% loss in 1,600.
 ## Tried in vain
 To wait only where a try has lately been lost [gained little](../allowance.md#arp).
 
+A gateway that has gone deaf could speak up whatever its loss, which covers a failure at its router. Each further second halves the rate, and holds a deaf gateway's feeder for a second more.
+No wait within 10 s ends it, so that was not built.
+
 ## Test
 `TestALinkThatLosesItsRouterBrieflyAsLossBeginsGetsNobodyDenied` in lab/run/sim is marked, and `TestALinkThatLosesItsRouterSoonAfterLossBeganIsDeniedAtTheKnownRate` bounds the rate.
