@@ -100,7 +100,7 @@ That word now counts for 1.5 s. The one storm of 400 that denied no longer does.
 | `storm-weather` | 131, 142 | 123, 152 |
 | `mixed-storm` | 60, 88 | 10, 31 |
 
-One change earlier, seed 1 had 31, 41, 2, 163 and 69, which shows what luck can do. `storm-random` then gave up 4,608, against 4,238.
+One change earlier, seed 1 had 31, 41, 2, 163 and 69, which shows what luck can do. `storm-random` then gave up 4,608, and 5,235 on a later build, against 4,238.
 On seed 1, `mixed-storm` has three violations against none, and `cuts` marks 1,681 answers against 1,406. No storm has a false denial.
 
 No search of the scoreboard denies in more runs than on 0.6.1, and the saved cases do in 14 replays of 384, against 36.
@@ -112,5 +112,5 @@ No search of the scoreboard denies in more runs than on 0.6.1, and the saved cas
 - **False extensions** make most of what is late in trouble at 1,000. Any two gateways second each other, whatever moment each means.
 - **A pair in bad weather** [is denied in half of the fleets](bugs/n-weak-pair-is-proved-too-late.md). Probing a suspect's other neighbors on the first accusation would gain about 2 s, and was not tried.
 - **A district that restarts behind a pair** is acknowledged 2.5 s after its own side has the tie. Where the inner end loses 20%, 3 of 14 fleets were denied from 16 s until the run ended at 25 s. In one trace, only the inner side had the tie. Waiting longer for a tie changed nothing. The join needs a receipt from across.
-- **`black-start`** has its slowest damaged feeders take 5.1 s, against 2.6. No hold begins in its first 70 s, and it was not traced further.
+- **`black-start`** has its slowest damaged feeders take 3.8 s, against 2.6 on 0.6.1. No hold begins in its first 70 s, and it was not traced further.
 - **Nothing was deleted.** No part that was switched off here proved spare.
