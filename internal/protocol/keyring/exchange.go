@@ -52,9 +52,13 @@ type exchange struct {
 	// accompaniedAt is when the gateway last had a neighbor, and unopenedAt when none of its keys last opened a datagram.
 	accompaniedAt, unopenedAt base.Time
 	refused                   spell
+	refusers                  refusers
 	// gaveKeyUp: refusals under the group key have made it do so.
 	gaveKeyUp bool
 }
+
+// refusers has when each neighbor last refused this gateway's certificate.
+type refusers = proof.Cache[netip.AddrPort, base.Time]
 
 // lead is a gateway that may have a better key, for the set with this digest.
 type lead struct {
@@ -68,6 +72,7 @@ func (e *exchange) audit(now base.Time) {
 	e.greeted.Age()
 	e.repeats.Audit(now, vainGreetings)
 	e.ahead.Age()
+	e.refusers.Age()
 	e.lead.tries, e.lead.dueAt = min(e.lead.tries, leadTries), min(e.lead.dueAt, now+visitLasts)
 }
 
@@ -266,6 +271,26 @@ func (k *Keyring) onRefusal(from netip.AddrPort, m *wire.Keying, ofMember bool) 
 		if ofMember || k.exchange.gaveKeyUp && k.ring.current.Rank < established {
 			k.heedRefusals()
 		}
+	case ofMember && k.isNeighbor(from) && k.Own.Trust.Superseded(k.Own.Holder):
+		k.noteRefuser(from)
+	}
+}
+
+// noteRefuser is for a gateway whose own list says that its authority is being replaced, which explains a refusal.
+// Once most neighbors have dropped that, its calls could only hold up the answers about its feeder.
+// Any that still trusts it hands the key back.
+func (k *Keyring) noteRefuser(neighbor netip.AddrPort) {
+	refusedAt, count := &k.exchange.refusers, 0
+	refusedAt.Put(neighbor, k.Self.Now, maxStrangers)
+	for _, n := range k.Overlay.Neighbors {
+		if at, found := refusedAt.Get(n.Address, maxStrangers); found && (k.Self.Now-at).Abs() < refusedFor {
+			count++
+		}
+	}
+	if 2*count > len(k.Overlay.Neighbors) {
+		*refusedAt = refusers{}
+		k.Self.Warn(base.WarnUntrusted, neighbor)
+		k.giveKeyUp()
 	}
 }
 
@@ -279,7 +304,13 @@ func (k *Keyring) Refused() bool {
 // If they were false, the next greeting brings it back.
 func (k *Keyring) heedRefusals() {
 	k.exchange.refused.lasts(k.Self.Now, k.ring.best().ID)
-	if k.Refused() && k.ring.current.Rank > lone && !k.Lenient() {
+	if k.Refused() {
+		k.giveKeyUp()
+	}
+}
+
+func (k *Keyring) giveKeyUp() {
+	if k.ring.current.Rank > lone && !k.Lenient() {
 		k.ring, k.loan, k.exchange.gaveKeyUp = ring{}, loan{}, true
 		k.review()
 		k.changed()

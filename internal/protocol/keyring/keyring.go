@@ -135,6 +135,7 @@ func (k *Keyring) SetCredentials(own *credential.Credentials, sorted Resorted) {
 	sorted.After.Key = k.ring.best()
 	sorted.After.Exposed = k.exposure.held.Get() || own.Trust.Drops(k.Own.Trust.Roots())
 	k.Own, k.lastStep, k.exposure, k.exchange.refused = own, false, exposure{}, spell{}
+	k.exchange.refusers = refusers{}
 	k.takeTrust(sorted.After)
 	k.Write(slices.DeleteFunc(since, func(e register.Entry) bool { return !own.Trust.Admits(e) })...)
 	k.review()

@@ -8,6 +8,8 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // afterStepFour returns a fleet in which one gateway still has the old authority's certificate, and the new authority.
@@ -92,5 +94,32 @@ func TestAGatewayThatMissedItsEnrollmentTroublesNoOther(t *testing.T) {
 			f.mustAnswer(f.load(others, time.Minute), missed)
 			f.mustAnswer(f.load(others, 2*time.Minute))
 		})
+	}
+}
+
+func TestAMemberThatMissedItsEnrollmentHoldsUpNoRangeForTenSeconds(t *testing.T) {
+	t.Parallel()
+	for _, apart := range []time.Duration{0, 100 * time.Millisecond} {
+		for seed := uint64(1); seed <= 2; seed++ {
+			t.Run(fmt.Sprint(apart, " apart, seed ", seed), func(t *testing.T) {
+				f, missed, next := afterStepFour(t, seed, 24)
+				others := except(f.Nodes(), missed)
+				for _, n := range others {
+					n.SetCredentials(next.Enroll(n.ID()))
+					f.RunFor(apart)
+				}
+				var calls []*Call
+				for after := time.Duration(0); after < 40*time.Second; after += time.Second {
+					call := RangeCall(skipplus.Range{From: missed.ID() - 1, To: missed.ID() + 1})
+					call.Timeout, calls = 10*time.Second, append(calls, call)
+					others[0].Ask(f.Now()+after, call)
+				}
+				for i, call := range f.finish(calls) {
+					if call.Answer.Outcome != search.Complete {
+						t.Errorf("after %d s: %+v", i, call.Answer.Outcome)
+					}
+				}
+			})
+		}
 	}
 }
