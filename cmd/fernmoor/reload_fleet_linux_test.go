@@ -306,6 +306,30 @@ func TestAFleetChangesEveryTagAndItsAuthorityUnderLoad(t *testing.T) {
 	}
 }
 
+func TestALeafTakesNoStepAheadOfItsHosts(t *testing.T) {
+	r := newReloading(t)
+	r.load(1, theLeaf)
+	leaf := r.at[theLeaf]
+	tooEarly := func(pattern, why string) {
+		r.install(pattern, theLeaf)
+		reload(t, reloadRefused, leaf)
+		leaf.says(t, "status", 0, "cannot reload .*"+why)
+	}
+	r.expect(0, "", "authority init --dir new --replaces old")
+	r.expect(0, "", "enroll --authority new --inventory all.csv --out fresh")
+	tooEarly("fresh/ID/*", "hosts do not trust")
+	r.step("new/ca.crt", theLeaf)
+	reload(t, reloadTaken, leaf)
+	r.expect(0, "", "revoke --renew --authority new --api %s", r.center().API)
+
+	r.dropOldFromFolder()
+	tooEarly("new/ca.crt", "lacks the authority of this leaf's hosts")
+	r.step("fresh/ID/*", theLeaf)
+	reload(t, reloadTaken, leaf)
+	r.step("new/ca.crt")
+	r.awaitGuide(replacement.None)
+}
+
 func TestAnAuthorityIsReplacedThroughFaults(t *testing.T) {
 	r := newReloading(t)
 	r.load(1, firstRow, theLeaf)

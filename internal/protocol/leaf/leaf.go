@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leafkey"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -270,6 +271,18 @@ func (l *Leaf) SetSeeds(now base.Time, seeds []netip.AddrPort) {
 func (l *Leaf) SetProfile(now base.Time, profile []byte) {
 	l.config.Profile = profile
 	l.Reconnect(now)
+}
+
+// TryCredentials is [leafkey.Hosts.Try] at the hosts that hold the leaf. It must have credentials.
+func (l *Leaf) TryCredentials(now base.Time, next *credential.Credentials) leafkey.Fit {
+	l.enter(now)
+	var holders []wire.Pointer
+	for _, s := range l.sites {
+		if holder := l.hosts.find(s.holder); holder != nil && s.state != lost && !l.leaving {
+			holders = append(holders, holder.reach())
+		}
+	}
+	return l.port.keys.Try(next, holders)
 }
 
 // SetCredentials replaces Config.Credentials. The run goes on, with a new badge.

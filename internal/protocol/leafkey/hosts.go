@@ -38,6 +38,8 @@ type Hosts struct {
 	chains  proof.Chains
 	all     []host
 	sealers sealers
+	// trial is nil unless other credentials have lately been tried.
+	trial *trial
 	// post queues a greeting.
 	post func(to netip.AddrPort, sealer *wire.Sealer, payload []byte)
 }
@@ -96,7 +98,7 @@ func (h *Hosts) Boot() uint64 { return h.own.badge.Boot }
 // Reset drops all that has been learned.
 func (h *Hosts) Reset() {
 	h.all, h.sealers = nil, make(sealers, 4*maxHosts)
-	h.chains = proof.Chains{}
+	h.chains, h.trial = proof.Chains{}, nil
 }
 
 // Sum covers all that has been.
@@ -259,6 +261,7 @@ func (h *Hosts) Open(source netip.AddrPort, datagram []byte) (Opened, error) {
 	if err != nil {
 		return Opened{}, ErrUntrusted
 	}
+	h.hearInTrial(from, payload)
 	opened := Opened{Header: header}
 	badge := greeting(&h.chains, chainAt(source), payload)
 	// The boot number keeps out a badge that was recorded for another run, and may be a revoked host's.

@@ -2,13 +2,17 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/leafkey"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // CheckReload checks the Profile, Settings, Seeds and Credentials of a config, and returns what puts them into use.
+// A leaf asks its hosts about another authority, which may take [leafkey.TrialLasts].
 // The rest should be as at the start. Nothing changes before that call, which cannot fail. Only one reload may be under way.
 func (n *Node) CheckReload(config Config) (apply func(), _ error) {
 	core, seeds, err := config.parse()
@@ -20,7 +24,10 @@ func (n *Node) CheckReload(config Config) (apply func(), _ error) {
 	case (old == nil) != (own == nil):
 		return nil, invalid.Errorf("only a restart gives a gateway its first credentials, or takes them away")
 	case own != nil && !own.Equal(old):
-		if next, err = n.keeper.CheckCredentials(own); err != nil {
+		if next, err = n.keeper.CheckCredentials(own); err == nil {
+			err = n.tryAtHosts(own)
+		}
+		if err != nil {
 			return nil, invalid.Errorf("credentials: %w", err)
 		}
 	}
@@ -33,6 +40,33 @@ func (n *Node) CheckReload(config Config) (apply func(), _ error) {
 			}
 		})
 	}, nil
+}
+
+// tryAtHosts refuses credentials with which a leaf would lose its hosts. One that hears no host has none to lose.
+func (n *Node) tryAtHosts(own *credential.Credentials) error {
+	const lookEvery = 20 * time.Millisecond
+	var fit leafkey.Fit
+	for end := time.Now().Add(leafkey.TrialLasts); time.Now().Before(end); time.Sleep(lookEvery) {
+		fit = leafkey.Fits
+		n.call(func() {
+			if leaf, isLeaf := n.role.(*gateway.Leaf); isLeaf {
+				fit = leaf.TryCredentials(n.now, own)
+			}
+		})
+		if fit == leafkey.Fits {
+			break
+		}
+	}
+	switch fit {
+	case leafkey.IssuerUntrusted:
+		return invalid.Errorf("this leaf's hosts do not trust the certificate's authority: " +
+			"give them the new ca.crt and reload them first, or restart it if that is meant")
+	case leafkey.HostUntrusted:
+		return invalid.Errorf("ca.crt lacks the authority of this leaf's hosts, which it would no longer hear: " +
+			"enroll those first, or restart it if that is meant")
+	default:
+		return nil
+	}
 }
 
 // setProfile leaves a leaf's data plan alone if nothing has changed.
