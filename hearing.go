@@ -55,6 +55,7 @@ func (h *hearing) listFeeder() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		feeder.Complete = err == nil && page.Next == nil && !page.Partitioned
+		feeder.Partitioned = page.Partitioned
 		for _, peer := range page.Gateways {
 			feeder.Running = append(feeder.Running, peer.ID)
 		}

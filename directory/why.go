@@ -37,7 +37,9 @@ type Why struct {
 	State   Presence `json:"state"`
 	// Cause is [CauseUnknown] unless the evidence shows one. A gateway that is found has none.
 	Cause Cause `json:"cause,omitempty"`
-	// Summary says both in plain words.
+	// CauseOf says what a cause that is shown explains.
+	CauseOf CauseOf `json:"cause_of,omitempty"`
+	// Summary says these in plain words.
 	Summary string `json:"summary"`
 	// Evidence is what was seen, the oldest first.
 	Evidence []Evidence `json:"evidence"`
@@ -68,7 +70,19 @@ const (
 	PresenceUndecided Presence = "undecided"
 )
 
-// Cause is a reason for a gateway's absence. Later versions may add others.
+// CauseOf is what a cause explains.
+type CauseOf string
+
+// What evidence can explain.
+const (
+	// OfLastKnownRun: the cause says how that ended. It is no proof of why the gateway is absent now, since a later run,
+	// or a spare, leaves no sign unless a gateway that was asked has heard it.
+	OfLastKnownRun CauseOf = "last_known_run"
+	// OfAbsence: the evidence is of the last half minute, so the cause says why it is absent now.
+	OfAbsence CauseOf = "absence"
+)
+
+// Cause is a reason for a gateway's absence, or for the end of its last known run. Later versions may add others.
 type Cause string
 
 // The causes that evidence can show.
@@ -148,6 +162,8 @@ type FeederLoss struct {
 	// WithIt are those of the dark that went within a minute of the gateway. For the Undated, that is not known.
 	WithIt  int `json:"with_it"`
 	Undated int `json:"undated"`
+	// SilentSince are those of the dark that outlived its last known run, and gave no reason. They may be beyond a cut.
+	SilentSince int `json:"silent_since"`
 	// Complete says that each was either found or denied.
 	Complete bool `json:"complete"`
 }

@@ -43,10 +43,31 @@ The first rule counted any datagram under a wrong key as a spare's, and the test
 
 `authority status` gave "the picture is live" as the reason for an incomplete list, and the warning `revoked` asked for a restart where a reload does.
 
+## A second pass
+
+**`why` gave the end of a run as the cause of an absence.** A gateway that gasps and starts again beyond a cut sends the asker's side the same datagrams as one that stays off. So does a spare that calls only gateways that are not asked.
+Naming no cause would mean never naming `power_cut`, `stopped` or `revoked`. So the report says what holds in both runs: `cause_of` is `last_known_run`, and the command and the page say so beside the cause.
+Where a cut shows, the cause becomes a guess. It shows in a mark on the feeder's list, or in others on the feeder that outlived the gateway and then fell silent.
+Two first tries failed on real agents. One counted only what the witnesses of the goodbye had lost. The other wanted a later word, or a loss 30 s later, and a calm neighbor seldom speaks. Now every witness tells whom it has lost in silence, and the first to miss one must have done so 10 s later.
+
+**A member that had missed step 4 held up its feeder for 30 s after step 5,** where a crash takes 2 s. That broke P9.
+Its neighbors ignore it at once. But strangers have not seen its certificate, so they go on passing word that it answers. It gave up the group key only after it had lost all neighbors, and 30 s of refusals.
+
+| Option | Its range is refused, in simulated fleets of 30 |
+|---|---|
+| As it was | For 32 s, in two fleets |
+| Neighbors ignore word of it | Until the key changes, after 18 to 20 s. That also changes the rule for denials |
+| It gives up the key once most neighbors have refused it, if its own list says that its authority is being replaced | Never, in four fleets. Chosen |
+
+It then looks like a crash, and the rule for denials is as it was. Any gateway that still trusts it hands the key back. With 3, 15 or 25 of the 29 others past step 5, one that still trusted it never denied it.
+
+**A leaf took credentials that cut it off.** It is not told when a host reloads, so a guard that went by what it remembers would refuse correct steps. To fall back on its former credentials would have hidden the mistake until step 5.
+It now asks for its hosts' badges as a run with the new credentials would, which needs no new message and changes nothing at a host. It refuses the reload if the hosts that answer cannot open that, or show a certificate that it would not trust.
+
 ## What is left
 
-- A gateway that gasps or says goodbye, and starts again where the asker's side hears nothing of it, keeps `power_cut` or `stopped`. That side has had the same datagrams as if it had stayed off. Naming no cause for that reason would mean never naming these two. A center could at least turn them into guesses when the rest of the feeder fell silent well after the farewell.
-- Two members that had missed step 4 got `retry` after step 5, one for 30 s until it was mended and one for 45 s. In the simulator, one such member is denied after 29 to 35 s and two after 35 to 42 s, in nine fleets of 30. The cause was not traced. Dropping a neighbor as soon as it shows such a certificate would be quicker, but changes the rule for denials.
-- A leaf cannot tell that new credentials will cut it off, as step 4 before its hosts' step 2 does. It then warns `isolated` and not `untrusted_certificate`, and tries its badge only every two minutes.
-- A spare that calls only gateways that are not asked still leaves the cause `revoked`.
+- With the reloads of step 5 two seconds apart, a member that has missed step 4 still held up its range for 17 s after the last, in a fleet of 24. While only some have taken that step, those get `retry` for it, and the others did for 20 to 37 s. Counting older refusals too gained nothing. The cause was not traced.
+- A leaf that hears no host during a reload, or is restarted, still takes credentials that cut it off. It then warns `isolated`, and tries its badge only every two minutes.
+- A member is not kept from step 4 before its neighbors' step 2. Its guard covers only step 5.
+- A cut counts in `why` only if it takes others of the same feeder, or causes a mark. Hosts do not tell which leaves have fallen silent, so only a center counts those.
 - MQTT, your own CA, and more than 45 real agents were not tried.

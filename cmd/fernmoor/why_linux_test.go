@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -215,6 +216,9 @@ func (m mishap) judge(t *testing.T, why fernmoor.Why) bool {
 	if named && why.Cause != m.cause && why.Cause != m.earlier {
 		t.Errorf("%s is put down to %s: %+v", m.name, why.Cause, why)
 	}
+	if ofLastRun := why.CauseOf == directory.OfLastKnownRun; ofLastRun != (named && why.Cause != directory.CauseUnreachable) {
+		t.Errorf("%s: %s is said to explain %q", m.name, why.Cause, why.CauseOf)
+	}
 	for _, evidence := range why.Evidence {
 		if evidence.Claim != (evidence.Kind == directory.EvidenceRefused || evidence.Kind == directory.EvidenceGreeting) {
 			t.Errorf("%s: %+v", m.name, evidence)
@@ -269,5 +273,55 @@ func TestWhyNamesACauseOrCannotTellAndNeverNamesAWrongOne(t *testing.T) {
 			t.Errorf("%s, later: %+v", m.name, why)
 		}
 		t.Logf("%s:\n%s", m.name, d.station.sh("%s=1 %s why %s --api %s || [ $? = 3 ]", asProgram, self(t), victims[i].id, d.center.agent.API))
+	}
+}
+
+func TestWhyDoesNotTakeTheEndOfARunForTheCauseOfAnAbsenceBeyondACut(t *testing.T) {
+	d := newDistrict(t)
+	const feeder = 0x0104 << 48
+	gasping, stopping, alone := d.add(feeder|7, false), d.add(feeder|8, false), d.add(0x0109<<48|7, false)
+	cutOff := []*victim{gasping, stopping, alone, d.add(feeder|6, false), d.add(feeder|9, false), d.add(feeder|10, false)}
+	for _, v := range cutOff {
+		v.awaitReturn()
+	}
+	await := func(v *victim, what string, holds func(fernmoor.Why) bool) {
+		t.Helper()
+		for _, agent := range []*machine{d.center, d.other} {
+			var why fernmoor.Why
+			t.Cleanup(func() { t.Logf("%s at %s: %+v, %+v", what, agent.id, why, why.Feeder) })
+			within(t, 30*time.Second, fmt.Sprint(what, " at ", agent.id), func() bool {
+				why = agent.why(v.id)
+				return why.State == directory.PresenceDark && !why.Partitioned && holds(why)
+			})
+		}
+	}
+	endedBy := func(cause directory.Cause) func(fernmoor.Why) bool {
+		return func(why fernmoor.Why) bool { return why.Cause == cause && why.CauseOf == directory.OfLastKnownRun }
+	}
+	onlyGuesses := func(cause directory.Cause) func(fernmoor.Why) bool {
+		return func(why fernmoor.Why) bool {
+			return why.Cause == directory.CauseUnknown && len(why.Guesses) > 1 && why.Guesses[0].Cause == cause && why.Guesses[1].Cause == directory.CauseCutOff
+		}
+	}
+	gasping.gasp()
+	alone.gasp()
+	stopping.end(syscall.SIGTERM)
+	await(gasping, "a last gasp", endedBy(directory.CausePowerCut))
+	await(stopping, "a goodbye", endedBy(directory.CauseStopped))
+
+	time.Sleep(10 * time.Second) // The others outlive them.
+	for _, v := range cutOff {
+		v.filter("drop", "input", "output")
+	}
+	for _, v := range []*victim{gasping, stopping, alone} {
+		v.restart("ca")
+	}
+	await(gasping, "a start beyond a cut after a last gasp", onlyGuesses(directory.CausePowerCut))
+	await(stopping, "a start beyond a cut after a goodbye", onlyGuesses(directory.CauseStopped))
+	// Nothing shows that this one is cut off, so the report must be true either way.
+	await(alone, "a start behind its own dead link", endedBy(directory.CausePowerCut))
+	said := d.station.sh("%s=1 %s why %s --api %s", asProgram, self(t), alone.id, d.center.agent.API)
+	if !strings.Contains(said, "power cut (of its last known run)") || !strings.Contains(said, "one that nobody hears would not show") {
+		t.Errorf("the command says:\n%s", said)
 	}
 }

@@ -45,7 +45,7 @@ type Seen struct {
 // Memory keeps what a gateway sees of others. It must not call the gateway.
 type Memory interface {
 	Note(now base.Time, seen Seen)
-	// Recall returns the signs of an id, those of a range that were lost with it, and the certificate that it had.
+	// Recall returns the signs of an id, those of a range that were lost with it or in silence, and the certificate that it had.
 	Recall(now base.Time, id skipplus.ID, with skipplus.Range) (wire.Recollection, credential.Holder)
 }
 
@@ -172,6 +172,9 @@ func (g *Gateway) fitRecollection(r *wire.Recollection) {
 	}
 	for len(r.LostWith) > 0 && tooLong() {
 		r.LostWith = r.LostWith[:len(r.LostWith)-1]
+	}
+	for len(r.Silences) > 0 && tooLong() {
+		r.Silences = r.Silences[:len(r.Silences)-1]
 	}
 	for i := range r.Signs {
 		for codes := &r.Signs[i].Warnings; len(*codes) > 0 && tooLong(); {

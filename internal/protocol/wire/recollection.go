@@ -20,10 +20,18 @@ type Recollection struct {
 	Signs   []Sign
 	// LostWith are gateways of the range asked about that were lost at about the same time.
 	LostWith []skipplus.ID
+	// Silences are the others of that range that were lost with no goodbye, the latest first.
+	Silences []Silence
 	// Seeds are some of the sender's. A gateway near it is likely to call the same ones.
 	Seeds []netip.AddrPort
 	// By is the sender's id, which travels in the header.
 	By skipplus.ID
+}
+
+// Silence has how long ago a neighbor was last heard, and was given up.
+type Silence struct {
+	ID              skipplus.ID
+	HeardMs, LostMs uint64
 }
 
 // SignKind says what was seen of a gateway.
@@ -75,6 +83,11 @@ func (c *codec) recollection(m *Recollection) {
 		c.labels(&sign.Warnings)
 	}
 	c.ids(&m.LostWith)
+	for i := range count(c, &m.Silences) {
+		c.id(&m.Silences[i].ID)
+		c.varying(&m.Silences[i].HeardMs)
+		c.varying(&m.Silences[i].LostMs)
+	}
 	for i := range count(c, &m.Seeds) {
 		c.address(&m.Seeds[i])
 	}

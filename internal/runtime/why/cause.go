@@ -11,7 +11,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// A cause is named only if nothing that came later could be another. All else is a guess.
+// A cause is named only if nothing that is known to have come later could be another. All else is a guess.
+// A later run that nobody hears leaves no sign, so all causes but one speak only of the last known run.
 
 const (
 	// skew is how far the dates of two witnesses may be out.
@@ -22,6 +23,8 @@ const (
 	lately = 30 * time.Second
 	// A fade can make a gateway say that it hears nobody, and so can the last seconds of a storm that then takes it too.
 	deafFor = 5 * time.Second
+	// One gateway that falls silent among many is likely to have failed alone. So many point to a cut.
+	cutOffTogether = 2
 )
 
 var refusalWarnings = []base.WarningCode{base.WarnUntrusted, base.WarnRevoked, base.WarnWrongKey}
@@ -34,10 +37,12 @@ type trial struct {
 	lastRun, lastMember signs
 	// claim is the last refusal, and greeting the last that was answered, if they came after all its words as a neighbor.
 	claim, greeting *sign
+	// loss is nil if nothing is known of any other on its feeder.
+	loss *directory.FeederLoss
 }
 
 func newTrial(f *Facts) *trial {
-	t := &trial{Facts: f, all: f.signs()}
+	t := &trial{Facts: f, all: f.signs(), loss: f.feederLoss()}
 	word := t.all.newest(isWord)
 	t.lastRun, t.lastMember = t.all.ofRun(t.all.newest(isProved)), t.all.ofRun(word)
 	since := t.all.those(func(s *sign) bool { return word == nil || s.at.After(word.at) })
@@ -45,23 +50,33 @@ func newTrial(f *Facts) *trial {
 	return t
 }
 
+const noLaterRun = " No later run is known, but one that nobody hears would not show."
+
 // cause returns the one that is shown, and in what words.
 func (t *trial) cause() (directory.Cause, string) {
 	denied := t.Undecided == "" && (!t.Partitioned || t.HostsHeard)
 	switch farewell := t.farewell(); {
-	case denied && t.revoked():
-		return directory.CauseRevoked, "The certificate that it last ran with is revoked, so it is shut out."
+	case denied && t.revoked() && !t.mayBeBeyondACut():
+		return directory.CauseRevoked, "The certificate of its last known run is revoked, so that run is shut out." + noLaterRun
 	case denied && t.retired():
-		return directory.CauseRetired, "It is dark on purpose: an operator has retired it."
+		return directory.CauseRetired, "After its last known run, an operator has retired it." + noLaterRun
 	case t.unreachable():
 		return directory.CauseUnreachable, "It runs and its calls arrive, but it says that no gateway answers it."
-	case !denied || t.claim != nil || t.greeting != nil:
+	case !denied || t.claim != nil || t.greeting != nil || t.mayBeBeyondACut():
 	case farewell == directory.CausePowerCut:
-		return farewell, "Its power failed: it sent a last gasp, and has not been heard since."
+		return farewell, "Its last known run ended when its power failed: it sent a last gasp." + noLaterRun
 	case farewell == directory.CauseStopped:
-		return farewell, "It was stopped: it said goodbye, and has not been heard since."
+		return farewell, "Its last known run was stopped: it said goodbye." + noLaterRun
 	}
 	return directory.CauseUnknown, ""
+}
+
+// mayBeBeyondACut reports whether its feeder shows signs of a cut that has come since its last known run, and could hide another.
+func (t *trial) mayBeBeyondACut() bool {
+	if t.Feeder.Partitioned && !t.HostsHeard {
+		return true
+	}
+	return t.loss != nil && t.loss.SilentSince > 0 && t.loss.SilentSince >= min(cutOffTogether, t.loss.Running)
 }
 
 // listShowsRunAfter reports whether the outage list has seen the gateway run well after a time. A death is noticed up to some time late.

@@ -15,15 +15,20 @@ import (
 // Explain weighs the facts. Its warnings have only their codes, and it leaves the counts of witnesses to the caller.
 func Explain(f *Facts) directory.Why {
 	t := newTrial(f)
-	why := directory.Why{State: t.presence(), Feeder: f.feederLoss(), Partitioned: f.Partitioned, Warnings: []directory.Warning{}}
+	why := directory.Why{State: t.presence(), Feeder: t.loss, Partitioned: f.Partitioned, Warnings: []directory.Warning{}}
 	if f.Outage != nil {
 		why.Gateway = f.Outage.Gateway.Record
 	}
 	why.Gateway.ID, why.Gateway.Address = f.ID, f.LastAddress()
-	if why.Cause, why.Summary = t.cause(); why.Cause == directory.CauseUnknown {
+	switch why.Cause, why.Summary = t.cause(); why.Cause {
+	case directory.CauseUnknown:
 		why.Summary = t.cannotTell(why.State)
+	case directory.CauseUnreachable:
+		why.CauseOf = directory.OfAbsence
+	default:
+		why.CauseOf = directory.OfLastKnownRun
 	}
-	why.Evidence, why.Guesses = t.evidence(), t.guesses(why.Cause, why.Feeder)
+	why.Evidence, why.Guesses = t.evidence(), t.guesses(why.Cause)
 	if last := t.lastWarnings(); last != nil {
 		for _, code := range last.Warnings {
 			why.Warnings = append(why.Warnings, directory.Warning{Code: code})
@@ -57,6 +62,8 @@ func (t *trial) cannotTell(presence directory.Presence) string {
 		return "Cannot tell why. Calls in its name have come, and it is not in the fleet."
 	case presence == directory.PresenceNeverSeen:
 		return "The fleet has no record that a gateway with this id has run. It may be mistyped, never have joined, or be gone for weeks."
+	case t.endMayBeOutdated():
+		return "Cannot tell why it is absent now. The evidence shows how its last known run ended, but it may have started again beyond a cut."
 	case len(t.lastRun) == 0:
 		return "Cannot tell why. It is not found, and no gateway that was asked remembers its last word."
 	}

@@ -22,7 +22,7 @@ func (g *guesses) add(cause directory.Cause, format string, args ...any) {
 }
 
 // guesses returns what the evidence points to beyond the cause that it shows.
-func (t *trial) guesses(cause directory.Cause, feeder *directory.FeederLoss) guesses {
+func (t *trial) guesses(cause directory.Cause) guesses {
 	g := guesses{}
 	switch cause {
 	case directory.CauseUnreachable:
@@ -33,7 +33,7 @@ func (t *trial) guesses(cause directory.Cause, feeder *directory.FeederLoss) gue
 		t.guessAtLastWord(&g)
 		t.guessAtSignal(&g)
 		t.guessAtCalls(&g)
-		t.guessAtFeeder(&g, feeder)
+		t.guessAtFeeder(&g)
 		t.guessAtMachine(&g)
 	default:
 	}
@@ -78,6 +78,14 @@ func (t *trial) guessAtLastWord(g *guesses) {
 		g.add(farewell, "Its last proved word was a goodbye, but it may have started again.")
 	default:
 	}
+	if t.endMayBeOutdated() {
+		g.add(directory.CauseCutOff, "Others on its feeder have fallen silent since, or may be cut off. A later run would be as silent as they are.")
+	}
+}
+
+// endMayBeOutdated reports whether the end of its last known run is shown, and a cut could hide a later one.
+func (t *trial) endMayBeOutdated() bool {
+	return (t.farewell() != "" || t.revoked()) && t.mayBeBeyondACut()
 }
 
 func (t *trial) guessAtCalls(g *guesses) {
@@ -116,8 +124,8 @@ func (t *trial) guessAtSignal(g *guesses) {
 	}
 }
 
-func (t *trial) guessAtFeeder(g *guesses, feeder *directory.FeederLoss) {
-	if feeder != nil && feeder.WithIt > 0 && !t.PortClosed {
+func (t *trial) guessAtFeeder(g *guesses) {
+	if t.loss != nil && t.loss.WithIt > 0 && !t.PortClosed {
 		g.add(directory.CausePowerCut, "Others on its feeder fell silent with it, as when their supply fails.")
 		g.add(directory.CauseCutOff, "They may also share a link that has failed.")
 	}

@@ -21,6 +21,8 @@ const (
 	maxLost = 192
 	// maxCallers are kept of each kind, or at least half as many.
 	maxCallers = 256
+	// maxSilences are recalled.
+	maxSilences = 16
 	// together is how far apart two losses may be, and still count as one event.
 	together = time.Minute
 	// A series of signs ends after seriesGap. A gateway that nobody answers calls more often.
@@ -90,7 +92,7 @@ func extend(all *proof.Cache[skipplus.ID, series], seen gateway.Seen) {
 	all.Put(seen.ID, next, maxCallers)
 }
 
-// Recall returns the signs of an id, those of a range that were lost with it, and the certificate that it had.
+// Recall returns the signs of an id, those of a range that were lost with it or in silence, and the certificate that it had.
 func (m *Memory) Recall(now base.Time, id skipplus.ID, with skipplus.Range) (r wire.Recollection, holder credential.Holder) {
 	if i := m.find(id); i >= 0 {
 		lost := m.lost[i]
@@ -99,6 +101,11 @@ func (m *Memory) Recall(now base.Time, id skipplus.ID, with skipplus.Range) (r w
 			if other.ID != id && with.Contains(other.ID) && (other.lostAt-lost.lostAt).Abs() <= together {
 				r.LostWith = append(r.LostWith, other.ID)
 			}
+		}
+	}
+	for _, other := range slices.Backward(m.lost) {
+		if other.ID != id && with.Contains(other.ID) && other.Kind == wire.SignHeard && len(r.Silences) < maxSilences {
+			r.Silences = append(r.Silences, wire.Silence{ID: other.ID, HeardMs: ageMs(now, other.At), LostMs: ageMs(now, other.lostAt)})
 		}
 	}
 	for _, all := range [...]*proof.Cache[skipplus.ID, series]{&m.calls, &m.troubles, &m.claims} {
@@ -110,6 +117,8 @@ func (m *Memory) Recall(now base.Time, id skipplus.ID, with skipplus.Range) (r w
 }
 
 func (s series) asOf(now base.Time) wire.Sign {
-	s.AgeMs, s.ForMs = uint64(max(now-s.lastAt, 0).Milliseconds()), uint64((s.lastAt - s.firstAt).Milliseconds())
+	s.AgeMs, s.ForMs = ageMs(now, s.lastAt), ageMs(s.lastAt, s.firstAt)
 	return s.Sign
 }
+
+func ageMs(now, then base.Time) uint64 { return uint64(max(now-then, 0).Milliseconds()) }

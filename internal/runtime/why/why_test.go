@@ -60,6 +60,31 @@ func retired(f *Facts) {
 	f.Retired, f.Outage.RetiredAt = true, now.Add(-5*time.Minute)
 }
 
+// outlivedBy has so many others of its feeder fall silent 10 s later, and so many run.
+func outlivedBy(silent, running skipplus.ID) func(*Facts) {
+	return func(f *Facts) {
+		f.Feeder.Complete = true
+		for id := range silent {
+			witness := far()
+			witness.Silences = []wire.Silence{{ID: 100 + id, HeardMs: 590_000, LostMs: 588_000}}
+			f.Feeder.Known, f.Testimonies = append(f.Feeder.Known, 100+id), append(f.Testimonies, witness)
+		}
+		for id := range running {
+			f.Feeder.Running = append(f.Feeder.Running, 200+id)
+		}
+	}
+}
+
+// listedWith has a last gasp in the outage list, and the only other of its feeder so many seconds later.
+func listedWith(seconds time.Duration, reason string) func(*Facts) {
+	return func(f *Facts) {
+		listed(600-seconds, reason, true)(f)
+		f.Outage.Gateway.ID = 100
+		f.Feeder.Outages = []directory.Dark{*f.Outage}
+		listed(600, "power", true)(f)
+	}
+}
+
 func TestACauseIsNamedOnlyIfNothingLaterCouldBeAnother(t *testing.T) {
 	const unknown = directory.CauseUnknown
 	gasp, heard := near(ago(600, wire.SignLastGasp, 1)), near(ago(600, wire.SignHeard, 1))
@@ -111,6 +136,14 @@ func TestACauseIsNamedOnlyIfNothingLaterCouldBeAnother(t *testing.T) {
 		"deafness long ago":              {told(heard, near(lasting(60, ago(300, wire.SignCall, 1, "isolated")))), unknown, directory.CauseFirewall},
 		"deafness and then a return":     {told(near(ago(1, wire.SignHeard, 1)), near(deaf)), unknown, ""},
 		"deafness and a claim":           {told(near(deaf, ago(2, wire.SignWrongKey, 0))), unknown, directory.CauseWrongKey},
+		"a gasp, and then two silent":    {told(gasp).with(outlivedBy(2, 9)), unknown, directory.CausePowerCut},
+		"a gasp, and then one of many":   {told(gasp).with(outlivedBy(1, 9)), directory.CausePowerCut, ""},
+		"a gasp, and then the last one":  {told(gasp).with(outlivedBy(1, 0)), unknown, directory.CausePowerCut},
+		"a gasp and a marked feeder":     {told(gasp).with(func(f *Facts) { f.Feeder.Partitioned = true }), unknown, directory.CausePowerCut},
+		"a listed gasp, then silence":    {told().with(listedWith(15, "silent")), unknown, directory.CausePowerCut},
+		"a listed gasp, with silence":    {told().with(listedWith(5, "silent")), directory.CausePowerCut, ""},
+		"a listed gasp, then another":    {told().with(listedWith(60, "power")), directory.CausePowerCut, ""},
+		"revoked, and then two silent":   {told(revoking(heard)).with(outlivedBy(2, 9)), unknown, directory.CauseRevoked},
 		"a sign of a later release":      {told(gasp, near(ago(5, 200, 0))), directory.CausePowerCut, ""},
 	} {
 		c.facts.Now = now
@@ -154,6 +187,27 @@ func TestAFloodOfClaimsDisplacesNothingThatWasProvedAndTheMemoryHasACap(t *testi
 	}
 	if r, _ := m.Recall(time.Minute, last, skipplus.Only(last-1)); len(r.Signs) != 2 || len(r.LostWith) != 1 || len(m.lost) != maxLost {
 		t.Errorf("of %d, it recalls %+v", len(m.lost), r)
+	}
+}
+
+func TestOnlyThoseThatOutlivedItAndGaveNoReasonAreSilentSince(t *testing.T) {
+	var m Memory
+	lose := func(id skipplus.ID, kind wire.SignKind, heard, lost time.Duration) {
+		m.Note(lost*time.Second, gateway.Seen{ID: id, At: heard * time.Second, Lost: true, Sign: wire.Sign{Kind: kind}})
+	}
+	lose(1, wire.SignLastGasp, 100, 100)
+	lose(2, wire.SignHeard, 100, 108)
+	lose(3, wire.SignHeard, 110, 112)
+	lose(4, wire.SignGoodbye, 120, 120)
+	lose(5, wire.SignHeard, 90, 140)
+	lose(6, wire.SignHeard, 150, 152)
+	lose(0, wire.SignHeard, 150, 152)
+	witness := near()
+	witness.Recollection, _ = m.Recall(time.Hour, 1, skipplus.Range{To: 5})
+	// 0 has returned, 2 went with it, 4 said why, and 6 is on another feeder.
+	f := Facts{ID: 1, Testimonies: []Testimony{witness}, Feeder: Feeder{Complete: true, Known: []skipplus.ID{0, 1, 2, 3, 4, 5}, Running: []skipplus.ID{0}}}
+	if loss := Explain(&f).Feeder; loss.SilentSince != 2 {
+		t.Errorf("got %+v from %+v", loss, witness)
 	}
 }
 

@@ -21,6 +21,7 @@ func newWhyCommand() *cobra.Command {
 		Use:   "why ID",
 		Short: "Say what the fleet knows of a gateway's absence",
 		Long: "Ask a gateway's neighbors, hosts and seeds what they last saw of it. A cause is named only if the evidence shows it.\n" +
+			"Most causes say how its last known run ended: a later run that nobody hears would not show.\n" +
 			"The exit code is 1 if the fleet has no record of the id, and 3 if it cannot tell whether the gateway runs.",
 		Example:           "  fernmoor why 0101000000000007",
 		Args:              cobra.MinimumNArgs(1),
@@ -63,7 +64,9 @@ func printWhy(w io.Writer, why fernmoor.Why) error {
 		fmt.Fprintf(table, "address\t%s\n", why.Gateway.Address)
 	}
 	fmt.Fprintf(table, "state\t%s\n", wordsOf(why.State))
-	if why.Cause != "" {
+	if why.CauseOf == directory.OfLastKnownRun {
+		fmt.Fprintf(table, "cause\t%s (of its last known run)\n", wordsOf(why.Cause))
+	} else if why.Cause != "" {
 		fmt.Fprintf(table, "cause\t%s\n", wordsOf(why.Cause))
 	}
 	fmt.Fprintf(table, "\n%s\n", printable(why.Summary))
@@ -128,6 +131,9 @@ func feederWords(feeder directory.FeederLoss) string {
 	}
 	if feeder.Undated > 0 {
 		text += fmt.Sprintf(", and perhaps %d more", feeder.Undated)
+	}
+	if feeder.SilentSince > 0 {
+		text += fmt.Sprintf(". Outlived it, and then fell silent: %d", feeder.SilentSince)
 	}
 	return text + "."
 }

@@ -12,7 +12,7 @@ func TestADarkGatewayLeadsToWhyItIs(t *testing.T) {
 	g.must(g.feeders[2][1].Close())
 	p.find(id, "Why is it not found?")
 	p.click(`#result a[href*="why"]`)
-	for _, want := range []string{"Cause: stopped", "Coldwater R2", "It said goodbye", "Heard by", "1 running, 1 dark. Fell silent with it: 1."} {
+	for _, want := range []string{"Cause: stopped (of its last known run)", "Coldwater R2", "It said goodbye", "Heard by", "1 running, 1 dark. Fell silent with it: 1."} {
 		p.sees("why-stopped", "result", want)
 	}
 	p.find("why 0002000100000bad", "Never seen")

@@ -6,9 +6,10 @@ import { cutOffNotice, refusal, warningNotice } from "./views.js";
 
 const inWords = (code) => code[0].toUpperCase() + code.slice(1).replaceAll("_", " ");
 
-function headline({ state, cause, summary, warnings }) {
+function headline({ state, cause, cause_of: causeOf, summary, warnings }) {
   if (state === "running") return notice(warnings.length ? "warn" : "good", "Running", summary);
-  if (cause !== "unknown") return notice("bad", `Cause: ${inWords(cause).toLowerCase()}`, summary);
+  const scope = causeOf === "last_known_run" ? " (of its last known run)" : "";
+  if (cause !== "unknown") return notice("bad", `Cause: ${inWords(cause).toLowerCase()}${scope}`, summary);
   return notice("warn", state === "never_seen" ? "Never seen" : "Cause not known", summary);
 }
 
@@ -20,9 +21,11 @@ function evidenceRow({ time, by, address, claim, text }) {
   ];
 }
 
-function feederRow({ running, dark, with_it: withIt, undated, complete }) {
+function feederRow({ running, dark, with_it: withIt, undated, silent_since: silentSince, complete }) {
   const others = `Others on its feeder: ${figure(running)} running, ${figure(dark)} dark${complete ? "" : ", and some may be missing"}.`;
-  return ["Now", html("span", { class: "words" }, others, dark ? ` Fell silent with it: ${figure(withIt)}${undated ? `, and perhaps ${figure(undated)} more` : ""}.` : "")];
+  const together = dark ? ` Fell silent with it: ${figure(withIt)}${undated ? `, and perhaps ${figure(undated)} more` : ""}.` : "";
+  const later = silentSince ? ` Outlived it, and then fell silent: ${figure(silentSince)}.` : "";
+  return ["Now", html("span", { class: "words" }, others, together, later)];
 }
 
 // whyLink goes with a lookup's answer.
