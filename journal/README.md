@@ -35,7 +35,8 @@ The rest of this page lists every decision by its subject.
 | [leaves-ticks](leaves-ticks.md) | Keep-alives of 13 bytes, with one answer for both sites; no quicker verdict on a private APN | Stands |
 | [leaves-wrong-answers](leaves-wrong-answers.md) | Hosts go by each leaf's keep-alive, members save new leaves at once, and replays count for nothing | Stands |
 | [leaves-load](leaves-load.md) | Hosts share datagrams, pace those who wait, and shed; 100,000 gateways; an exact checker | Stands |
-| [leaves-on-real-agents](leaves-on-real-agents.md) | Hosts answer for their leaves' status; DNS; checking leaves behind the kernel's NAT, beside MQTT | Stands; no run was on a quiet machine |
+| [leaves-on-real-agents](leaves-on-real-agents.md) | Hosts answer for their leaves' status; DNS; checking leaves behind the kernel's NAT, beside MQTT | Stands |
+| [leaves-acceptance](leaves-acceptance.md) | Leaves against their promises: the search, real agents, 100,000 gateways, and a host's core | Stands; it says what has yet to be shown |
 | [leaves-first-trial](leaves-first-trial.md) | An independent trial of leaves behind real NAT | It found two wrong answers |
 | [leaves-second-trial](leaves-second-trial.md) | An independent trial of leaves with certificates | It found a wrong date, a false conflict and a false mark, all fixed |
 | [old-releases](old-releases.md) | Only 0.6.1 runs beside this release | Stands |

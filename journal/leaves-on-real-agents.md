@@ -52,15 +52,14 @@ And the revocation came just after the hosts had restarted, so the leaves' moves
 Its clients also asked frozen hosts, and blamed them for the silence. That mend has not been run.
 
 The first run of costs, with the longer keep-alives, gave 21.6 to 21.8 MB at 25 s, level with MQTT's 21.6. Its storms met full cores: survivors took up to 2.6 s, and two last gasps were never sent.
-[The manual](../docs/leaves.md#measured-costs) has the second.
+The second gave 16.8 MB. [The manual](../docs/leaves.md#measured-costs) has the third.
 
 In the lab, `leaves-storm` at 100 gateways kept all promises on real sockets, and the demo ran with four leaves and certificates.
 Behind the kernel's NAT, a member with a key was named as kept out within 90 s, and for the rest of six minutes.
 
 ## What is left
 
-- Run `make verify-leaves` on quiet cores, with 200 leaves. Trace whatever is late then, above all after the carrier's return.
-- Measure the costs again, now that one site answers for both.
+- Run all of `make verify-leaves` on quiet cores. [Later runs](leaves-acceptance.md#on-real-agents) had each phase, on busy ones.
 - `kept_out` was not tried with certificates, where the caller may have no key that a host reads. Seeds that are no hosts report nobody.
 - A watch's events do not say that a gateway is a leaf, so `fernmoor watch` calls one behind NAT translated.
 - At a leaf's agent, `--trace` words a path of no hops as its own gateway, and `status ID` retries where it should refuse at once. A leaf with no host says of each that the other site remains. `--monthly-mb 0` and `--keepalive 0` pass for the defaults.
@@ -72,5 +71,5 @@ Behind the kernel's NAT, a member with a key was named as kept out within 90 s, 
 
 `bin/verify --gateways 30 --leaves 200 --seed 7301 --only "leaf storm,nat,site off"` ran once on 29a0fbf7, on 26 cores that were never full. For its first minutes, a rollout ran on six others.
 
-It failed, with 12 violations in 100,276 attempts. All were commands with two agents that listed a feeder of leaves, and ended after 10.5 to 13.2 s. That is not traced. No answer was wrong, and L1 to L5 had no violation.
+It failed, with 12 violations in 100,276 attempts. All were commands with two agents that listed a feeder of leaves, and ended after 10.5 to 13.2 s. [That is mended](bugs/n-short-page-outlasts-a-timeout.md). No answer was wrong, and L1 to L5 had no violation.
 553 of 7,804 patient requests gave up, and the check excused them. A silent leaf was denied within 39.3 s, and one that said goodbye within 0.6 s. A damaged feeder's survivors were all streamed within 1.7 s.

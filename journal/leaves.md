@@ -150,7 +150,7 @@ The field link's counters showed 24.3 MB a month for each leaf, over 200 s while
 
 ## What is left
 
-In the order of what a utility would miss:
+[The last round of checks](leaves-acceptance.md#what-is-left) has the newest list. Before that, in the order of what a utility would miss:
 
 1. See the ends of the pages on [certificates](leaves-certificates.md#what-is-left), [idle data](leaves-ticks.md#what-is-left) and [the mended wrong answers](leaves-wrong-answers.md#what-is-left).
 2. **Load and the checker.** [That page](leaves-load.md#what-is-left) has what is left of them.
