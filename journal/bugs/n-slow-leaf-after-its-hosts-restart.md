@@ -14,7 +14,7 @@ Leases are only in memory, so a new run of a host knows neither the leaf's addre
 With empty disks, or behind a NAT that has forgotten the leaf, nothing could reach it: L5 pays for no more than one keep-alive in that time. With disks kept, and on a private APN, a stored lease would do.
 
 ## Fix
-A host stores the address and run of each leaf whose keep-alive is over 25 s. After a restart it calls each up to four times, and the leaf renews at once. With certificates that call is a prompt for the leaf's badge, so no key is stored.
+A host stores the address and run of each leaf whose keep-alive is over 25 s. After a restart it calls each every 7 s until its keep-alive is due, and the leaf renews at once. Four calls were too few: in garbage seed 581382 the carrier was out for all of them. With certificates that call is a prompt for the leaf's badge, so no key is stored.
 
 With empty disks in both sites, only the members could know the address. Behind NAT it changes with each start of a leaf, so the list of leaves would never be at rest. That was not built.
 A host saves every 2 s, so it also misses a leaf that came in the last moments before a crash.

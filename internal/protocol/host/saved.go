@@ -8,12 +8,14 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// A new run calls each sleeper up to wakeTries times, wakeGap apart. That takes a round's budget each second at most.
-const wakeTries, wakeGap = 4, 5 * time.Second
+// A new run calls each sleeper every wakeGap, until it has come or is due anyway, since its carrier may be out at first.
+// That takes a round's budget each second at most.
+const wakeGap = 7 * time.Second
 
 // Saved is what outlasts a restart. Its zero value is that of an empty disk, with which every listed leaf is expected.
 type Saved struct {
@@ -45,7 +47,7 @@ func (h *Host) Saved() Saved {
 		}
 	}
 	for _, s := range h.config.Saved.Sleepers {
-		if e := h.leases.byID[s.ID]; (e == nil || e.boot == 0) && now-h.waking.began < h.keepaliveOf(s.ID) {
+		if h.sleeps(s.ID) {
 			saved.Sleepers = append(saved.Sleepers, s)
 		}
 	}
@@ -61,18 +63,24 @@ func (h *Host) Recall(saved Saved) {
 // waking is how far the last run's sleepers have been called.
 type waking struct {
 	began, dueAt base.Time
-	// So many passes have ended, and the next sleeper is the one at this place.
-	passes, next uint32
+	// next is the place of the next one.
+	next uint32
+}
+
+// sleeps reports whether one of them has yet to come, and is not due.
+func (h *Host) sleeps(id skipplus.ID) bool {
+	e := h.leases.byID[id]
+	return (e == nil || e.boot == 0) && h.Self.Now-h.waking.began < h.keepaliveOf(id)
 }
 
 func (h *Host) wakeSleepers() {
 	w, sleepers, now := &h.waking, h.config.Saved.Sleepers, h.Self.Now
-	if w.passes >= wakeTries || now < w.dueAt || !h.Self.Joined {
+	if now-w.began > safety.LongestKeepalive || now < w.dueAt || !h.Self.Joined {
 		return
 	}
 	for room := h.Self.Budget; room > 0 && int(w.next) < len(sleepers); w.next++ {
 		s := sleepers[w.next]
-		if e := h.leases.find(s.ID); e != nil && e.boot != 0 {
+		if !h.sleeps(s.ID) {
 			continue
 		}
 		if room--; !h.Prompt(wire.Pointer{ID: s.ID, Address: s.Source}, s.Boot) {
@@ -80,6 +88,6 @@ func (h *Host) wakeSleepers() {
 		}
 	}
 	if int(w.next) >= len(sleepers) {
-		w.passes, w.next, w.dueAt = w.passes+1, 0, now+wakeGap
+		w.next, w.dueAt = 0, now+wakeGap
 	}
 }

@@ -123,3 +123,17 @@ func TestALeafWithALongKeepaliveCanBeCalledSoonAfterItsHostsLoseTheirDisks(t *te
 	}
 	knownbug.Always(t, "n-slow-leaf-after-its-hosts-restart", shown)
 }
+
+func TestALeafWithALongKeepaliveIsWokenThoughItsCarrierWasOutAsItsHostsRestarted(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+	f.slowDown(f.leaves[:6])
+	for _, n := range f.leaves {
+		n.nat.timeout = 2 * longKeepalive
+	}
+	mend := f.sever(f.leaves, f.hosts)
+	f.start(f.hosts...)
+	f.RunFor(40 * time.Second)
+	mend()
+	f.RunFor(30 * time.Second)
+	f.mustList(allLeaves, false, f.leaves)
+}

@@ -1,0 +1,76 @@
+# Leaves against their promises
+
+[Leaves](leaves.md) were built, but `make verify` failed with them, some wrong answers were known, and the largest runs lacked the storm's return. This page has what the checks then showed.
+All of it ran on four cores of a busy machine, which limited every count below.
+
+## What was mended
+
+Each bug's page has its cause and the ways that were not taken.
+
+| Found by | Bug |
+|---|---|
+| A second reader | [A new disk forgot which leaves had lost its site](bugs/n-new-disk-forgets-a-lost-site.md), and [a dead leaf waited for a failed host](bugs/n-dead-leaf-waits-for-a-failed-host.md) |
+| Holding the checker against L4 | [Slow leaves after their hosts' restart](bugs/n-slow-leaf-after-its-hosts-restart.md), in part |
+| The search | [A lost goodbye](bugs/n-watch-misses-a-leafs-goodbye.md) and [a slow lease](bugs/n-silent-leaf-keeps-a-new-watch-stale.md) in new watches, and [demands used up by a failed host](bugs/n-failed-host-uses-up-the-demands.md) |
+| Real agents | [Commands past their timeout](bugs/n-short-page-outlasts-a-timeout.md), and [long chains](bugs/n-long-chain-keeps-a-leaf-out.md) |
+| Real agents | A host that had missed 100 ms of its processor refused errands as overloaded. Only its budget now counts |
+| Real agents | For up to 40 s after the hosts or the carrier failed, a client of a member and a leaf gave no denial, since the leaf might yet find more. A leaf whose requests go unanswered for 3.5 s now warns `isolated` |
+| Real agents | A late datagram of an earlier run displaced a leaf for 20 s. The leaf now sees the answer to that, and renews |
+| Arithmetic | A leaf that nobody answers tried all eight hosts each time, at 2.24 MB a day. Once it has slowed down it tries them in turn, at under 0.8 |
+
+## The search
+
+`fernlab chaos --shapes leaves`, on fresh seeds. Its checker no longer excuses a lost disk or a host's failure, and gives a long keep-alive more than 30 s only after a host has lost its disk or has had junk.
+
+| Seeds | Runs | Failed |
+|---|---|---|
+| From 510000 | 452 | 510184: junk added nine ids to a roster of 18, the census took that for the fleet's size, and two pauses then marked all answers. That is the members' own mark |
+| From 520000 | 599 | None. Two that were starved of processor were reported as hung, and the one that was replayed passed |
+| From 530000, with certificates | 213 | 530092 was the failed host's demands. 530163 was the checker: a leaf that has lost both sites looks dead, so its holder rightly takes back its word. Five were reported as hung, and not replayed |
+| From 560000, with certificates | 1,000 | 560159 was a slip in that change of the checker, and passes since |
+| From 580000 | Under way | 581382: a slow leaf was cut off for all four calls of its restarted hosts. They now go on |
+
+## On real agents
+
+`verify --gateways 30 --leaves N`, up to three runs at once beside the simulator.
+
+| Leaves, seed | Phases | Result |
+|---|---|---|
+| 200, 7301, first mend | Leaf storm, NAT, site off | 7 violations: one command of 19.7 s, and six refusals by a host that had lagged |
+| 200, 7301, both mended | The same | None in 100,374 attempts. Survivors were streamed within 1.73 s, silent leaves denied within 38.9 s, and goodbyes within 0.64 s |
+| 120, 7303 | Costs | None. [The manual](../docs/leaves.md#measured-costs) has the figures |
+| 60, 7304, certificates | Theft, crowd, sites apart, carrier | 7: six clients of a leaf and a member, and one lookup that its own agent refused in the crowd, on full cores |
+| 90, 7302, half the members on 0.6.1 | Leaf storm, site off, hosts off, hosts frozen | 10: six such clients, two answers 0.3 s late, and two refusals of 10 s as the hosts returned. Other jobs starved its agents then, and the simulator did not show those refusals |
+| 60, 7305, half on 0.6.1, with the leaf's `isolated` | Hosts off | None in 43,387 attempts |
+
+None of them had a wrong answer, an unmarked denial or a forbidden mark.
+
+## At 100,000
+
+The record of `leaves-outages` is being judged.
+
+## A host's core, and the waits
+
+`BenchmarkAHost` has 4,000 leaves on loopback under field load. In one run a host used 18% of a core, which is 22,000 leaves a core. System calls were 35% of that, and the look-up and check of leases 11%.
+So its budget runs out long before its core, and the processor was left alone.
+
+The waits are far above the link's: 53 ms for a lookup and 157 ms for a feeder, at the median. A popular leaf is called every 200 ms at most, and L1 needs a call that began after the request.
+These are simulated medians in ms, for `leaves-site` at 1,000 gateways on field links and seeds 11 to 13. A lookup through a host takes two round trips, or about 170 ms.
+
+| Build | Lookups | Whole feeders | MB a month a leaf |
+|---|---|---|---|
+| Before | 189, 205, 185 | 317, 364, 317 | 619, 690, 647 |
+| A leaf asks the site that is asked first for its target | 182, 197, 181 | 323, 363, 324 | 620, 688, 646 |
+| And [four calls may come at once](patches/leaves-ring-bursts.patch) | 178, 180, 178 | 282, 327, 281 | 633, 709, 661 |
+
+The first is kept. It saves half of a leaf's lookups of another a trip between the sites. The feeders' p99 at the site's loss was worse with it: 2.45, 2.02 and 2.36 s, against 1.68, 1.95 and 1.57. That was not traced.
+The second costs leaves 2 to 3% more data, and has not run at full size, so it is only a patch.
+
+## What is left
+
+- The search has not had 3,000 runs on one build.
+- [Both sites' hosts losing their disks](bugs/n-slow-leaf-after-its-hosts-restart.md) still leaves a slow leaf out of reach until its next keep-alive.
+- The census's false mark of seed 510184. It raises a counted size to the roster's if that is up to half more.
+- Nothing at 100,000 has had certificates, or the 275 s in which marks must end.
+- The members' refusals as hosts return beside 0.6.1 showed in one run of two, and were not traced. A host that is behind counts as spoken only if its whole list equals the origin's, and hosts' entries change as leaves come back.
+- While no site is sure, a goodbye just after a host's death still shows late.
