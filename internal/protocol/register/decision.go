@@ -51,6 +51,8 @@ type Decision struct {
 	// no clock shows that a retirement was later than it, or than a run.
 	Moment    Moment
 	Unordered bool
+	// Unseen is only for a placed retirement. Its maker was cut off, and could not see the gateway.
+	Unseen bool
 	// Run is only for an imported retirement, which came after it. That did not spread, so a return may have failed to undo it.
 	Run uint32
 	// Follows is the entry's: see marks.go.
@@ -68,7 +70,8 @@ const (
 	lastDate, returnBit = 1<<(8*dateBytes) - 1, 1 << (8*dateBytes - 1)
 	unprovenBit         = returnBit >> 1
 
-	// The names of timelines are odd, and an unordered undoing has that bit cleared. noTimeline stands in where it had none.
+	// The names of timelines are odd, and an unordered undoing or an unseen retirement has that bit cleared.
+	// noTimeline stands in where it had none.
 	orderedBit, noTimeline = 1, 3
 )
 
@@ -114,7 +117,9 @@ func (d *Decision) readMoment(timeline, seconds uint32) {
 		seconds = ^seconds
 	}
 	if timeline != 0 {
-		timeline, d.Unordered = timeline|orderedBit, timeline&orderedBit == 0
+		cleared := timeline&orderedBit == 0
+		d.Unordered, d.Unseen = cleared && d.Kind != Retired, cleared && d.Kind == Retired
+		timeline |= orderedBit
 	}
 	d.Moment = Moment{timeline, seconds}
 }
@@ -131,7 +136,7 @@ func (d Decision) Entry() Entry {
 	} else if d.Unproven {
 		date |= unprovenBit
 	}
-	if d.Unordered {
+	if d.Unordered || d.Unseen {
 		moment.Timeline = cmp.Or(moment.Timeline, noTimeline) &^ orderedBit
 	}
 	note := binary.BigEndian.AppendUint64(nil, uint64(date))[8-dateBytes:]

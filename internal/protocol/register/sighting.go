@@ -33,8 +33,6 @@ type Retirements struct {
 	disk      disk
 	unseen    Register
 	beside    Register
-	// ranAlone: the last run had a timeline of its own, and saw nobody.
-	ranAlone base.Checked[bool]
 	// Each of outlived is kept until there is a newer sighting.
 	outlived []outlived
 	// companions still answered when the last run saved that it might be cut off. askAt is when to ask again about a doubt, and askNext whom.
@@ -134,7 +132,6 @@ func (r *Retirements) Recall(earlier Witnessed) {
 		r.restoreAges()
 	default:
 		t.setPast(earlier.ended())
-		r.ranAlone.Set(earlier.sawNobody())
 	}
 	for _, s := range r.sightings {
 		if r.Self.Joined && s.check == s.hash() {
@@ -347,6 +344,7 @@ func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 	} else if m, is := message.(*wire.Ends); is {
 		r.onEnds(from, m)
 	}
+	r.meetTimeline(from.Pointer, entries)
 	rivals, source := r.rivals(r.aged(entries)), r.pull.source
 	r.asOneChange(func() {
 		r.Register.Hear(from, message)

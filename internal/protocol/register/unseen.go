@@ -16,6 +16,7 @@ import (
 // On the small side they know of the cut, and save again and again. Only a retirement before the save that was next due is in doubt.
 // The large side cannot tell a cut from an outage. But then the center is cut off, and says since when it has not seen the gateway,
 // in a second register that is empty in most fleets. No disk has that: the center writes it again while it is cut off.
+// So the retirement itself says that there was such a word. If power cuts have erased that, it may have named any time.
 
 const (
 	unseenTopic wire.Topic = 3
@@ -47,11 +48,28 @@ func (r *Retirements) Unseen(id skipplus.ID, since base.Time) {
 	inCut := known && made.Timeline == from.Timeline && made.since(from) > -cutShowsWithin
 	if IsRetired(held.Version) && inCut && r.unseen.table.Get(id).Version < held.Version {
 		r.unseen.Write(Entry{Key: id, Version: held.Version, Note: noteOfUnseen(made, from.Seconds)})
+		r.markUnseen(id)
 	}
 }
 
-// unseenSince returns what Unseen was told of a retirement, wherever that was.
+// markUnseen needs no new version, since the lower note stands.
+func (r *Retirements) markUnseen(id skipplus.ID) {
+	held := r.table.item(id)
+	d := Read(held.Entry)
+	d.Unseen = true
+	r.spread(r.merge(func(yield func(Entry, tick) bool) { yield(d.Entry(), held.madeBy) }))
+}
+
+// unseenSince returns what Unseen was told of a retirement, wherever that was, or the start of its timeline if that is lost.
 func (r *Retirements) unseenSince(retirement Entry) (since Moment, known bool) {
+	if since, known = r.wordOfUnseen(retirement); known {
+		return since, true
+	}
+	d := Read(retirement)
+	return Moment{Timeline: d.Moment.Timeline}, d.Unseen
+}
+
+func (r *Retirements) wordOfUnseen(retirement Entry) (since Moment, known bool) {
 	made, placed := momentOf(retirement)
 	note := r.unseen.table.Get(retirement.Key).Note
 	if !IsRetired(retirement.Version) || !placed || len(note) != unseenNote {
@@ -66,7 +84,7 @@ func (r *Retirements) unseenSince(retirement Entry) (since Moment, known bool) {
 func (r *Retirements) listUnseen() {
 	r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool {
 		s := r.sightingOf(o.ID)
-		return s == nil || s.Moment != o.Moment
+		return s == nil || s.Moment != o.Moment || r.endedBeforeCut(o)
 	})
 	var open []wire.Run
 	for i := range r.outlived {
@@ -83,6 +101,15 @@ func (r *Retirements) listUnseen() {
 	}
 	r.askAboutEnds(open)
 }
+
+// endedBeforeCut reports whether a maker's word clears a run. The witness must not doubt it again once that word is lost.
+func (r *Retirements) endedBeforeCut(o outlived) bool {
+	held := r.table.Get(o.ID)
+	_, told := r.wordOfUnseen(held)
+	return told && !r.isCutOff() && !r.beforeNextSave(o, held) && !r.unseenByMaker(o, held)
+}
+
+func (r *Retirements) isCutOff() bool { return r.CutOff != nil && r.CutOff() }
 
 // listAgain undoes a retirement for want of an order.
 func (r *Retirements) listAgain(retirement Entry) {
@@ -101,7 +128,7 @@ func (r *Retirements) beforeNextSave(o outlived, retirement Entry) bool {
 // unseenByMaker is the doubt on the large side. A gateway that is cut off may be on the maker's, and waits until it can ask the rest.
 func (r *Retirements) unseenByMaker(o outlived, retirement Entry) bool {
 	lost, known := r.unseenSince(retirement)
-	if !known || lost.Timeline != o.Timeline || r.CutOff != nil && r.CutOff() {
+	if !known || lost.Timeline != o.Timeline || r.isCutOff() {
 		return false
 	}
 	made, _ := momentOf(retirement)

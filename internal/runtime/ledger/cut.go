@@ -41,6 +41,7 @@ func (l *Ledger) noteCut(now instant) {
 
 // noteReach ends a cut in which this gateway was on the small side.
 func (l *Ledger) noteReach(brief bool, now instant) {
+	l.retiredUnwatched = nil
 	if l.cutAt != 0 {
 		if brief && len(l.survivors) == 0 {
 			l.alarmEndedAt = now

@@ -68,6 +68,8 @@ type Ledger struct {
 	returning map[skipplus.ID]instant
 	// doubtedAt has when this run first had each undoing that no clock orders.
 	doubtedAt map[skipplus.ID]instant
+	// retiredUnwatched has, until the agent reaches the fleet again, when it had last watched each that it has retired while it was alone.
+	retiredUnwatched map[skipplus.ID]instant
 	// cleared are for [Ledger.TakeCleared].
 	cleared []skipplus.ID
 	// lagging: that copy lacks some of the fleet's decisions.

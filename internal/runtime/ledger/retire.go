@@ -39,8 +39,10 @@ func (l *Ledger) Retire(r skipplus.Range, t time.Time) (int, error) {
 	if added > 0 && l.register.Summary().Len+added > register.MaxWritten {
 		return 0, errRegisterFull
 	}
+	vouched := l.vouched()
 	for _, m := range chosen {
 		l.decide(m, instantOf(t))
+		l.noteUnwatched(m, vouched)
 	}
 	return len(chosen), nil
 }
@@ -304,22 +306,42 @@ func (l *Ledger) RunsOfRetired() (runs []Run) {
 	return runs
 }
 
+// noteUnwatched is for a gateway that is being retired. Only an agent that is cut off alone does so with no watch that vouches, and it has no list that could be marked.
+func (l *Ledger) noteUnwatched(m *member, vouched rangeSet) {
+	if vouched.has(m.ID) {
+		delete(l.retiredUnwatched, m.ID)
+		return
+	}
+	if l.retiredUnwatched == nil {
+		l.retiredUnwatched = map[skipplus.ID]instant{}
+	}
+	l.retiredUnwatched[m.ID] = l.watchedUntil(m.ID)
+}
+
 // RetiredBeyondCut returns, while the agent is cut off, since when it has been unable to see each gateway that it has itself retired.
 func (l *Ledger) RetiredBeyondCut() (lost []Run) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.cutAt == 0 {
+	if l.cutAt == 0 && len(l.retiredUnwatched) == 0 {
 		return nil
 	}
 	for _, m := range l.members {
-		if m.phase == retired && m.retiredAt.ofThisBoot() {
-			lost = append(lost, Run{m.ID, time.UnixMilli(int64(l.unseenSince(m) - thisBoot))})
+		since, unwatched := l.retiredUnwatched[m.ID]
+		if m.phase != retired || !m.retiredAt.ofThisBoot() || !unwatched && l.cutAt == 0 {
+			continue
 		}
+		if l.cutAt != 0 && (!unwatched || l.cutAt < since) {
+			since = l.unseenSince(m)
+		}
+		if !since.ofThisBoot() {
+			since = thisBoot.add(-MaxStandstill) // earlier than any timeline
+		}
+		lost = append(lost, Run{m.ID, time.UnixMilli(int64(since - thisBoot))})
 	}
 	return lost
 }
 
-// unseenSince is earlier than any timeline if this boot's record lacks the cut's start, as after a power cut or a restore.
+// unseenSince is zero if this boot's record lacks the cut's start, as after a power cut or a restore.
 func (l *Ledger) unseenSince(m *member) instant {
 	sawItGo := m.witnessed && m.at.ofThisBoot()
 	darkBefore := m.at < l.cutAt.lessNotice()
@@ -327,7 +349,7 @@ func (l *Ledger) unseenSince(m *member) instant {
 	if sawItGo || l.cutAt.ofThisBoot() && (darkBefore || ranJustBefore) {
 		return max(m.at, l.cutAt)
 	}
-	return thisBoot.add(-MaxStandstill)
+	return 0
 }
 
 // ranAt is the latest time at which a gateway was known to run.
