@@ -132,7 +132,7 @@ Those causes are from the logs and the code. The fixes went in together, so only
 About 2,400 more runs, on builds in between, found three older bugs: [a center that loses power as it retires](bugs/n-center-dies-before-its-word.md), [a cut into exact halves](bugs/n-neither-half-is-cut-off.md) and [a bare undoing](bugs/n-recalled-undoing-is-bare.md). The first two hid an outage.
 Another 4,000 found [an order that the timelines showed](bugs/n-past-shows-the-order.md), [a center that has missed a cut's start](bugs/n-center-missed-the-cuts-start.md), and two mistakes in the fix of the latter.
 
-**The last sweep was stopped after about 870 runs, of which 2 failed.** Both are of the plain search, hide an outage, fail on the build before all these fixes too, and have not been traced.
+**The last sweep was stopped after about 870 runs, of which 2 failed.** Both are of the plain search, hide an outage, and fail on the build before all these fixes too. [They had one cause](bugs/n-retirement-stands-for-want-of-a-word.md).
 
 | Seed | By its log |
 |---|---|

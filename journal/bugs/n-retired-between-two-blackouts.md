@@ -20,7 +20,7 @@ No clock shows the order, so the gateway is listed with `order_unknown`.
 Each timeline names the last known moment of those before it. A side that takes up a live timeline which is in its own past has run beside that one. So a retirement on a timeline in between was made no earlier than that last moment plus its own reading.
 The side says so in a third register, with one entry for each such timeline, and a neighbor whose sighting may be later lists the gateway. One that died before the cut stays retired.
 
-A center that was alone has no sighting on the timeline in between, so it names every timeline of its retirements. For an older one that is harmless, since a later sighting ends such a retirement anyway.
+A gateway may have saved nothing of the timeline in between, so it names each that its past does not put earlier. For an older one that is harmless, since a later sighting ends such a retirement anyway. [With no word at all](n-retirement-stands-for-want-of-a-word.md), the gateway is listed too.
 A side whose timeline has lasted until the heal says that too. Otherwise one of its gateways that was off at the heal would raise the doubt where ages had shown the order.
 
 ## Cost

@@ -211,7 +211,7 @@ func TestAnUndoingFromAFolderInDoubtIsOrderedLikeAnyOther(t *testing.T) {
 // Each of these once lost a retirement, but the last two. One of those listed an id that was never installed, and the other hid an outage.
 func TestSeedsThatHaveFailed(t *testing.T) {
 	t.Parallel()
-	for seed, slow := range map[uint64]bool{321767: true, 321835: true, 330343: false, 331163: false, 410135: false, 410494: true} {
+	for seed, slow := range map[uint64]bool{321767: true, 321835: true, 330343: false, 331163: false, 410135: false, 410494: true, 1000466: false, 1010090: false} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			p := newPlay(t, seed)
