@@ -36,6 +36,8 @@ These are refusals that would be violations, on seeds 1 and 2. The check's excus
 
 Trouble's "after" includes other changes to the holds and ties.
 
+On the fresh seed 21, the last build had these violations: churn 83, cuts 19, district 4, mixed 120, poor 0.
+
 ## Churn
 
 These four went in together, and were not measured apart. With holds off, the first alone took seed 1 from 138 to 91.
@@ -80,6 +82,9 @@ Four of six such fleets also denied in the block's first 4 s. [A hold on the fir
 | A center looks up an absent id that it is asked to ferry. Behind a firewall, no keeper's denial reached the origin | 4 of 200 attempts refused | 0 |
 | Up to a sixth of distant neighbors do not lengthen a hold, whose deadline allows for them already. Trouble, seeds 2 and 6 | 92; 138 | 90; 105 |
 | A fleet of up to 32 takes at most one more than its count for its size, not its roster's length | With 6 spare ids and 4 of 12 off, all 8 are marked | None |
+
+At 1,000 on seed 720901, `firewall` then gave up 7 requests, against 21, and still broke P9 once, with a range. `backhaul` gave up 97 there, against 216. Both include other changes to the holds.
+On the fresh seeds 831101 to 831103, `backhaul` gave up 146, 208 and 162 of about 70,000. The second broke P9 56 times, as it does without the changes of this section. That is not traced.
 
 ## What gained nothing
 
