@@ -28,7 +28,7 @@ Each bug's page has its cause and the ways that were not taken.
 | From 520000 | 599 | None. Two that were starved of processor were reported as hung, and the one that was replayed passed |
 | From 530000, with certificates | 213 | 530092 was the failed host's demands. 530163 was the checker: a leaf that has lost both sites looks dead, so its holder rightly takes back its word. Five were reported as hung, and not replayed |
 | From 560000, with certificates | 1,000 | 560159 was a slip in that change of the checker, and passes since |
-| From 580000 | Under way | 581382: a slow leaf was cut off for all four calls of its restarted hosts. They now go on |
+| From 580000 | At least 1,601 | 581382: a slow leaf was cut off for all four calls of its restarted hosts. They now go on, and the seed passes |
 
 ## On real agents
 
@@ -47,7 +47,14 @@ None of them had a wrong answer, an unmarked denial or a forbidden mark.
 
 ## At 100,000
 
-The record of `leaves-outages` is being judged.
+`leaves-outages` with seed 1 has 81,521 leaves at 16 hosts, a fleet key, and `max_age` zero. It took 141 CPU-minutes and 9 GB, and three more to judge.
+**It was stopped for lack of time at 286 s of 370.** That holds the storm, its return, the loss of a site, the carrier's outage, and the return of three of its four waves, the last for only 6 s.
+The build lacked the last four mends, which concern certificates, slow leaves, late datagrams and a leaf's warning.
+
+There was no violation in 9.4 million requests. 2.7 million gave up with an excuse, 2.5 million of them since their origin or target had a fault, such as the carrier's. Whole feeders were never refused.
+All 860,000 denials of running leaves were marked. The busiest round of a host had 3,603 datagrams of its 4,096. The storm's own wait for survivors was not taken apart from the carrier's.
+
+The audit of each member's list of leaves was a ninth of a run at 8,000, and grows with the square. It is now one tight loop, whose gain was not measured.
 
 ## A host's core, and the waits
 
@@ -71,6 +78,6 @@ The second costs leaves 2 to 3% more data, and has not run at full size, so it i
 - The search has not had 3,000 runs on one build.
 - [Both sites' hosts losing their disks](bugs/n-slow-leaf-after-its-hosts-restart.md) still leaves a slow leaf out of reach until its next keep-alive.
 - The census's false mark of seed 510184. It raises a counted size to the roster's if that is up to half more.
-- Nothing at 100,000 has had certificates, or the 275 s in which marks must end.
+- Nothing at 100,000 has had certificates, the last 84 s of `leaves-outages`, or the 275 s in which marks must end.
 - The members' refusals as hosts return beside 0.6.1 showed in one run of two, and were not traced. A host that is behind counts as spoken only if its whole list equals the origin's, and hosts' entries change as leaves come back.
 - While no site is sure, a goodbye just after a host's death still shows late.
