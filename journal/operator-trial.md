@@ -49,6 +49,7 @@ The first rule counted any datagram under a wrong key as a spare's, and the test
 Naming no cause would mean never naming `power_cut`, `stopped` or `revoked`. So the report says what holds in both runs: `cause_of` is `last_known_run`, and the command and the page say so beside the cause.
 Where a cut shows, the cause becomes a guess. It shows in a mark on the feeder's list, or in others on the feeder that outlived the gateway and then fell silent.
 Two first tries failed on real agents. One counted only what the witnesses of the goodbye had lost. The other wanted a later word, or a loss 30 s later, and a calm neighbor seldom speaks. Now every witness tells whom it has lost in silence, and the first to miss one must have done so 10 s later.
+The test on real agents also caught a leaf's spare that greeted 2.6 s after the revoked run's last word, within the margin for two witnesses' dates. A witness that has seen both now needs no margin.
 
 **A member that had missed step 4 held up its feeder for 30 s after step 5,** where a crash takes 2 s. That broke P9.
 Its neighbors ignore it at once. But strangers have not seen its certificate, so they go on passing word that it answers. It gave up the group key only after it had lost all neighbors, and 30 s of refusals.

@@ -107,7 +107,9 @@ func (t *trial) spareHasCalled() bool {
 		// A revoked leaf's last datagrams are under a key that its hosts have dropped. It then falls silent.
 		return isGreeting(s) || s.Kind == wire.SignUntrusted || s.Kind == wire.SignWrongKey && millis(s.ForMs) > skew
 	})
-	return other != nil && other.at.Sub(own.at) > skew
+	// A witness that knows of the revocation has ordered its own two signs, so needs no margin. A host notes a badge only once.
+	prompt := t.all.newest(func(s *sign) bool { return isGreeting(s) && s.from.Revoked && s.at.After(own.at) })
+	return prompt != nil || other != nil && other.at.Sub(own.at) > skew
 }
 
 // retired is false for one that has tried to return since.

@@ -144,6 +144,7 @@ func TestACauseIsNamedOnlyIfNothingLaterCouldBeAnother(t *testing.T) {
 		"a listed gasp, with silence":    {told().with(listedWith(5, "silent")), directory.CausePowerCut, ""},
 		"a listed gasp, then another":    {told().with(listedWith(60, "power")), directory.CausePowerCut, ""},
 		"revoked, and then two silent":   {told(revoking(heard)).with(outlivedBy(2, 9)), unknown, directory.CauseRevoked},
+		"revoked, and a prompt spare":    {told(revoking(near(ago(600, wire.SignHeard, 1), ago(599, wire.SignGreeting, 0)))), unknown, ""},
 		"a sign of a later release":      {told(gasp, near(ago(5, 200, 0))), directory.CausePowerCut, ""},
 	} {
 		c.facts.Now = now
