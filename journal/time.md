@@ -14,3 +14,8 @@ Both storms collapsed, so these followed. The simulator, with slow cores at 4,00
 
 4. Which messages fill the machines, and which rule begins them? A build that counts both plays the same storm with a key.
 5. What is left if all word of blocks is ignored, and does 0.6.1 collapse too?
+
+After [the fixes](slow-hosts.md), on the same rig:
+
+6. Questions 1 and 3 again.
+7. Does a real partition of 20,000 from 40,000 heal, and do machines that really lose power come back, with every promise kept? One machine has neither to offer.
