@@ -32,7 +32,7 @@ func (v *Signs) holdForSuspects() {
 	}
 	wordAt, beyond := v.lastWordFromAcross(), v.proofBeyond()
 	for _, n := range v.Table.Neighbors {
-		if !n.Probing() {
+		if !n.Probing() || n.Lagging() { // that explains its silence, and its own trial allows for it
 			continue
 		}
 		missedAt, slow := n.Challenge().FirstAt, v.distance(n)

@@ -117,9 +117,10 @@ func (v *Bridge) excuses(since base.Time) bool {
 }
 
 // belied reports whether the accused has been heard since a complaint, and still is. Its silence is borne for longer, the longer it was heard.
+// One that is short of CPU is heard by some and missed by others, with no wall between them.
 func (v *Bridge) belied(c *complaint) bool {
 	n := v.Table.Neighbors.Find(c.id)
-	return n != nil && c.answeredAt != base.Never && v.Self.Now-heardAt(n) < safety.VetoEvery+v.Pacer.RoundTrip()+heardAt(n)-c.answeredAt
+	return n != nil && !n.Lagging() && c.answeredAt != base.Never && v.Self.Now-heardAt(n) < safety.VetoEvery+v.Pacer.RoundTrip()+heardAt(n)-c.answeredAt
 }
 
 // ownTestimony dates each neighbor's last word back by this gateway's round trip, which that and the testimony spend on its link.
