@@ -102,7 +102,7 @@ func (r *Roster) advanceOutward() base.Time {
 	switch {
 	case busy:
 		o.grewAt = now
-	case !r.lately(o.grewAt, safety.Patience):
+	case !r.lately(o.grewAt, safety.BuildPatience(r.fleetSize())):
 		r.pull.quietSince = now // nothing shows that it is whole, so the stretches are pulled together until they stop growing
 		r.finish()
 		return next

@@ -1,6 +1,7 @@
 package veto_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -49,6 +50,21 @@ func TestANeighborThatLagsProvesNoTie(t *testing.T) {
 		}
 		if r.Tied() != tied {
 			t.Errorf("with a lag of %v, a tie: %v", lag, r.Tied())
+		}
+	}
+}
+
+func TestNeighborsThatLagShowNoWall(t *testing.T) {
+	for lag, want := range map[time.Duration]bool{0: true, time.Second: false} {
+		r := newRig()
+		sent := r.testifies(safety.Verdict, func() {
+			for i, id := range right {
+				r.Neighbor(id).Synced(r.Self.Now, &wire.Sync{Neighbor: true, Wanted: true, Joined: true, Lag: uint8(lag / wire.SlackUnit)})
+				r.plea(left[i], id, false)
+			}
+		})
+		if walled := slices.ContainsFunc(sent, func(s repairtest.Sent[*wire.Testimony]) bool { return s.Message.Walled }); walled != want {
+			t.Errorf("with a lag of %v, a wall: %v", lag, walled)
 		}
 	}
 }

@@ -24,8 +24,9 @@ const (
 	calmPeriod = 5 * time.Second
 	// A start fills a core from about crowdedCore gateways.
 	crowdedCore, crowdedCalmPeriod = 400, 25 * time.Second
-	// diskLead is how long before an agreed start the disks are saved.
-	diskLead     = 5 * time.Second
+	// The disks are saved diskLead before an agreed start, or one diskPart of a long warm-up.
+	diskLead, diskPart = 5 * time.Second, 6
+
 	surveyPeriod = 100 * time.Millisecond
 	logPeriod    = 10 * time.Second
 	// surveyRest, for each gateway of a core, keeps the surveys to a few hundredths of its time.
@@ -75,7 +76,7 @@ func (m *Machine) WarmUp(ctx context.Context) (start time.Time, err error) {
 func (m *Machine) converge(ctx context.Context) error {
 	agreed, deadline := !m.settings.Start.IsZero(), time.Now().Add(settleLimit+leafWarmUp(m.scenario))
 	if agreed {
-		deadline = m.settings.Start.Add(-diskLead)
+		deadline = m.settings.Start.Add(-max(diskLead, m.settings.WarmUp/diskPart))
 		if err := Sleep(ctx, time.Until(m.settings.Start)-m.settings.WarmUp); err != nil {
 			return err
 		}
