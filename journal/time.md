@@ -19,3 +19,7 @@ After [the fixes](slow-hosts.md), on the same rig:
 
 6. Questions 1 and 3 again.
 7. Does a real partition of 20,000 from 40,000 heal, and do machines that really lose power come back, with every promise kept? One machine has neither to offer.
+
+That cluster's fleets never came to rest before their storms, so it answered neither.
+
+8. The same two, at the utility's own density of 60 gateways to a core: 250 machines of 4. The tunnel and the hosts take over a third of this rig's cores, and the imitated links much of the rest.
