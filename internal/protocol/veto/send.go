@@ -67,11 +67,9 @@ func (v *Load) tellTie(m wire.Tie, from skipplus.ID, first bool) {
 	if v.Detector.Own.Strained() || v.Pacer.Takes(v.Pacer.Waiting(pacer.Chores)) > leastGrace {
 		return // it would not age in the queue, and so would come back as news
 	}
-	left := len(v.Table.Neighbors)
+	left := v.toTell(m.Hops)
 	if v.swamped() || v.Pacer.Slowed() {
 		left = fewTold
-	} else if m.Hops > nearHops && m.Hops < loneHops {
-		left = farTold
 	}
 	for _, i := range v.Self.Random.Perm(len(v.Table.Neighbors)) {
 		n := v.Table.Neighbors[i]
@@ -81,6 +79,14 @@ func (v *Load) tellTie(m wire.Tie, from skipplus.ID, first bool) {
 		}
 	}
 	v.Self.RepairSoon()
+}
+
+// toTell is how many neighbors get a word that will then have come so many hops.
+func (v *Load) toTell(hops uint8) int {
+	if hops > nearHops && hops < loneHops {
+		return farTold
+	}
+	return len(v.Table.Neighbors)
 }
 
 // hasRoom draws whether to tell a neighbor, which may have a narrow link.
