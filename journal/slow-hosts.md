@@ -34,6 +34,14 @@ Telling fewer gained nothing alone, since false words kept being made and renewe
 
 The searches for denials found no more than before, and the saved cases denied in 12 replays against 13. The scoreboard's storms, but for `storm-random`, were played too: `fades` gave up 17 against 30, `cuts` 17 against 30, and `mixed-storm` 95 against 91. `cuts` marked 1,572 answers against 1,474.
 
+## Three more, after the next runs
+
+| Rule | Gain |
+|---|---|
+| A suspect that has said that it lags begins no hold, and shows no wall | Where three cores lose 70%, 2,195 gave up before and 1,866 after, and the flood of holes ended |
+| Beyond two hops, six are told of a hole | At 60,000 on real machines, 46,024 gave up before and 12,155 after, in one run each. No flood of holes was left |
+| A large fleet [waits longer](time.md#every-run) for its first roster | Not measured by itself |
+
 ## Wrong guesses
 
 - We took the collapse for a lack of CPU in the whole fleet. A simulated fleet whose cores all had a third of that speed was slow, but came through.
@@ -43,5 +51,5 @@ The searches for denials found no more than before, and the saved cases denied i
 ## What is left
 
 - A core that loses 85% cannot carry the calm load, and a quarter of the fleet's requests still give up.
-- A block whose far side lags throughout gets no proof by a detour. Its gateways' own maydays remain.
+- A block whose far side lags throughout gets no proof by a detour, and no hold for a slow bridge. Its gateways' own maydays remain.
 - A veto by name still costs the square of the degree, since each gateway that could deny the id tells all the others.
