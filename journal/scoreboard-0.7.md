@@ -71,3 +71,29 @@ No storm has a false denial, and no search denies in more runs than on 0.6.1. Tw
 
 ### The checker misread 0.6.1
 Between the two runs, the scoreboard gave 0.6.1 up to 3,191 violations a storm. Its records have one value both for a silent gateway with no address and for an address that is nobody's, and the checker had begun to take that for the second. Scores that were kept from before had hidden this.
+
+## After the rules for false holds and slow hosts
+
+This is seed 1 again, which has been tuned on. Each figure reads 0.6.1, then the build that first told few of a hole. `mixed-storm`, `storm-weather` and `storm-random` still give up more than 0.6.1, `cuts` marks more, and `black-start` is slower.
+
+                storm    gave-up  false-denials  excused     marked  violations     storm      dead  damaged       join     repair       MB
+                fades      82>13              0        0          0           0  10.0>7.5   6.4>7.7     10.0    4.2>4.1  17.6>17.8  374>364
+                sites      81>31              0  580>481    612>383           0  10.0>8.0  10.0>6.5     10.0        4.2        3.5  427>407
+                 cuts         13              0      4>6  1406>1716           0   5.7>5.6   7.6>7.0     10.0        4.1    3.7>4.3  431>422
+        storm-weather    131>168              0        0          0           0      10.0      10.0     10.0    4.1>4.2        0.7  558>548
+          mixed-storm      60>89              0        0       11>0           0  8.8>10.0      10.0     10.0  16.3>15.8    1.3>1.2  353>351
+         storm-random  4238>4943              0        0    815>203     412>339      10.0      10.0     10.0  24.2>28.5   6.5>11.3  689>745
+            reclosers          0              0        0          0           0   3.6>2.7   3.9>3.2  5.6>4.5    4.8>5.0    3.1>3.2  225>222
+          black-start          0              0        0  8722>8756           0   2.5>3.8       2.1  2.6>3.8    5.7>4.5        1.1  212>205
+            partition          0              0    18>22  2394>2388           0       3.5       4.7      6.8        0.5    3.9>4.1       80
+      storm-scattered          0              0        0          0           0       2.7       2.8      3.3    4.1>4.2    3.5>3.4    83>80
+                storm          0              0        0          0           0   2.5>2.4       2.8  3.5>3.7    4.7>4.5        3.6    60>58
+
+         search  runs  wrong-answer  forbidden-denial  breakage  broken-repair  stale-watch  refusal
+        bridges    60             0                 0         0              0            0      5>4
+           ties    30             0               1>0         0              0            0      7>6
+          walls   200             0                 0         0              0            0    32>31
+      lifelines    80             0                 0         0              0            0        0
+         merges   100             0                 7         0              0            0        0
+           wide   100             0                 1         0              0            0        1
+          cases   384             0             36>14       2>0            3>5          2>1       14
