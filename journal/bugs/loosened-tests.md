@@ -344,3 +344,14 @@ A model that had written none of them read each line that a test, checker, gener
 | Generators | Two new scenarios, and centers as watchers | Older seeds give the same runs, by reading |
 
 No new proof of a limit was offered.
+
+Later changes were read in the same way, up to de42774e.
+
+| Test | Change | Verdict |
+|---|---|---|
+| A district that fades as its block begins | It allowed 2 seeds of 4, and now none | Stricter |
+| A pair in bad weather | A new mark, on one seed | **It has no rate, so it cannot fail.** That case denies in 8 fleets of 15 |
+| A center's feeders, thrift, and a walled fleet | Helpers have other arguments | The same demands, and new tests |
+| `why` | More cases, and its page names the run | Stricter |
+| Mutations | Two follow their code, and two are new | As strict |
+| The recorder's failed seeds | Two more | Stricter |
