@@ -48,7 +48,7 @@ The first rule counted any datagram under a wrong key as a spare's, and the test
 **`why` gave the end of a run as the cause of an absence.** A gateway that gasps and starts again beyond a cut sends the asker's side the same datagrams as one that stays off. So does a spare that calls only gateways that are not asked.
 Naming no cause would mean never naming `power_cut`, `stopped` or `revoked`. So the report says what holds in both runs: `cause_of` is `last_known_run`, and the command and the page say so beside the cause.
 Where a cut shows, the cause becomes a guess. It shows in a mark on the feeder's list, or in others on the feeder that outlived the gateway and then fell silent.
-Two first tries failed on real agents. One counted only what the witnesses of the goodbye had lost. The other wanted a later word, or a loss 30 s later, and a calm neighbor seldom speaks. Now every witness tells whom it has lost in silence, and the first to miss one must have done so 10 s later.
+Two first tries failed on real agents. One counted only what the witnesses of the goodbye had lost. The other wanted a later word, or a loss 30 s later, and a calm neighbor seldom speaks. Now every witness tells whom it has lost in silence, and the first to miss one must have done so 4 s later. With 10 s, a cut that came 3 s after the farewells still left the old cause in 4 of 4 asks among 39 real agents, and with 4 s in none. A feeder that lost its power, of which one gasped, still gave `power_cut` at both askers. On poor links that may become a guess, which was not measured.
 The test on real agents also caught a leaf's spare that greeted 2.6 s after the revoked run's last word, within the margin for two witnesses' dates. A witness that has seen both now needs no margin.
 
 **A member that had missed step 4 held up its feeder for 30 s after step 5,** where a crash takes 2 s. That broke P9.

@@ -9,8 +9,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
-// missedWithin is how soon a gateway that loses its power is first missed, as a rule.
-const missedWithin = 10 * time.Second
+// missedWithin is how soon a gateway that loses its power is first missed on a fair link. On a poor one, a cause may so become a guess.
+const missedWithin = 4 * time.Second
 
 // Feeder is what is known of the gateways whose ids begin like the absent one's.
 type Feeder struct {

@@ -140,8 +140,8 @@ func TestACauseIsNamedOnlyIfNothingLaterCouldBeAnother(t *testing.T) {
 		"a gasp, and then one of many":   {told(gasp).with(outlivedBy(1, 9)), directory.CausePowerCut, ""},
 		"a gasp, and then the last one":  {told(gasp).with(outlivedBy(1, 0)), unknown, directory.CausePowerCut},
 		"a gasp and a marked feeder":     {told(gasp).with(func(f *Facts) { f.Feeder.Partitioned = true }), unknown, directory.CausePowerCut},
-		"a listed gasp, then silence":    {told().with(listedWith(15, "silent")), unknown, directory.CausePowerCut},
-		"a listed gasp, with silence":    {told().with(listedWith(5, "silent")), directory.CausePowerCut, ""},
+		"a listed gasp, then silence":    {told().with(listedWith(5, "silent")), unknown, directory.CausePowerCut},
+		"a listed gasp, with silence":    {told().with(listedWith(3, "silent")), directory.CausePowerCut, ""},
 		"a listed gasp, then another":    {told().with(listedWith(60, "power")), directory.CausePowerCut, ""},
 		"revoked, and then two silent":   {told(revoking(heard)).with(outlivedBy(2, 9)), unknown, directory.CauseRevoked},
 		"revoked, and a prompt spare":    {told(revoking(near(ago(600, wire.SignHeard, 1), ago(599, wire.SignGreeting, 0)))), unknown, ""},
@@ -197,7 +197,7 @@ func TestOnlyThoseThatOutlivedItAndGaveNoReasonAreSilentSince(t *testing.T) {
 		m.Note(lost*time.Second, gateway.Seen{ID: id, At: heard * time.Second, Lost: true, Sign: wire.Sign{Kind: kind}})
 	}
 	lose(1, wire.SignLastGasp, 100, 100)
-	lose(2, wire.SignHeard, 100, 108)
+	lose(2, wire.SignHeard, 100, 103)
 	lose(3, wire.SignHeard, 110, 112)
 	lose(4, wire.SignGoodbye, 120, 120)
 	lose(5, wire.SignHeard, 90, 140)
