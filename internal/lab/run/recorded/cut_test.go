@@ -1,9 +1,11 @@
 package recorded_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
@@ -82,4 +84,30 @@ func TestACenterThatIsCutOffAloneHidesNoRun(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The witnesses still wait for a word about the retirement's timeline when theirs ends too.
+func TestABlackoutJustAfterAHealHidesNoRun(t *testing.T) {
+	t.Parallel()
+	p := newPlay(t, 0)
+	center, g := p.centers[1], p.targets[0]
+	blackOut := func() { p.blackOut(center) }
+	retire := func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id)}) }
+	for _, step := range []func(){func() { p.cutOff(4) }, blackOut, retire, g.agent.PowerCut, blackOut} {
+		step()
+		p.RunFor(time.Minute)
+	}
+	if _, retired := p.has(center, ledger.Retired, g.id); !retired {
+		t.Fatal("it was never retired")
+	}
+	p.heal()
+	p.heal = nil
+	p.RunFor(10 * time.Second)
+	blackOut()
+	p.settle()
+	var shown error
+	if _, dark := p.has(center, ledger.Dark, g.id); !dark {
+		shown = errors.New("it has run after its retirement, and stays retired")
+	}
+	knownbug.Always(t, "n-blackout-just-after-a-heal", shown)
 }
