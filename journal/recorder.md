@@ -139,12 +139,19 @@ Another 4,000 found [an order that the timelines showed](bugs/n-past-shows-the-o
 | 1000466 | A center that is cut off alone loses power, and then retires a gateway that runs beyond the cut. Its power is about to fail again |
 | 1010090 | A center that is cut off alone retires a gateway that has just started beyond the cut. That side loses power 20 s later |
 
+`TestNorInOneCutWithManyBlackouts` was added then. It draws only steps about one gateway within one cut. Before that fix, 1 of its first 400 runs hid an outage, and after it none.
+
+**After the fix, 1 of 2,736 fresh runs failed:** 912 of each of the three searches (seeds 2000000 to 2000671, and 3000000 to 3000239). The two excuses covered 45 hidden outages and 19 listings.
+Plain seed 3000130 lists a gateway with `order_unknown` whose retirement should stand, and did so before the fix. That is the cost of [a center that has missed a cut's start](bugs/n-center-missed-the-cuts-start.md). The model was not widened for it.
+
 The search between two fleets [found a leak](bugs/n-record-saved-before-its-lineage.md) in 5 of its first 40 runs. After the fix, 200 fresh runs of it passed, as did 200 of the revocations (seeds 40000 to 40199).
 
 ## What is left
 
 - **Each row of `--gateways` still has a keeper and a record of its own.** [Its page](bugs/r145-each-api-of-a-site-keeps-a-record.md) says what stands in the way.
-- **Trace the two seeds** of the last sweep, and then play 2,000 fresh runs of each search. Every sweep so far has found about one failure in a thousand.
+- **Play 2,000 fresh runs of each search.** The last sweep had 912.
+- **[A blackout just after a heal](bugs/n-blackout-just-after-a-heal.md)** can still hide a run. No search has a step within two minutes of a heal.
+- **Seed 3000130:** the witnesses' sightings had been spent by an earlier retirement, and still raised the doubt. Whether a spent one may keep silent has not been worked out.
 - **No search has a step for a storm,** since its steps are 20 s apart. Two tests play storms.
 - **A listing can lack `order_unknown`** at a center that has restarted since an undoing by a wrong clock.
 - **A witness that was off during the second of two retirements** has not spent its sighting. By reading, it can still end the first, if the merge keeps that one. The entry would need both moments.
