@@ -142,7 +142,7 @@ Another 4,000 found [an order that the timelines showed](bugs/n-past-shows-the-o
 `TestNorInOneCutWithManyBlackouts` was added then. It draws only steps about one gateway within one cut. Before that fix, 1 of its first 400 runs hid an outage, and after it none.
 
 **After the fix, 1 of 2,736 fresh runs failed:** 912 of each of the three searches (seeds 2000000 to 2000671, and 3000000 to 3000239). The two excuses covered 45 hidden outages and 19 listings.
-Plain seed 3000130 lists a gateway with `order_unknown` whose retirement should stand, and did so before the fix. That is the cost of [a center that has missed a cut's start](bugs/n-center-missed-the-cuts-start.md). The model was not widened for it.
+Plain seed 3000130 lists a gateway with `order_unknown` whose retirement should stand, and did so before the fix. [Its center had missed the cut's start](bugs/n-old-power-cut-doubts-a-retirement.md). The model was not widened for it.
 
 The search between two fleets [found a leak](bugs/n-record-saved-before-its-lineage.md) in 5 of its first 40 runs. After the fix, 200 fresh runs of it passed, as did 200 of the revocations (seeds 40000 to 40199).
 

@@ -111,3 +111,27 @@ func TestABlackoutJustAfterAHealHidesNoRun(t *testing.T) {
 	}
 	knownbug.Always(t, "n-blackout-just-after-a-heal", shown)
 }
+
+// The gateway loses power with its site long before the cut, whose start the center's new disk lacks.
+func TestARetirementStandsThoughItsGatewayLostPowerInAnEarlierCut(t *testing.T) {
+	t.Parallel()
+	p := newPlay(t, 0)
+	center, g := p.centers[1], p.targets[2]
+	retire := func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id)}) }
+	for _, step := range []func(){
+		func() { p.cutOff(4) }, func() { p.blackOut(center) }, p.cutOrHeal,
+		func() { p.cutOff(6) }, func() { p.loseDisk(center) }, retire,
+	} {
+		step()
+		p.RunFor(settles)
+	}
+	if _, retired := p.has(center, ledger.Retired, g.id); !retired {
+		t.Fatal("it was never retired")
+	}
+	p.settle()
+	var shown error
+	if _, dark := p.has(center, ledger.Dark, g.id); dark {
+		shown = errors.New("its confirmed retirement is undone")
+	}
+	knownbug.Always(t, "n-old-power-cut-doubts-a-retirement", shown)
+}
