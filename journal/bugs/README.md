@@ -538,6 +538,7 @@ Some came from the fixes above, and were in no release.
 | [A retirement beyond a cut hides a run unless its maker speaks up](n-retirement-stands-for-want-of-a-word.md) | fixed |
 | [A blackout just after a heal keeps a gateway retired that ran behind the cut](n-blackout-just-after-a-heal.md) | open |
 | [A power cut long before a partition casts doubt on a retirement made in it](n-old-power-cut-doubts-a-retirement.md) | open |
+| [A district behind a tie was denied by gateways that had never held it](n-stranger-is-missed-late.md) | fixed |
 | [A carrier that loses under half of the leaves gets them denied](n-carrier-loses-some-leaves.md) | limit |
 | [A leaf with a long keep-alive cannot be called until its next, once its hosts have restarted](n-slow-leaf-after-its-hosts-restart.md) | open |
 | [A command that lists a feeder through a leaf outlasted its timeout](n-short-page-outlasts-a-timeout.md) | fixed |

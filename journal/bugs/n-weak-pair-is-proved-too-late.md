@@ -56,4 +56,4 @@ A block's first seconds. That is no limit: in each trace, word that tells the bl
 | Every link is in bad weather, with round trips of 0.65 s and 13% loss | 8 of 15 fleets of 100, from 7 to 12 s | Alarms spread slowly under loss, so the far end is first accused after 5 to 7 s. A keeper with one suspect begins no hold, and weak gateways tell none of theirs |
 
 ## Test
-`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins`, `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied` and `TestADistrictThatFadesAsItsBlockBeginsIsNotDenied`. `TestADistrictBehindAPairInBadWeatherIsNotDenied` may fail, and seven cases are marked in `TestTheHardestCasesKeepThePromises`.
+`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins`, `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied` and `TestADistrictThatFadesAsItsBlockBeginsIsNotDenied`. `TestADistrictBehindAPairInBadWeatherIsNotDenied` may fail, and eight cases are marked in `TestTheHardestCasesKeepThePromises`.

@@ -140,6 +140,7 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		"rare/weak-tie-denies-long-into-its-block":      {"n-weak-pair-is-proved-too-late", 1, 1},
 		"rare/pair-is-blocked-one-way":                  {"n-weak-pair-is-proved-too-late", 4, 1},
 		"rare/narrow-pair-among-narrow-links":           {"n-weak-pair-is-proved-too-late", 6, 2},
+		"rare/district-is-missed-late-by-strangers":     {"n-weak-pair-is-proved-too-late", 8, 2},
 		"rare/pair-among-slow-links":                    {"n-weak-pair-is-proved-too-late", 4, 1},
 		"rare/every-witness-of-a-block-is-weak":         {"n-weak-pair-is-proved-too-late", 4, 2},
 		"rare/pair-in-a-jammed-fleet":                   {"n-weak-pair-is-proved-too-late", 4, 3},
