@@ -49,7 +49,7 @@ Half of a knock was the sample that names the fleet. An acknowledged returner in
 
 | Change | Gain by itself |
 |---|---|
-| A local network takes no extra samples, and stays local while its machines are busy | None that shows: 3.20 datagrams a lookup, against 3.24 |
+| A local network stays local while its machines are busy, and takes no extra samples | None that shows: 3.20 datagrams a lookup, against 3.24. The samples are back, since without them a link that turned narrow kept its deep queue full |
 | A busy local client stays busy through a lull of 2 s, so its lookups get no copies | 2.88 datagrams, against 3.20. One lookup in nine had fallen into a lull |
 | Huge pages, from 128 gateways in a process | 0.93, 0.97, 1.15 and 1.20 times the lookups, so not shown. Only 39 of 232 MB were on such pages, as the benchmark frees memory first |
 | Above 1,024, only answers and votes count the fleet again within 2 s of a clear count | Counting took 39.8 CPU-seconds of a simulated `storm` at 12,000, against 49.3 |

@@ -1,10 +1,6 @@
 package detector
 
-import (
-	"time"
-
-	"fernmoor.example/fernmoor/internal/protocol/base"
-)
+import "time"
 
 // These constants tune one gateway, and its caps apply on insertion. Gateways that differ in them still work together.
 const (
@@ -18,8 +14,6 @@ const (
 	laggardsToldEvery = 250 * time.Millisecond
 	// readingLasts is how long any echo makes a sample of a good link needless.
 	readingLasts = 600 * time.Millisecond
-	// On a local network, the probes of the adjacent neighbors are readings enough.
-	localReadingLasts = base.AdjacentEvery + readingLasts
 	// probesApart is the least time between the routine probes of the two adjacent neighbors.
 	probesApart = 550 * time.Millisecond
 	// alarmEvery is the least time between two probes of the whole stable set.
