@@ -37,6 +37,8 @@ type trial struct {
 	lastRun, lastMember signs
 	// claim is the last refusal, and greeting the last that was answered, if they came after all its words as a neighbor.
 	claim, greeting *sign
+	// since has all signs that came after those words.
+	since signs
 	// loss is nil if nothing is known of any other on its feeder.
 	loss *directory.FeederLoss
 }
@@ -45,8 +47,8 @@ func newTrial(f *Facts) *trial {
 	t := &trial{Facts: f, all: f.signs(), loss: f.feederLoss()}
 	word := t.all.newest(isWord)
 	t.lastRun, t.lastMember = t.all.ofRun(t.all.newest(isProved)), t.all.ofRun(word)
-	since := t.all.those(func(s *sign) bool { return word == nil || s.at.After(word.at) })
-	t.claim, t.greeting = since.newest(isRefusal), since.newest(isGreeting)
+	t.since = t.all.those(func(s *sign) bool { return word == nil || s.at.After(word.at) })
+	t.claim, t.greeting = t.since.newest(isRefusal), t.since.newest(isGreeting)
 	return t
 }
 

@@ -92,7 +92,8 @@ func (t *trial) guessAtCalls(g *guesses) {
 	if t.claim != nil {
 		return
 	}
-	for _, call := range [...]*sign{t.lastRun.newest(isCall), t.greeting} {
+	// Any witness of its greetings will do, since the newest may only just have begun to hear them.
+	for _, call := range append(t.since.those(isGreeting), t.lastRun.newest(isCall)) {
 		if call != nil && millis(call.ForMs) >= lately {
 			g.add(directory.CauseFirewall, "It went on calling and did not get in, as behind a firewall or NAT.")
 		}

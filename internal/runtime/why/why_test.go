@@ -110,6 +110,7 @@ func TestACauseIsNamedOnlyIfNothingLaterCouldBeAnother(t *testing.T) {
 		"a gasp at all its hosts":        {told(gasp).with(func(f *Facts) { f.Partitioned, f.HostsHeard = true, true }), directory.CausePowerCut, ""},
 		"a gasp and no denial":           {told(gasp).with(func(f *Facts) { f.Undecided = "timed out" }), unknown, directory.CausePowerCut},
 		"a gasp and a greeting":          {told(gasp, far(lasting(60, ago(5, wire.SignGreeting, 0)))), unknown, directory.CausePowerCut},
+		"greetings, lately at another":   {told(heard, far(lasting(60, ago(5, wire.SignGreeting, 0))), far(ago(1, wire.SignGreeting, 0))), unknown, directory.CauseFirewall},
 		"a gasp and a claim":             {told(gasp, far(ago(5, wire.SignUntrusted, 0))), unknown, directory.CauseWrongAuthority},
 		"a claim and then a gasp":        {told(gasp, far(ago(900, wire.SignUntrusted, 0))), directory.CausePowerCut, ""},
 		"a claim with another key":       {told(far(ago(5, wire.SignWrongKey, 0))), unknown, directory.CauseWrongKey},
