@@ -82,19 +82,21 @@ mutations: ## Take each safeguard against a false denial out in turn, and demand
 # Tests on real sockets mostly wait, and simulated ones only compute. Side by side, with the latter
 # giving way, they keep a small machine full. Vetting is left to lint.
 SIMULATED = ./internal/lab/run/sim ./internal/lab/judge/chaos ./internal/lab/judge/check ./internal/protocol/... ./internal/runtime/batch ./internal/runtime/health
+# On two cores, the simulator's packages take far longer than the 10 minutes that Go allows by default.
+TEST_TIMEOUT = -timeout 80m
 
 test: ## Run the tests
 	@go build ./...
 	@$(MAKE) --no-print-directory --keep-going -j2 test-real test-simulated
 
 test-real:
-	@go test -vet=off $(filter-out $(shell go list $(SIMULATED)),$(shell go list ./...))
+	@go test -vet=off $(TEST_TIMEOUT) $(filter-out $(shell go list $(SIMULATED)),$(shell go list ./...))
 
 test-simulated:
-	@GOGC=300 nice go test -vet=off $(SIMULATED)
+	@GOGC=300 nice go test -vet=off $(TEST_TIMEOUT) $(SIMULATED)
 
 test-shifted: ## Run the tests that use the simulator, with SHIFT added to every seed
-	@GOGC=300 go test -vet=off $$(go list -test -f '{{range .Deps}}{{if eq . "$(LUCK)"}}{{$$.ImportPath}}{{end}}{{end}}' ./... | sed -n 's/\.test$$//p') -shift $(SHIFT)
+	@GOGC=300 go test -vet=off $(TEST_TIMEOUT) $$(go list -test -f '{{range .Deps}}{{if eq . "$(LUCK)"}}{{$$.ImportPath}}{{end}}{{end}}' ./... | sed -n 's/\.test$$//p') -shift $(SHIFT)
 
 lint: $(GOLANGCI_LINT) ## Vet and lint all code, tests included
 	go vet ./...
