@@ -202,6 +202,7 @@ All of these stand. Their runs on earlier cores are kept as they were.
 
 | Page | The core of | Status |
 |---|---|---|
+| [bench-0.7](bench-0.7.md) | 153b6e66 | The standing benchmark and a center, beside release 0.6.1 |
 | [results-0.5](results-0.5.md) | 85d0671 (release 0.5.0) | What its fixes cost |
 | [results-before-0.6](results-before-0.6.md) | Releases 0.3.0 to 0.5.0 | Figures that stood in the manual |
 | [results-0.4](results-0.4.md) | 40ca2bb (release 0.4.0) | The last runs at full size, and the causes of the misses |
