@@ -99,3 +99,23 @@ On the fresh seeds 831101 to 831103, `backhaul` gave up 146, 208 and 162 of abou
 - A range needs the slowest keeper of each of its dead. Some keeper can mostly deny 2 to 4 s before the one that is asked.
 - A pair needs less load, not another order. Lookups of one district could cross together, as its feeder does.
 - The two denials in the district need a quiet run.
+
+## The whole check, with nothing beside it
+
+`make verify SEED=4688730` ran once, on c044d2c8. **It failed,** and the machine's host took over a fifth of the cores for 107 s of the first part's 108, and for 266 s of the second's 326.
+
+| Part | Result |
+|---|---|
+| 1,000 agents with a key | The cold start did not finish, so no later phase was played. The check's own cable lost a million datagrams. There were 8,120 violations, and 6,800 of 6,843 patient requests gave up |
+| 1,000 with certificates | 17,199 violations: 2,757 in the cold start, 515 in `partition`, none in `site` or `theft`, and 13,927 in `merge`. They are late answers, refusals, stale watches, 57 of the kind "cut off", and tables that changed with no fault |
+| 200 leaves | We stopped it after its first phase, to compare cold starts |
+
+To tell the host from the code, we then played only the cold start, once for each cell.
+
+| Build | Seconds until exact, with the seconds in which the host took over a fifth |
+|---|---|
+| 0.6.1 | 20.1 (23) |
+| b169002c | 20.4 (27); 18.0 (21) |
+| c044d2c8 | 33.9 (35); 13.6 (6); 23.1 (29) |
+
+Every build had violations, and none collapsed again. The times follow the host, but these runs do not rule out that c044d2c8 is slower on starved cores. A returner's wider window of challenges would be the first suspect.
