@@ -22,6 +22,7 @@ These twenty decisions shape the system. [The code map](code-map.md) shows where
 | When is a decision safe? | [Once another machine has stored it](confirming.md), as [a state machine](recorder.md) decides |
 | Who may join? | [Certificates, a group key and revocations](identity.md) |
 | How is all this tested? | [The real core on simulated time](simulator.md), and [60,000 gateways on real sockets](full-size.md) |
+| What limits the full fleet? | [Where the time goes on 250 machines](time.md) |
 
 The rest of this page lists every decision by its subject.
 
@@ -42,7 +43,7 @@ The rest of this page lists every decision by its subject.
 | [old-releases](old-releases.md) | Only 0.6.1 runs beside this release | Stands |
 | [scoreboard-0.7](scoreboard-0.7.md) | The storms and searches beside 0.6.1, after the holds and the ferry were rebuilt | Some rows are worse |
 | [late-verdicts](late-verdicts.md) | Why verdicts come late, and why storms were marked | The marks are mended |
-| [check-refusals](check-refusals.md) | What the independent check refuses, by cause; who is waited for beside a starved machine | Churn is a third as late; the check still fails |
+| [check-refusals](check-refusals.md) | What the independent check refuses, by cause; who is waited for beside a starved machine; leads for far keepers; the cold start beside 0.6.1 | Churn and a pair are far less late; the check still fails |
 | [mishaps](mishaps.md) | Scenarios of a bad rollout, a backhaul and a firewall; a center scouts for itself | Stands |
 | [soak](soak.md) | Why idle traffic rises under churn, and where it stops | Nothing changed |
 | [founding](founding.md) | A new fleet is founded on word that all are at rest | Stands |
@@ -67,10 +68,12 @@ The rest of this page lists every decision by its subject.
 | [arp-costs](arp-costs.md), [denial-costs](denial-costs.md) | What the waits of 0.5.0 cost | Led to [allowance](allowance.md) |
 | [cheaper-repair](cheaper-repair.md) | What a death and a return cost | Stands. Two losers are in the patches |
 | [gathered-views](gathered-views.md) | Who needs a change of view, and how soon | Stands |
-| [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch is in the patches |
+| [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its code is in the patches |
 | [holds](holds.md) | A hold has one deadline, which only news extends, and needs two witnesses | Stands |
 | [poor-links](poor-links.md) | Holds grow among poor links. Returns and singly blocked gateways are no sign of a block | Stands |
 | [false-holds](false-holds.md) | What late requests wait for. A hold spares later losses, ends at a heal, and is brief in a storm that is under way | Stands |
+| [pairs-in-weather](pairs-in-weather.md) | In bad weather, one accusation raises the alarm, and the first hold after a calm is told | Stands |
+| [brief-holds](brief-holds.md) | Holds are brief where links are quick, and a retry keeps its last calls | Stands. Holds that end with their cause are in the patches |
 | [ties](ties.md) | What it costs to deny nobody behind a block with life behind it | Stands |
 | [merges](merges.md) | Two fleets that meet | Stands |
 | [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |
@@ -93,6 +96,7 @@ The rest of this page lists every decision by its subject.
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
 | [openers](openers.md) | A feeder's first members call the rest | Stands |
 | [crowds](crowds.md) | Keeping a crowd off a narrow link | Stands. Marks for slow gateways won too, and are not merged |
+| [crowd-of-strangers](crowd-of-strangers.md) | With certificates, only a far larger crowd goes to collectors | Stands |
 | [centers](centers.md) | A control center's lookups share searches | Stands. Real processes miss the aim |
 | [shared-calls](shared-calls.md) | Openers call a feeder's other members | Won, and is not merged |
 | [model-check](model-check.md) | Checking that a denial is safe | Stands, with two open cases |
@@ -190,6 +194,9 @@ All of these stand. Their runs on earlier cores are kept as they were.
 | [independent-check-features](independent-check-features.md) | Streams, the history and certificates, checked from outside |
 | [check-0.7-first](check-0.7-first.md) | Real agents of 0.7.0 under faults, checked by one who wrote none of it |
 | [check-0.7-second](check-0.7-second.md) | The same after the keeper, with rolls to 0.6.1 and back |
+| [independent-check-0.7](independent-check-0.7.md) | The last of 0.7.0: leaves, a center's HTTP, pages, reloads and `why`, against the true state |
+| [release-0.7](release-0.7.md) | Rollouts, outside scripts, shifted seeds and installing, with what failed |
+| [identity-drills](identity-drills.md) | Drills of certificates and revocations |
 | [identity-review](identity-review.md) | A review of the design of certificates |
 | [process-fleet](process-fleet.md) | Scenarios on real sockets |
 | [loops](loops.md) | 60,000 gateways on one machine |
@@ -202,6 +209,8 @@ All of these stand. Their runs on earlier cores are kept as they were.
 
 | Page | The core of | Status |
 |---|---|---|
+| [results-0.7](results-0.7.md) | Release 0.7.0 | Every run behind the manual's figures |
+| [results-before-0.7](results-before-0.7.md) | Release 0.6.0 and later | Figures that stood in the manual |
 | [bench-0.7](bench-0.7.md) | 153b6e66 | The standing benchmark and a center, beside release 0.6.1 |
 | [results-0.5](results-0.5.md) | 85d0671 (release 0.5.0) | What its fixes cost |
 | [results-before-0.6](results-before-0.6.md) | Releases 0.3.0 to 0.5.0 | Figures that stood in the manual |

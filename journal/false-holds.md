@@ -107,10 +107,12 @@ No search of the scoreboard denies in more runs than on 0.6.1, and the saved cas
 
 ## What is left
 
+[A later page](brief-holds.md) mends `mixed-storm`, and tries a hold that ends with its cause.
+
 - **`storm-weather` and `mixed-storm` are far from 50 and 20,** and still worse than on 0.6.1. Holds now add 0.5 to 1.3 s to a death there. The first needs quicker trials in weather, and the second quicker ranges among radios.
 - **One false hold still reaches most of a fleet of 1,000,** and can cost a front 25 requests. So `fades` and `sites` swing between 0 and 40. A hold that its witness could withdraw was not tried.
 - **False extensions** make most of what is late in trouble at 1,000. Any two gateways second each other, whatever moment each means.
-- **A pair in bad weather** [is denied in half of the fleets](bugs/n-weak-pair-is-proved-too-late.md). Probing a suspect's other neighbors on the first accusation would gain about 2 s, and was not tried.
-- **A district that restarts behind a pair** is acknowledged 2.5 s after its own side has the tie. Where the inner end loses 20%, 3 of 14 fleets were denied from 16 s until the run ended at 25 s. In one trace, only the inner side had the tie. Waiting longer for a tie changed nothing. The join needs a receipt from across.
+- **A pair in bad weather** was denied in half of the fleets, and [now is in one of twenty](pairs-in-weather.md).
+- **A district that restarts behind a lossy pair** was denied in 3 of 14 fleets. That [had another cause](bugs/n-returning-district-is-acknowledged-too-soon.md#behind-a-lossy-pair) than we thought, and is mended.
 - **`black-start`** has its slowest damaged feeders take 3.8 s, against 2.6 on 0.6.1. No hold begins in its first 70 s, and it was not traced further.
 - **Nothing was deleted.** No part that was switched off here proved spare.

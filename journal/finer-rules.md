@@ -60,7 +60,7 @@ Vetoes rest on complaints, which end once repair has settled. A *tie* rests on w
 - A gateway that is cut off keeps getting word of one that it has lost, for over a second.
 - A bridge that sees a wall goes on hearing two lost gateways for 5 s, which few neighbors hold. Once a tie stands, any way's word of one keeps it.
 
-A single blocked gateway has the first two as well, so they count only where they meet a second gateway's. The word then spreads among bridges and those who lost a neighbor in that event, and rides on their Syncs. It holds for 5 s at first, and later for 15 s, less what a relay has kept it beyond 3 s.
+A single blocked gateway has the first two as well, so they count only where they meet a second gateway's. The word then spreads among bridges and those who lost a neighbor in that event, and rides on their Syncs. One whose word is about to lapse probes those who told it. It holds for 5 s at first, and later for 15 s, less what a relay has kept it beyond 3 s.
 
 While it stands, those losses are not denied, and no range grows. A gateway that has started since then, or has forgotten its losses, denies only those that it has held itself, and ids that the roster lacks.
 
@@ -68,7 +68,7 @@ The word names the *ways* that carried the proof. A keeper asks them for a gatew
 
 A lookup or a range crosses by *ferry*, once for all who ask: the near way asks the far one, and that a *scout* among its neighbors, which calls the members. Only the living come back, and a way that is a member adds its own word. If a member stays missing, the way also tries a scout at random, and the ways of other ties. While a tie stands, these messages go ahead of the repair beyond its reserved half.
 
-Before any tie, a keeper that hears a neighbor only through a relay names that relay as a *lead*, and ranges take the ferry there. A way is full while most of its datagrams say so, and keepers then leave their calls to the ferry. While nearly all say so, each gateway gives it two datagrams of repair a second, besides those that prove the tie.
+Before a tie names a way, a keeper that hears a neighbor only through a relay names that relay as a *lead*, and ranges take the ferry there. Once that neighbor seems to hide two others, the lead spreads among all who have just lost one, and holds for 5 s. A way is full while most of its datagrams say so, and keepers then leave their calls to the ferry. While nearly all say so, each gateway gives it two datagrams of repair a second, besides those that prove the tie.
 For a minute after a way has said that it is full, it is sent no query to pass on, and no repair for a stranger or a suspect. It still carries answers, the edges that work or prove the tie, and the repair of those who join.
 
 Until there can be proof, several losses at once are *held*. Each waits for at most 8.3 s after its own first missed try. These are the causes:

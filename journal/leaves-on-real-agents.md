@@ -52,7 +52,7 @@ And the revocation came just after the hosts had restarted, so the leaves' moves
 Its clients also asked frozen hosts, and blamed them for the silence. That mend has not been run.
 
 The first run of costs, with the longer keep-alives, gave 21.6 to 21.8 MB at 25 s, level with MQTT's 21.6. Its storms met full cores: survivors took up to 2.6 s, and two last gasps were never sent.
-The second gave 16.8 MB. [The manual](../docs/leaves.md#measured-costs) has the third.
+The second gave 16.8 MB. [The manual](../docs/leaves.md#measured-costs) has the latest.
 
 In the lab, `leaves-storm` at 100 gateways kept all promises on real sockets, and the demo ran with four leaves and certificates.
 Behind the kernel's NAT, a member with a key was named as kept out within 90 s, and for the rest of six minutes.

@@ -14,7 +14,7 @@ The commonest mistake was to show that two runs look alike *until today's verdic
 | [ARP that fails](bugs/n-arp-fails-before-loss-is-known.md) | Yes, if nothing was lost before | Only that case, which is an outage of the gateway's own. 2 s into the loss, datagrams have been lost and the runs differ, so the second failing test is not covered. The bug stays open | A longer wait for a suspect whose tries the judge itself has lately lost |
 | [A bench's ids](bugs/n-spares-spread-their-bench.md), and [its retirements](../docs/record.md#retirements) | Yes: a site could have left the same disks, even under another key | Only without an inventory, which settles the ids. Listing them is the safe side. Believing the retirements is not, but needs an id that both have | None seen |
 | [Decisions that cross](../docs/record.md#retirements) | Neither maker knew of the other, so one must yield | Which one yields is a choice. A retirement can win, which hides a gateway | Letting an undoing win |
-| [Backups of 0.3.0 and 0.4.0](../docs/limits.md#a-backup-from-release-030-or-040) | Yes: those files have no trace of an undoing | As stated | None seen |
+| [Backups of 0.3.0 and 0.4.0](../docs/upgrading.md#files-of-earlier-releases) | Yes: those files have no trace of an undoing | As stated | None seen |
 
 The manual's rows on size, slow links and 0.5.0 state costs, and claim no impossibility.
 

@@ -67,7 +67,7 @@ It now asks for its hosts' badges as a run with the new credentials would, which
 
 ## What is left
 
-- With the reloads of step 5 two seconds apart, a member that has missed step 4 still held up its range for 17 s after the last, in a fleet of 24. While only some have taken that step, those get `retry` for it, and the others did for 20 to 37 s. Counting older refusals too gained nothing. The cause was not traced.
+- A member that has missed step 4 [holds up its feeder during step 5](bugs/n-member-that-only-some-trust.md).
 - A leaf that hears no host during a reload, or is restarted, still takes credentials that cut it off. It then warns `isolated`, and tries its badge only every two minutes.
 - A member is not kept from step 4 before its neighbors' step 2. Its guard covers only step 5.
 - A cut counts in `why` only if it takes others of the same feeder, or causes a mark. Hosts do not tell which leaves have fallen silent, so only a center counts those.

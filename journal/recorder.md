@@ -144,14 +144,27 @@ Another 4,000 found [an order that the timelines showed](bugs/n-past-shows-the-o
 **After the fix, 1 of 2,736 fresh runs failed:** 912 of each of the three searches (seeds 2000000 to 2000671, and 3000000 to 3000239). The two excuses covered 45 hidden outages and 19 listings.
 Plain seed 3000130 lists a gateway with `order_unknown` whose retirement should stand, and did so before the fix. [Its center had missed the cut's start](bugs/n-old-power-cut-doubts-a-retirement.md). The model was not widened for it.
 
+**The excuse for a hidden outage with no shared clock is gone,** since [such a gateway is now listed](bugs/n-blackout-just-after-a-heal.md). The excuse for a listing now treats the end of a run like an undoing.
+Each sweep below was on a later build than the one before, half plain and half with slow disks. Every failure listed a retired gateway with `order_unknown`, and none hid an outage.
+
+| Seeds from | Runs | Failed |
+|---|---|---|
+| 1000 | 500 | 2 |
+| 7100000 | 2,000 | 0 |
+| 7200000 | 300 | 1 |
+| 7300000 and 7400000 | 1,900 | 3 |
+| 7600000, on the last build | 2,000 | 2, [still open](bugs/n-witness-from-a-forgotten-timeline.md) |
+
+The second row was luck: that build had the faults that the later rows found. On the last build, 600 runs within one cut all passed, and no sweep excused a hidden outage.
+With the second disk's confirmation undone, 20 plain runs of 20 fail. Without the mark of an id that only an inventory named, 13 do.
+
 The search between two fleets [found a leak](bugs/n-record-saved-before-its-lineage.md) in 5 of its first 40 runs. After the fix, 200 fresh runs of it passed, as did 200 of the revocations (seeds 40000 to 40199).
 
 ## What is left
 
 - **Each row of `--gateways` still has a keeper and a record of its own.** [Its page](bugs/r145-each-api-of-a-site-keeps-a-record.md) says what stands in the way.
-- **Play 2,000 fresh runs of each search.** The last sweep had 912.
-- **[A blackout just after a heal](bugs/n-blackout-just-after-a-heal.md)** can still hide a run. No search has a step within two minutes of a heal.
-- **Seed 3000130:** the witnesses' sightings had been spent by an earlier retirement, and still raised the doubt. Whether a spent one may keep silent has not been worked out.
+- **[A witness from a forgotten timeline](bugs/n-witness-from-a-forgotten-timeline.md)** fails 1 run in 1,000.
+- **[A witness that dies with its gateway as a cut begins](bugs/n-witness-dies-as-a-cut-begins.md)** can still undo a retirement, unless a gateway beside it answers.
 - **No search has a step for a storm,** since its steps are 20 s apart. Two tests play storms.
 - **A listing can lack `order_unknown`** at a center that has restarted since an undoing by a wrong clock.
 - **A witness that was off during the second of two retirements** has not spent its sighting. By reading, it can still end the first, if the merge keeps that one. The entry would need both moments.

@@ -102,7 +102,7 @@ The third mixed storm of 4e0f5294 refused one range for 10 s with no excuse, whi
 
 ## The fault searches
 
-[Benchmarks](../docs/benchmarks.md#what-passes) has the counts. In the wide search, seeds 71000240 and 71000476 deny a running gateway after a merge by a restart, and 71000756 misses its repair. None of the three is traced further.
+That release's `docs/benchmarks.md` has the counts. In the wide search, seeds 71000240 and 71000476 deny a running gateway after a merge by a restart, and 71000756 misses its repair. None of the three is traced further.
 
 ## The outage record, the clients and the upgrade
 

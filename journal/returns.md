@@ -38,7 +38,7 @@ In one, the gateway was retired a minute before it started, and in the other a m
 No steady clock runs while the power is off, so each gateway sees the same in both. The same holds if it is the near side that restarts.
 Ending that doubt in `dark` would undo the retirement of every gateway that a storm destroyed whenever its feeder came back, and would let an old disk overrule a decision. So the retirement stands.
 
-[A check](limits-checked.md#addresses-and-returns) found that this needs a second power cut, before the run: otherwise the far side can measure from the start of the cut.
+[A check](limits-checked.md#addresses-and-returns) found that this needs a second power cut, before the run: otherwise the far side can measure from the start of the cut. The doubt has since been [made narrow enough to end in `dark`](bugs/n-blackout-just-after-a-heal.md).
 
 ## One restart
 

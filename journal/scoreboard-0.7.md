@@ -97,3 +97,55 @@ This is seed 1 again, which has been tuned on. Each figure reads 0.6.1, then the
          merges   100             0                 7         0              0            0        0
            wide   100             0                 1         0              0            0        1
           cases   384             0             36>14       2>0            3>5          2>1       14
+
+## After the brief holds
+
+These are some rows, after [the brief holds](brief-holds.md). The first table is of seed 1, and the second of the fresh seed 640217 on d8bd5da5. `storm-weather` is still worse than on 0.6.1, and `mixed-storm` has three violations on seed 1.
+
+              storm  gave-up  false-denials  excused  marked  violations     storm     dead  damaged       join     repair       MB
+              fades     82>6              0        0       0           0  10.0>5.2  6.4>5.4     10.0    4.2>4.1  17.6>17.8  374>353
+      storm-weather  131>175              0        0       0           0      10.0     10.0     10.0        4.1        0.7  558>544
+        mixed-storm    60>28              0        0    11>0         0>3   8.8>8.0     10.0     10.0  16.3>14.7    1.3>1.2  353>343
+
+         search  runs  wrong-answer  forbidden-denial  breakage  broken-repair  stale-watch  refusal
+        bridges    60             0                 0         0              0            0      5>4
+           ties    30             0                 1         0              0            0      7>5
+          walls   200             0                 0         0              0            0    32>31
+      lifelines    80             0                 0         0              0            0        0
+         merges   100             0                 7         0              0            0        0
+           wide   100             0                 1         0              0            0        1
+          cases   388             0             39>16       2>0            3>6          2>1    14>12
+
+Seed 640217:
+
+              storm  gave-up  false-denials  excused     marked  violations    storm      dead   damaged     join   repair       MB
+               cuts     19>4              0      4>6  2855>2197           0  5.8>4.8   5.8>5.0      10.0      4.2  5.6>3.5  500>481
+      storm-weather   97>124              0        0       76>0           0  8.8>9.2      10.0      10.0  4.3>4.2      0.7  564>561
+        mixed-storm     39>5              0        0          0           0  8.3>6.6  10.0>8.4  10.0>9.0     13.4      0.0  360>347
+        black-start        0              0        0  8617>8626           0  4.7>3.2   2.6>3.0   4.7>2.9  4.9>5.5      0.7  220>212
+
+## The released rule
+
+This is the whole scoreboard at 1,000 with seed 1, which has been tuned on. It was played after the last change to the rule for not-found, 949f1ae1. Each figure reads `0.6.1>new`, or stands once if they agree. [Five fresh seeds](results-0.7.md) are a fairer measure.
+
+                storm    gave-up  false-denials  excused     marked  violations     storm      dead   damaged       join     repair       MB
+                fades      82>21              0        0          0           0  10.0>5.7   6.4>5.4      10.0    4.2>4.1  17.6>17.7  374>354
+                sites      81>28              0  580>478    612>443           0  10.0>7.8  10.0>5.5      10.0    4.2>4.1   3.5>11.0  427>401
+                 cuts       13>2              0        4  1406>1610           0   5.7>5.1   7.6>6.9  10.0>9.2        4.1        3.7  431>414
+        storm-weather    131>174              0        0          0           0      10.0      10.0      10.0        4.1        0.7  558>550
+          mixed-storm      60>37              0        0       11>0           0   8.8>8.3      10.0      10.0  16.3>16.0    1.3>1.2  353>347
+         storm-random  4238>4425              0        0    815>224     412>252      10.0      10.0      10.0  24.2>29.5    6.5>7.2  689>717
+            reclosers          0              0        0          0           0   3.6>2.9   3.9>3.4       5.6    4.8>5.0        3.1  225>224
+          black-start          0              0        0  8722>8724           0   2.5>3.8       2.1   2.6>5.1    5.7>4.5        1.1  212>205
+            partition          0              0    18>19  2394>2390           0       3.5       4.7   6.8>6.6        0.5    3.9>4.1    80>81
+      storm-scattered          0              0        0          0           0       2.7   2.8>2.9       3.3        4.1    3.5>3.7    83>80
+                storm          0              0        0          0           0   2.5>2.4       2.8   3.5>3.7    4.7>4.5    3.6>3.8    60>58
+
+         search  runs  wrong-answer  forbidden-denial  breakage  broken-repair  stale-watch  refusal
+        bridges    60             0                 0         0              0            0      5>4
+           ties    30             0                 1         0              0            0      7>6
+          walls   200             0                 0         0              0            0    32>31
+      lifelines    80             0                 0         0              0            0        0
+         merges   100             0                 7         0              0            0        0
+           wide   100             0                 1         0              0            0        1
+          cases   392             0             43>16       2>0            3>4          2>1    14>13

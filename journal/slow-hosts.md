@@ -40,7 +40,22 @@ The searches for denials found no more than before, and the saved cases denied i
 |---|---|
 | A suspect that has said that it lags begins no hold, and shows no wall | Where three cores lose 70%, 2,195 gave up before and 1,866 after, and the flood of holes ended |
 | Beyond two hops, six are told of a hole | At 60,000 on real machines, 46,024 gave up before and 12,155 after, in one run each. No flood of holes was left |
-| A large fleet [waits longer](time.md#every-run) for its first roster | Not measured by itself |
+| A large fleet [waits longer](time.md#earlier-runs) for its first roster | Not measured by itself |
+
+## The return
+
+When 12,000 returned on 51 machines, those were full for 20 s, and 40 to 50% of what they took in was vetoes. Joiners lagged, so each vouched in advance for any neighbor that was accused, and the others passed that on. One veto cost about 700 datagrams.
+
+| At 60,000, one run each | Vetoes in the return | Joins: median; p99 |
+|---|---|---|
+| Before | 20 million | 22.2; 28.5 s |
+| [Each gateway gets a veto from four others](patches/slow-hosts-four-tellers.patch), chosen by the views | 19 million | 22.1; 29.0 s |
+| **A joiner that lags vouches for nobody in advance, and passes no veto on** | 2.5 million | 9.6; 14.7 s |
+
+The first rule relied only on tellers that nothing troubled, and in a returning district there are none. The run of the second also had leased holds, and a machine for each center, which do not touch vetoes by name.
+Such a joiner still keeps the vetoes that it gets. It can be another's only way, but its restart then counts as that one's own outage.
+
+We first blamed the slow joins on rosters that were not yet trusted. They were as slow in a settled fleet.
 
 ## Wrong guesses
 
@@ -52,4 +67,4 @@ The searches for denials found no more than before, and the saved cases denied i
 
 - A core that loses 85% cannot carry the calm load, and a quarter of the fleet's requests still give up.
 - A block whose far side lags throughout gets no proof by a detour, and no hold for a slow bridge. Its gateways' own maydays remain.
-- A veto by name still costs the square of the degree, since each gateway that could deny the id tells all the others.
+- A veto by name among members still costs the square of the degree, since each gateway that could deny the id tells all the others.

@@ -24,10 +24,10 @@ remove_data() {
 	if [ -L "$1" ]; then
 		folder=$(follow "$1") hex='[0-9a-f][0-9a-f]'
 		tag=$hex$hex$hex$hex
-		for name in authorities ended-keys fleet group.key hosting interim-roster lineage link lock outage peers removed revokers roster runs sightings tie unfetched; do
+		for name in authorities checked ended-keys fleet group.key hosting lineage link lock outage peers removed revokers roster runs sightings sightings.past tie unfetched; do
 			rm -f "$folder/$name" "$folder/$name".v2-* "$folder/.$name"[0-9]* || true
 		done
-		rm -f "$folder"/outage.* "$folder"/.outage.* "$folder"/.permit-* "$folder"/former-$tag* || true
+		rm -f "$folder"/outage.* "$folder"/.outage.* "$folder"/.permit-* "$folder"/former-$tag* "$folder"/interim-* "$folder"/.interim-* || true
 		for name in history retirements revocations not-retired hosts leaves newleaves; do
 			rm -f "$folder/$name"-$tag "$folder/$name"-$tag-* "$folder/.$name"-$tag* || true
 		done

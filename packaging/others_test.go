@@ -25,9 +25,10 @@ func testImage(t *testing.T, dist string) {
 	if os.Geteuid() != 0 {
 		return
 	}
+	// Without --foreground, timeout signals its group too, and a second signal ends the agent at once.
 	const script = `chmod 755 "$1" && "$1"/usr/bin/fernmoor keygen >"$1"/key && chmod 644 "$1"/key || exit
 		setting() { skopeo inspect --config --format "$2" "$1"; }
-		timeout --preserve-status 5 env $(setting "$0" '{{index .Config.Env 1}}') chroot --userspec "$(setting "$0" '{{.Config.User}}')" "$1" \
+		timeout --foreground --preserve-status 5 env $(setting "$0" '{{index .Config.Env 1}}') chroot --userspec "$(setting "$0" '{{.Config.User}}')" "$1" \
 			$(setting "$0" '{{index .Config.Entrypoint 0}} {{index .Config.Cmd 0}}') --id 1 --key-file /key --listen 127.0.0.1:0 --api 127.0.0.1:0 &&
 		[ -f "$1"/var/lib/fernmoor/lock ]`
 	run(t, "sh", "-c", script, image, root)

@@ -5,6 +5,8 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/signal"
 	"slices"
 	"strings"
 	"time"
@@ -71,10 +73,20 @@ func chooseActs(o options) ([]act, error) {
 	return slices.DeleteFunc(acts, func(a act) bool { return !a.always && !slices.Contains(wanted, a.Name) }), nil
 }
 
-// playActs ends at the first phase that is not repaired, as the later ones assume a whole fleet.
+// playActs ends at the first phase that is not repaired, as the later ones assume a whole fleet. An interrupt ends it after the present one.
 func (s *schedule) playActs(chosen []act) {
 	defer s.scans.Wait()
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	defer func() {
+		for _, left := range chosen[len(s.rec.Phases):] {
+			s.rec.Unplayed = append(s.rec.Unplayed, left.Name)
+		}
+	}()
 	for _, next := range chosen {
+		if len(interrupts) > 0 {
+			return
+		}
 		p := next.phase
 		if len(s.rec.Phases) > 0 {
 			p.Faults.From = s.now()

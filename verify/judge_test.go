@@ -264,3 +264,9 @@ func TestSurveySeesEveryDifference(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatWasCutShortDoesNotPass(t *testing.T) {
+	if whole, short := verdict(&record{}), verdict(&record{Unplayed: []string{"merge"}}); whole != 0 || short != exitFailed {
+		t.Errorf("a whole run exits %d, and one that was cut short %d", whole, short)
+	}
+}

@@ -121,6 +121,8 @@ func verdict(rec *record) int {
 	violations := judge(rec)
 	printReport(os.Stdout, rec, violations)
 	switch {
+	case len(violations) == 0 && len(rec.Unplayed) > 0:
+		return exitFailed
 	case len(violations) == 0:
 		return 0
 	case slices.ContainsFunc(violations, func(v violation) bool { return !rec.inDoubt(v) }):

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"strings"
 	"syscall"
@@ -49,7 +50,7 @@ func rerunIsolated() (int, error) {
 		attr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
 	}
 	cmd.SysProcAttr = attr
-	err := cmd.Run()
+	err := runPassingInterrupts(cmd)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
 		return exit.ExitCode(), nil
 	}
@@ -57,6 +58,22 @@ func rerunIsolated() (int, error) {
 		return 0, fmt.Errorf("running in new namespaces, which needs root or user namespaces: %w", err)
 	}
 	return 0, nil
+}
+
+// runPassingInterrupts passes the first interrupt on, so that the check can still judge what it has played. A second ends it at once.
+func runPassingInterrupts(cmd *exec.Cmd) error {
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	go func() {
+		<-interrupts
+		signal.Stop(interrupts)
+		fmt.Fprintln(os.Stderr, "verify: ending after this phase; interrupt again to end with no verdict")
+		_ = cmd.Process.Signal(os.Interrupt) // It may have ended.
+	}()
+	return cmd.Wait()
 }
 
 func wireNamespace() error {

@@ -267,6 +267,7 @@ type record struct {
 	Seed             uint64
 	Lives            []*life
 	Phases           []phase
+	Unplayed         []string // The phases that the run did not reach.
 	Requests         []request
 	Vigils           []vigil
 	Commands         []command

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 )
@@ -34,6 +35,9 @@ func printReport(w io.Writer, rec *record, violations []violation) {
 		fmt.Fprintf(w, ", %s: %d", promise, counts[promise])
 	}
 	fmt.Fprintf(w, ". %v.\n", rec.refusalsIn(span{0, never}))
+	if len(rec.Unplayed) > 0 {
+		fmt.Fprintf(w, "These phases were not played: %s.\n", strings.Join(rec.Unplayed, ", "))
+	}
 	if inDoubt > 0 {
 		fmt.Fprintf(w, "The machine was too loaded to judge the timing of %d of them. They still count: run this seed on a quieter or larger one.\n", inDoubt)
 	}

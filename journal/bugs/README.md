@@ -273,6 +273,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway whose only way is a neighbor short of CPU is denied](n-lagging-bridge-comes-too-late.md) | fixed |
 | [A denial counted the silence from an earlier death](n-silence-counted-from-an-earlier-death.md) | fixed |
 | [Gateways that had missed a key were denied, or stayed out, after their return](n-return-after-a-missed-key.md) | fixed |
+| [A tie lapsed at a far keeper, which denied the living](n-tie-lapses-at-a-far-keeper.md) | fixed |
 | [As a block begins, gateways behind a slow bridge are denied for seconds](n-slow-bridge-is-heard-too-late.md) | fixed |
 
 ## Found in release 0.6.0
@@ -536,11 +537,19 @@ Some came from the fixes above, and were in no release.
 | [A retirement was set aside for want of an order that the timelines showed](n-past-shows-the-order.md) | fixed |
 | [A center that has missed a cut's start hides a run beyond it](n-center-missed-the-cuts-start.md) | fixed |
 | [A retirement beyond a cut hides a run unless its maker speaks up](n-retirement-stands-for-want-of-a-word.md) | fixed |
-| [A blackout just after a heal keeps a gateway retired that ran behind the cut](n-blackout-just-after-a-heal.md) | open |
-| [A power cut long before a partition casts doubt on a retirement made in it](n-old-power-cut-doubts-a-retirement.md) | open |
+| [A blackout just after a heal keeps a gateway retired that ran behind the cut](n-blackout-just-after-a-heal.md) | fixed |
+| [A power cut long before a partition casts doubt on a retirement made in it](n-old-power-cut-doubts-a-retirement.md) | fixed |
+| [A witness that missed a goodbye undoes the retirement that follows it](n-witness-misses-a-goodbye.md) | fixed |
+| [A witness that dies with its gateway as a cut begins undoes the retirement](n-witness-dies-as-a-cut-begins.md) | open |
+| [A witness from a forgotten timeline undoes a retirement](n-witness-from-a-forgotten-timeline.md) | open |
+| [The history stored a running leaf's outage without its mark](n-stored-outage-lacks-its-mark.md) | fixed |
+| [A member that only some trust holds up its feeder](n-member-that-only-some-trust.md) | limit |
 | [A district behind a tie was denied by gateways that had never held it](n-stranger-is-missed-late.md) | fixed |
 | [A carrier that loses under half of the leaves gets them denied](n-carrier-loses-some-leaves.md) | limit |
 | [A leaf with a long keep-alive cannot be called until its next, once its hosts have restarted](n-slow-leaf-after-its-hosts-restart.md) | open |
+| [A leaf's goodbye waits for the lease of a run that crashed at another address](n-goodbye-after-a-crash-and-a-move.md) | limit |
+| [A goodbye that waited for a failed host was dated late](n-goodbye-dated-late.md) | fixed |
+| [A leaf took a revoked certificate at a reload, and went dark](n-leaf-reloads-a-revoked-certificate.md) | fixed |
 | [A command that lists a feeder through a leaf outlasted its timeout](n-short-page-outlasts-a-timeout.md) | fixed |
 | [A leaf with a long chain took minutes to join on a lossy link, and never did on a narrow one](n-long-chain-keeps-a-leaf-out.md) | fixed |
 | [A silent leaf with a slow lease kept watches stale](n-silent-leaf-keeps-a-new-watch-stale.md) | fixed |

@@ -1,6 +1,6 @@
 # A blocked gateway with one slow way left was denied
 
-Status: open. If a narrow only way fades just as all of the gateway's other neighbors stop, 0.6.1 denied it in 6 replays of 80. That is now 3 of 2,500. A fade and then loss on that way is [a limit](n-two-faults-of-the-only-way.md).
+Status: open. If a narrow only way fades just as all of the gateway's other neighbors stop, 0.6.1 denied it in 6 replays of 80. That is now 2 of 2,500. A fade and then loss on that way is [a limit](n-two-faults-of-the-only-way.md).
 
 **Found by** the fault search (`--vary lifelines`, 10 to 13 runs in 2,000). A model traced it, and wrote the first form of the fix.
 
@@ -50,6 +50,10 @@ The two fixes were replayed only together. In a larger fleet, the second is left
 
 **What is left.** We called it fixed after 1,500 clean replays, which was too few. With the changes above, seeds 1350, 1360 and 1860 of the first 2,500 denied.
 In all three, no veto had been lodged when the others died. The first reached the way 3.3 to 6.4 s later, since its link was full. In two, one gateway denied, under 0.5 s too soon. In the third, 14 did.
-Nobody lodged in the 2 s before the deaths, perhaps because they [still took the gateway for a joiner](../false-holds.md#two-denials). That is mended, and the 2,500 were not replayed. Not tried: having a gateway that hears only one neighbor send its first mayday before it misses three quarters.
+Nobody lodged in the 2 s before the deaths, perhaps because they [still took the gateway for a joiner](../false-holds.md#two-denials). That is mended, and a replay of the 2,500 then denied in seeds 1856 and 2230.
+
+In both, the way and the gateway got no echo from each other for the last second before the fade, probably since the accusations had filled the way's link, whose rate it did not know yet. So the way vouched for nobody.
+The gateway sent no mayday either, since that takes an echo of its sole way within 0.3 s. Looking again at each new suspect, in place of every 0.75 s, changed neither run.
+It is no limit: the first veto came 0.1 and 0.3 s after a keeper would first have denied it. Not tried: a mayday to a sole way that has not just echoed, which a deaf gateway would send too.
 
 **Test.** `TestOneFaultOfTheOnlyWayGetsNobodyDenied` and `veto/hemmed_test.go`. `TestNobodyIsDeniedWhenAllWhoLodgeDieAsTheWayFades` allows one replay of ten. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

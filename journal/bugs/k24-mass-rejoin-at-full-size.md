@@ -1,7 +1,7 @@
 # The mass rejoin has not been shown at 60,000
 
-Status: open. On real sockets there, the last runs of `rejoin` and of `storm`, in which 12,000 return at once, both broke promises. An earlier `rejoin` kept them all.
-[The newest runs](../time.md), with certificates and two centers, are worse than those below, and say what stands in the way.
+Status: open. On real sockets there, with eight cores to a machine, the last `storm` kept every promise and the last `rejoin` had 41 refusals that break P9. With four cores, every storm broke promises.
+[The newest runs](../time.md), with certificates and two centers, say what stands in the way. Those below are older.
 
 **Found by** a model that compared the journal with the brief.
 

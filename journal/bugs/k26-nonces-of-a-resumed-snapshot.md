@@ -27,6 +27,9 @@ Another gateway's word of the dead one echoes no challenge either. The receiver 
 ## What is left
 Each recorded run still counts once, for about two minutes. Somebody with recordings of over 128 runs, sent in turn, can go on for longer. The answer is `retry`, and never wrong. To end that, each such word would need a round trip.
 
+That is no limit: a gateway could challenge each teller, and heed only those that answer. But a teller behind a one-way block cannot answer, so that would trade a refusal under attack for a wrong denial without one. It was not built.
+A hail is sent just because nothing comes back, so one that the fleet has never heard looks like a recording. A repeat need not, but each member would have to know what all others have heard. By reading, revoking the sender's certificate ends its hails.
+
 ## Cost
 32 KiB, a hash for each datagram and a reading of the clock for each turn. After a step of the clock, the gateway proves its neighbors again, which takes a round trip. A goodbye within that time may count as silence.
 The rule for old datagrams changed no figure of the scoreboard at 1,000, seed 1, in 16 of its 18 rows. `storm-random` gave up 3,793 requests against 3,825, and `cases` missed 1 repair against 5. No row gained a denial.

@@ -62,10 +62,10 @@ Those seeds guided the work, and no others were played. At 1,000 gateways, `stor
 
 | Case | Denies | What was seen |
 |---|---|---|
-| `narrow-bridge-among-poor-links` | 1 replay of 40 | On a draft, the hold reached a narrow gateway of the small side 0.7 s after its denial |
-| `bridge-has-no-neighbor-behind-the-wall`, with a round trip of 2.9 s | 11 of 120, 12 of 105, and last 2 of 36 | In one, the small side denied 7.6 s into the block, with no sign of it. In the other, a range that took 19 s left out a gateway of the origin's own side. Both were marked. No fix was tried |
+| `narrow-bridge-among-poor-links` | 1 replay of 40, and last none of 24 | On a draft, the hold reached a narrow gateway of the small side 0.7 s after its denial |
+| `bridge-has-no-neighbor-behind-the-wall`, with a round trip of 2.9 s | 11 of 120, 12 of 105, 2 of 36, and last none of 24 | In one, the small side denied 7.6 s into the block, with no sign of it. In the other, a range that took 19 s left out a gateway of the origin's own side. Both were marked. No fix was tried |
 | A bridge with a round trip of 1.4 to 2.8 s, and gateways that are not its neighbors | None of 60 simulated fleets, against 21 of 24 before there were holds | Mended. It was not played again on real agents |
-| `ties` seed 100016, where the far end of a pair may send 8 datagrams a second | From 29 s into the block until it ends, as on 0.6.1 | Queries and relays take all that budget, so its Syncs, which carry the tie, stopped for 30 s. The tie then lapsed on the large side. No fix was tried |
+| `pair-with-a-small-budget`, where the far end of a pair may send 8 datagrams a second | 3 of 8, at 23 or 85 s into the block | That end answers too few tries for anybody to second its proof, so the tie lapses on the large side for a second or more. Its own proof could keep a tie that stands, which by the traces would mend the late denials. That was not tried, since the tie would then outlast its district. The promises assume the default budget, which is 40 times as large |
 
 A side that no datagram of a bridge reaches cannot tell its wall from a plain cut, and denies with the mark. Nobody else has checked that argument, and no search has shown such a run.
 Those behind a wall that the bridge does not hold are covered only by holes, and the checker excuses their denial.
@@ -76,4 +76,6 @@ With half the fleet on 0.5.0, 2 of 300 runs of `walls` denied, and 4 of 400 on a
 Seed 70782472 denies in 7 of 40 mixed replays, and in none of 40 with this release alone. By the seeds' draw, its narrow bridge ran this release in all seven, so 0.5.0 may not be alone to blame.
 Counting answered pleas toward the word of a wall changed nothing. Also giving that word at five answered accusations, as 0.5.0 does ([patch](../patches/r031-wall-on-first-answers.patch)), left 9 of 40.
 
-**Test.** `TestTheHardestCasesKeepThePromises` may fail. The fixes have `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, `search/lastcall_test.go`, and `fernlab chaos --vary walls`.
+[One case is new since 0.6.1](../results-0.7.md#a-new-denial), and denies in half of its replays.
+
+**Test.** `TestTheHardestCasesKeepThePromises` bounds these rates. The fixes have `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, `search/lastcall_test.go`, and `fernlab chaos --vary walls`.

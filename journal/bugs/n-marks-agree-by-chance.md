@@ -4,7 +4,7 @@ Status: fixed. While gateways of 0.6.1 handle the decisions, the rates below rem
 
 ## Found by
 
-Its author, and the lead's reading of `register/marks.go`.
+Its author, and a second model's reading of `register/marks.go`.
 
 ## How it showed
 

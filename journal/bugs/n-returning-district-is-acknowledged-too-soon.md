@@ -22,5 +22,13 @@ Such a district is acknowledged after about 10 s. It is found meanwhile, as befo
 ## Tried in vain
 Waiting only while the joiner counts under half of its fleet left 16 of 24: the view of the pair's far end brings the count back. Not waiting where a tie is known left 3 of 48, since the district still had word of a tie that the far side had dropped.
 
+## Behind a lossy pair
+Where the pair's inner end lost 20%, 9 of 24 fleets still denied, four of them for over 25 s. Repair did not get across, and the far side had noted that this end hides nobody. It kept that note for a minute, so it sought no proof of a tie.
+The note now ends when the end's view changes, and none of those 24 denies.
+
+At 30% loss, 2 of 24 still denied for a moment, since the joins were acknowledged before the proofs had met. So a joiner waits up to 15 s for a tie if it reaches at most three members directly, and those all need relays or a tie has just lapsed.
+
+We had guessed that the join needs a receipt from across. No trace showed a veto that was sent and did not arrive, so none was built.
+
 ## Test
-`TestADistrictThatReturnsBehindAPairIsNotDeniedOnceAcknowledged`.
+`TestADistrictThatReturnsBehindAPairIsNotDeniedOnceAcknowledged`, `TestADistrictThatReturnsBehindALossyPairIsNotDenied` and `TestAJoinerThatHangsOnTheEndOfAPairWaitsForATie`.

@@ -1,6 +1,6 @@
 # As a block begins, gateways behind a slow or narrow pair are denied for seconds
 
-Status: open. What is left is among many poor links, and is common only where all are in bad weather.
+Status: open. What is left is among many poor links, and is common only where most are slow and jammed.
 
 ## Found by
 The model that mended [the lasting denials](r129-tied-district-is-denied.md), in the simulator and with the strict checker.
@@ -49,11 +49,11 @@ A block's first seconds. That is no limit: in each trace, word that tells the bl
 
 | Form | Denies | What was seen |
 |---|---|---|
-| Most links are slow and jammed | `pair-in-a-jammed-fleet`: 2 of 8 replays, and all before | The tie crossed the pair 14 s into the block, 0.7 s after a hold had ended |
-| Every link is poor | `every-witness-of-a-block-is-weak`: 1 of 8, and 5 of 6 before | Not traced again |
+| Most links are slow and jammed | `pair-in-a-jammed-fleet`: 3 of 8 replays, and all before | The tie crossed the pair 14 s into the block, 0.7 s after a hold had ended |
+| Every link is poor | `every-witness-of-a-block-is-weak`: 1 of 8 and then none of 8, against 5 of 6 before | Not traced again |
 | Both ends are narrow, and the far one is blocked one way | `pair-is-blocked-one-way`: 1 of 16, and all before | Not traced again |
 | A district on 64 kbit/s is blocked one way | 1 of 20 fleets, as before | The far end's link was not yet known to be narrow, so word of it alone extended nothing |
-| Every link is in bad weather, with round trips of 0.65 s and 13% loss | 8 of 15 fleets of 100, from 7 to 12 s | Alarms spread slowly under loss, so the far end is first accused after 5 to 7 s. A keeper with one suspect begins no hold, and weak gateways tell none of theirs |
+| Every link is in bad weather, with round trips of 0.65 s and 13% loss | 2 of 42 fleets of 100, and half before | [Three changes](../pairs-in-weather.md) made it rarer. It remains a race |
 
 ## Test
-`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins`, `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied` and `TestADistrictThatFadesAsItsBlockBeginsIsNotDenied`. `TestADistrictBehindAPairInBadWeatherIsNotDenied` may fail, and eight cases are marked in `TestTheHardestCasesKeepThePromises`.
+`TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins`, `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied` and `TestADistrictThatFadesAsItsBlockBeginsIsNotDenied`. `TestADistrictBehindAPairInBadWeatherIsNotDenied` allows two fleets of ten, and eight cases have a rate in `TestTheHardestCasesKeepThePromises`.

@@ -34,7 +34,7 @@ No witness comes back with its disk.
 
 Nothing from the site ever reaches the fleet in either run. A must list the gateway. B is the ordinary use of a retirement: if it were listed there, even as a doubt, no destroyed gateway could ever be retired.
 
-The same holds if their disks were full or hung. If the center too has lost power in the cut, it shares no clock with the witnesses: [the limits](../../docs/limits.md#a-retired-gateway-that-ran-behind-a-partition) have that case.
+The same holds if their disks were full or hung. If the two sides share no clock, [the gateway is listed](n-blackout-just-after-a-heal.md).
 Gateways of 0.6.1 keep no unended sightings, and do not pass the second register on.
 
 ## Cost

@@ -31,6 +31,19 @@ In run B a neighbor reaches G, so P8 and P4 demand `found` within 10 s, and G ha
 
 **Not covered.** Answers that a gateway of 0.6.1 gives or collects have no mark. Nor have those about a gateway whose neighbors are all at its own site. A device that refuses the datagram would tell the runs apart.
 
+## A gateway whose neighbors are all at its own site
+It needs no relay, and so has no mark. That has no proof by two runs, since the asker could try the address before it answers.
+But no promise is broken. P1 asks that the gateway runs at that address, which it does, and all promises assume a network that is routable. The manual defines `relayed` by the gateway's neighbors.
+To try each address would add a round trip to every lookup, and a datagram and its answer for each member of a range. So the limits name it as one of this design.
+
+How many gateways have no neighbor outside a site, in exact SKIP+ and ten fleets each, where the site's ids are adjacent:
+
+| Site's share of 1,000 gateways | 3% | 10% | A third | Half | 90% |
+|---|---|---|---|---|---|
+| Such gateways | 0 of 300 | 0 of 1,000 | 0.7% | 2.9% | 48% |
+
+A second reader, a model, found no promise that the missing mark breaks. The page on DNS had promised it for any address that may not work, and was corrected.
+
 ## Tried in vain
 With [a patch](../patches/r083-split-link-confines.patch), a split link keeps its gateways out, as a shared one does. The test then showed no such address in 3 runs of 3.
 But one loose cable splits a link too. Eight real agents shared a LAN, five had a second network, and one of those five had its LAN cable out. The three with only the LAN were denied in 24 lookups of 24, where all had found them. With the cable in, both builds found them. It lost.
@@ -43,4 +56,4 @@ The proof holds for the address. The asker could try it, but that fails in both 
 It does not excuse a missing mark, which is true in both runs. Nor does it cover a device that refuses the datagram. Those went to the open page.
 
 ## Test
-`TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites` demands the mark, and fails if the address is no longer given. `TestAGatewayIsMarkedRelayedJustWhileItNeedsARelay` has run B. No test has the other three forms.
+`TestAGatewayWithOnlyASplitLANIsNotFoundThereByOtherSites` demands the mark, and fails if the address is no longer given. `TestAGatewayIsMarkedRelayedJustWhileItNeedsARelay` has run B. `TestFewGatewaysOfAnUnreachableSiteLackTheMark` bounds the rate of a missing mark. No test has the other two forms.

@@ -41,6 +41,7 @@ for target in /card ../../card/; do
 	ln -sT $target /image/var/lib/fernmoor
 	for card in /card /image/card; do
 		(cd $card && touch peers roster outage outage.v2-AB outage.damaged .peers123 group.key revocations-0123abcd photos)
+		(cd $card && touch checked .checked123 hosting sightings sightings.past interim-roster interim-outage interim-history-0123abcd.9 .interim-lineage123)
 	done
 	$image --purge fernmoor
 	[ "$(ls -A /image/card)" = photos ]

@@ -19,6 +19,10 @@ func (a *Alarm) weighRumors(m *wire.Suspect) {
 		a.soundBy(a.self.Now)
 		a.spread(min(m.Reach, maxReach)-1, 2*a.pacer.Timeout(0)) // it rides on the probes
 	}
+	// Under loss, mere signs are too common to count. But a second accusation would come only seconds after the first.
+	if len(m.IDs) > 0 && a.pacer.Lossy() && !a.pacer.Slowed() && a.self.Lag == 0 && !a.justAlarmed() && !a.oftenFalse() {
+		a.Raise()
+	}
 	unsure := m.Unsure
 	if len(unsure) == 2 && m.Reach == 0 {
 		unsure = unsure[1:] // one range often loses two calls

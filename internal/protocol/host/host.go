@@ -164,6 +164,7 @@ func (h *Host) sweep() {
 	}
 	h.greetFellows(seen.alone)
 	h.listAlone(seen.alone)
+	h.shareSleepers()
 	h.wakeSleepers()
 }
 

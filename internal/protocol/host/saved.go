@@ -2,7 +2,6 @@ package host
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -25,12 +24,8 @@ type Saved struct {
 	Sleepers []Sleeper
 }
 
-// Sleeper is a leaf that would be slow to notice its host's restart, since its keep-alive is long.
-type Sleeper struct {
-	ID     skipplus.ID
-	Boot   uint64
-	Source netip.AddrPort
-}
+// Sleeper is a leaf with a long keep-alive.
+type Sleeper = leaflist.Sleeper
 
 // Equal reports whether two say the same.
 func (s Saved) Equal(other Saved) bool {
@@ -39,20 +34,35 @@ func (s Saved) Equal(other Saved) bool {
 
 // Saved returns what is to be kept on disk. That has the last run's sleepers too, until their keep-alives are due.
 func (h *Host) Saved() Saved {
-	saved, now := Saved{Gone: h.listening.gone}, h.Self.Now
-	for _, e := range h.leases.byID {
-		// A leaf that its NAT keeps forgetting cannot be called, and would have the file change all the time.
-		if e != nil && now < e.until && e.keepalive() > leaflist.UsualKeepalive && e.moves <= 1 {
-			saved.Sleepers = append(saved.Sleepers, Sleeper{e.id, e.boot, e.source})
-		}
-	}
+	sleepers := h.leasedSleepers()
 	for _, s := range h.config.Saved.Sleepers {
 		if h.sleeps(s.ID) {
-			saved.Sleepers = append(saved.Sleepers, s)
+			sleepers = append(sleepers, s)
 		}
 	}
-	slices.SortFunc(saved.Sleepers, func(a, b Sleeper) int { return cmp.Compare(a.ID, b.ID) })
-	return saved
+	slices.SortFunc(sleepers, byID)
+	return Saved{Gone: h.listening.gone, Sleepers: sleepers}
+}
+
+func byID(a, b Sleeper) int { return cmp.Compare(a.ID, b.ID) }
+
+// leasedSleepers returns them in order.
+func (h *Host) leasedSleepers() (sleepers []Sleeper) {
+	for _, e := range h.leases.byID {
+		// A leaf that its NAT keeps forgetting cannot be called, and would have the file change all the time.
+		if e != nil && h.Self.Now < e.until && e.keepalive() > leaflist.UsualKeepalive && e.moves <= 1 {
+			sleepers = append(sleepers, Sleeper{ID: e.id, Boot: e.boot, Source: e.source})
+		}
+	}
+	slices.SortFunc(sleepers, byID)
+	return sleepers
+}
+
+// shareSleepers keeps the neighbors' copies up to date, and so gets them back after the loss of a disk.
+func (h *Host) shareSleepers() {
+	if h.Self.Joined && h.listening.longest > leaflist.UsualKeepalive {
+		h.List.ShareSleepers(h.leasedSleepers(), h.sleeps)
+	}
 }
 
 // Recall takes in what an earlier run has saved. That may come late, but before the host listens.
@@ -63,8 +73,8 @@ func (h *Host) Recall(saved Saved) {
 // waking is how far the last run's sleepers have been called.
 type waking struct {
 	began, dueAt base.Time
-	// next is the place of the next one.
-	next uint32
+	// left have yet to be called this time.
+	left []Sleeper
 }
 
 // sleeps reports whether one of them has yet to come, and is not due.
@@ -73,21 +83,29 @@ func (h *Host) sleeps(id skipplus.ID) bool {
 	return (e == nil || e.boot == 0) && h.Self.Now-h.waking.began < h.keepaliveOf(id)
 }
 
+// earlierSleepers returns those of the disk and of the neighbors' copies. Either may be the older, so one leaf may come twice.
+func (h *Host) earlierSleepers() []Sleeper {
+	all := slices.AppendSeq(slices.Clone(h.config.Saved.Sleepers), h.List.Sleepers())
+	all = slices.DeleteFunc(all, func(s Sleeper) bool { return !h.sleeps(s.ID) })
+	slices.SortStableFunc(all, byID)
+	return slices.Compact(all)
+}
+
 func (h *Host) wakeSleepers() {
-	w, sleepers, now := &h.waking, h.config.Saved.Sleepers, h.Self.Now
-	if now-w.began > safety.LongestKeepalive || now < w.dueAt || !h.Self.Joined {
+	w, now := &h.waking, h.Self.Now
+	if now-w.began > safety.LongestKeepalive || !h.Self.Joined {
 		return
 	}
-	for room := h.Self.Budget; room > 0 && int(w.next) < len(sleepers); w.next++ {
-		s := sleepers[w.next]
-		if !h.sleeps(s.ID) {
+	if len(w.left) == 0 && now >= w.dueAt {
+		w.left = h.earlierSleepers()
+	}
+	for room := h.Self.Budget; room > 0 && len(w.left) > 0; w.left = w.left[1:] {
+		s := w.left[0]
+		if w.dueAt = now + wakeGap; !h.sleeps(s.ID) {
 			continue
 		}
 		if room--; !h.Prompt(wire.Pointer{ID: s.ID, Address: s.Source}, s.Boot) {
 			h.owe(&h.outcomes, owed{to: s.Source, message: &wire.Ring{Stamp: h.stamp()}})
 		}
-	}
-	if int(w.next) >= len(sleepers) {
-		w.next, w.dueAt = 0, now+wakeGap
 	}
 }

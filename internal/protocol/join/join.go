@@ -22,6 +22,9 @@ const fewNeighbors = 8
 // blockedOneIn is the share of neighbors with relays that loss alone does not explain.
 const blockedOneIn = 8
 
+// fewEnds is the most gateways that are taken for the ends of a district's last links.
+const fewEnds = 3
+
 // Parts are the layers that a join works with.
 type Parts struct {
 	Self     *base.Self
@@ -169,12 +172,30 @@ func (j *Join) waitsFrom() base.Time {
 		}
 	}
 	switch {
+	case j.awaitsTie():
+		return placedAt + safety.Patience
 	case blockedOneIn*blocked < len(j.Table.Neighbors):
 		return placedAt
 	case j.Tenure.Vetoes.Tied():
 		return max(placedAt, min(j.founding.beganAt, j.Self.Now)+safety.RelayedRepair)
 	}
 	return placedAt + safety.RelayedRepair
+}
+
+// awaitsTie reports whether this gateway may be in a district that returns behind its last links, while no tie tells the far side.
+// The members that answer it directly are then few. They need relays themselves, or a tie has just lapsed.
+func (j *Join) awaitsTie() bool {
+	members, blocked := 0, 0
+	for _, n := range j.Table.Neighbors {
+		if n.Joining || !n.StillHolds() || j.Tenure.Port.Relays(n.Address) {
+			continue
+		}
+		if members++; n.Blocked {
+			blocked++
+		}
+	}
+	vetoes := &j.Tenure.Vetoes
+	return members > 0 && members <= fewEnds && !vetoes.Tied() && (blocked == members || vetoes.LatelyTied())
 }
 
 // trace tells the lab what keeps a join from being acknowledged.

@@ -24,6 +24,8 @@ const (
 	maxStrangers = 512
 	// refusedFor is longer than a join takes, so a seed of another fleet costs nobody its key.
 	refusedFor = 30 * time.Second
+	// withdrawalBurst is how often the key may be given up at once, as a quick step 5 of replacing the authority needs.
+	withdrawalBurst = 8
 	// otherPartTries are an audit apart.
 	otherPartTries = 4
 	// leadTries are made after word of a better key, at most leadGap apart. The longest path has time for few round trips before that seals.
@@ -53,6 +55,9 @@ type exchange struct {
 	accompaniedAt, unopenedAt base.Time
 	refused                   spell
 	refusers                  refusers
+	// withdraws: it is to give the key up. The pace spares the disk, and those who hand the key back.
+	withdraws   bool
+	withdrawals pace
 	// gaveKeyUp: refusals under the group key have made it do so.
 	gaveKeyUp bool
 }
@@ -263,35 +268,53 @@ func (k *Keyring) Refuse(to netip.AddrPort, number credential.Number) {
 func (k *Keyring) onRefusal(from netip.AddrPort, m *wire.Keying, ofMember bool) {
 	number := cmp.Or(credential.Number(m.Number), k.Own.Number)
 	own := register.Entry{Key: skipplus.ID(number), Version: m.Weight, Note: wire.Note(m.Content)}
-	switch {
-	case k.Own.Trust.Admits(own):
+	if k.Own.Trust.Admits(own) {
 		k.Write(own)
-	case len(k.Overlay.Neighbors) == 0 || !k.Self.Joined:
+		return
+	}
+	if len(k.Overlay.Neighbors) == 0 || !k.Self.Joined {
 		k.Self.Warn(base.WarnUntrusted, from)
 		if ofMember || k.exchange.gaveKeyUp && k.ring.current.Rank < established {
 			k.heedRefusals()
 		}
-	case ofMember && k.isNeighbor(from) && k.Own.Trust.Superseded(k.Own.Holder):
+	}
+	if ofMember && k.Self.Joined && k.Own.Trust.Superseded(k.Own.Holder) {
 		k.noteRefuser(from)
 	}
 }
 
 // noteRefuser is for a gateway whose own list says that its authority is being replaced, which explains a refusal.
-// Once most neighbors have dropped that, its calls could only hold up the answers about its feeder.
-// Any that still trusts it hands the key back.
-func (k *Keyring) noteRefuser(neighbor netip.AddrPort) {
-	refusedAt, count := &k.exchange.refusers, 0
-	refusedAt.Put(neighbor, k.Self.Now, maxStrangers)
+// Once most neighbors have dropped that, or none holds it any more, its calls could only hold up the answers about its feeder.
+// Any that still trusts it hands the key back, so this repeats until the last has dropped it.
+func (k *Keyring) noteRefuser(member netip.AddrPort) {
+	refusedAt, count, holders := &k.exchange.refusers, 0, 0
+	refusedAt.Put(member, k.Self.Now, maxStrangers)
 	for _, n := range k.Overlay.Neighbors {
 		if at, found := refusedAt.Get(n.Address, maxStrangers); found && (k.Self.Now-at).Abs() < refusedFor {
 			count++
+		} else if n.StillHolds() {
+			holders++
 		}
 	}
-	if 2*count > len(k.Overlay.Neighbors) {
-		*refusedAt = refusers{}
-		k.Self.Warn(base.WarnUntrusted, neighbor)
-		k.giveKeyUp()
+	if 2*count > len(k.Overlay.Neighbors) || holders == 0 {
+		k.Self.Warn(base.WarnUntrusted, member)
+		k.exchange.withdraws = true
+		k.withdraw()
 	}
+}
+
+// withdraw gives the key up once the pace allows that. By then no further refusal may come.
+func (k *Keyring) withdraw() base.Time {
+	e := &k.exchange
+	if e.withdraws = e.withdraws && k.Own.Trust.Superseded(k.Own.Holder); !e.withdraws {
+		return base.Never
+	}
+	if !e.withdrawals.allows(k.Self.Now, refusedGap, withdrawalBurst) {
+		return min(e.withdrawals.at, k.Self.Now) + refusedGap
+	}
+	e.withdraws, e.refusers = false, refusers{}
+	k.giveKeyUp()
+	return base.Never
 }
 
 // Refused reports whether refusals have gone on for a while, and still do.

@@ -94,7 +94,7 @@ func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
 	idle := pace{base.LongAgo}
 	k.exchange = exchange{
 		outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now, unopenedAt: base.LongAgo,
-		greetings: idle, nearGreetings: idle, invited: idle, referred: idle,
+		greetings: idle, nearGreetings: idle, invited: idle, referred: idle, withdrawals: idle,
 	}
 	k.desk = desk{strangers: idle, expected: idle, invitations: idle, referrals: idle}
 	k.hails.heard = idle
@@ -231,7 +231,7 @@ func (k *Keyring) changed() { k.Self.Notice(base.Event{Kind: base.EventRegisterC
 
 // Advance does what is due, and returns when it is next needed.
 func (k *Keyring) Advance() base.Time {
-	return min(k.advanceRevocations(), k.aside.Advance(), k.turnRing(), k.endLoan(), k.makeKey(), k.replaceExposed(), k.followLead(), k.serveFetches(), k.send())
+	return min(k.withdraw(), k.advanceRevocations(), k.aside.Advance(), k.turnRing(), k.endLoan(), k.makeKey(), k.replaceExposed(), k.followLead(), k.serveFetches(), k.send())
 }
 
 // Audit drops junk, and pulls the timers back into their range.

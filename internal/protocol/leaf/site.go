@@ -32,6 +32,8 @@ const (
 	recentTurns = 8
 	// unlistedGap is the time between renewals while the members are being told of this leaf.
 	unlistedGap = 4 * time.Second
+	// A new address is worth an early renewal only if the last has held for settlesAfter, which keeps that to a fifth of all.
+	settlesAfter = 5
 	// longestBetterGap is what the time between tries of a better host grows to.
 	longestBetterGap = 15 * time.Minute
 )
@@ -71,8 +73,9 @@ type site struct {
 	// toldTraits and tellingTraits are the sums of the traits, likewise.
 	toldTraits, tellingTraits uint32
 	// moves counts the keep-alives in a row that came from a new address.
-	moves     uint8
-	roundTrip base.Time
+	// unsettled counts down those from the same one since then.
+	moves, unsettled uint8
+	roundTrip        base.Time
 	// better: the holder has named a better host, which is next tried at betterAt.
 	better              bool
 	betterAt, betterGap base.Time
@@ -319,10 +322,14 @@ func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
 	if !l.self.Joined && m.Unlisted && !m.Member.IsValid() {
 		s.dueAt = min(s.dueAt, now+unlistedGap)
 	}
+	// A host that fails just after it has learned where the leaf is may have no record of that, and so could not call.
+	if m.Stamp != 0 || m.Moved && s.unsettled == 0 {
+		s.dueAt = min(s.dueAt, now+DefaultKeepalive)
+	}
 	if m.Moved {
-		s.moves = min(s.moves+1, hostid.ShortBinding)
+		s.moves, s.unsettled = min(s.moves+1, hostid.ShortBinding), settlesAfter
 	} else {
-		s.moves = 0
+		s.moves, s.unsettled = 0, max(s.unsettled, 1)-1
 	}
 	if !m.Better {
 		s.betterGap = 0

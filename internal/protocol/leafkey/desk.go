@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -82,6 +83,10 @@ func (l *Leaves) onBadge(from wire.Pointer, m *wire.Badge) {
 	}
 	if known != nil {
 		answer.Has = known.tag
+	}
+	if m.Tried != 0 {
+		tried := credential.Holder{ID: from.ID, Number: credential.Number(m.Tried), Issued: credential.Second(m.TriedIssued)}
+		answer.Ending = l.Revocations().Ending(tried)
 	}
 	answer.Holds = l.desk.chains.Held(from)
 	switch {

@@ -266,7 +266,7 @@ func (h *Hosts) Open(source netip.AddrPort, datagram []byte) (Opened, error) {
 	badge := greeting(&h.chains, chainAt(source), payload)
 	// The boot number keeps out a badge that was recorded for another run, and may be a revoked host's.
 	if badge != nil && badge.Boot == h.own.badge.Boot {
-		if opened.Revoked = h.endsOwn(badge.Ending); !opened.Revoked {
+		if opened.Revoked = h.ends(badge.Ending, h.own.credentials.Holder); !opened.Revoked {
 			h.onBadge(from, badge, &opened)
 		}
 	}
@@ -312,8 +312,8 @@ func (h *Hosts) Answered(id skipplus.ID) {
 	}
 }
 
-func (h *Hosts) endsOwn(revocations []wire.Entry) bool {
+func (h *Hosts) ends(revocations []wire.Entry, holder credential.Holder) bool {
 	signed := slices.DeleteFunc(revocations, func(e wire.Entry) bool { return !h.own.credentials.Trust.Admits(e) })
 	table, _ := register.Table{}.With(slices.Values(signed))
-	return len(keyring.Saved{Revocations: table}.Ending(h.own.credentials.Holder)) > 0
+	return len(keyring.Saved{Revocations: table}.Ending(holder)) > 0
 }

@@ -1,6 +1,7 @@
 package leafkey
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// A leaf is not told when a host reloads, so it must ask whether other credentials would do. It asks for the host's badge
-// as a run with those would, which changes nothing there. A host that does not trust their issuer can only prompt.
+// A leaf is not told of revocations, nor when a host reloads, so it must ask whether other credentials would do. It asks for
+// the host's badge as a run with those would, which changes nothing there. A host that does not trust their issuer can only prompt.
 
 const (
 	trialGap = time.Second
@@ -23,7 +24,7 @@ const (
 // Fit is what the hosts have shown of credentials that the leaf does not use yet.
 type Fit uint8
 
-// The best that any host has shown counts.
+// The last of these that any host has shown counts.
 const (
 	Unanswered Fit = iota
 	// IssuerUntrusted: the host does not trust their certificate. HostUntrusted: they do not trust the host's.
@@ -31,6 +32,8 @@ const (
 	HostUntrusted
 	// Fits is also for credentials that there is no need to try, or no host to try at.
 	Fits
+	// Revoked: their certificate is.
+	Revoked
 )
 
 type trial struct {
@@ -44,26 +47,34 @@ type trial struct {
 // trialBoot tells the answers in a trial from those to the run itself.
 func (h *Hosts) trialBoot() uint64 { return h.Boot() ^ 1 }
 
-// Try begins or goes on with a trial at some hosts. Call it until it returns [Fits], or for [TrialLasts].
+// Try begins or goes on with a trial at some hosts. Call it until it returns [Fits] or [Revoked], or for [TrialLasts].
 func (h *Hosts) Try(next *credential.Credentials, hosts []wire.Pointer) Fit {
-	inUse := h.own.credentials
-	sameAuthorities := next.Root == inUse.Root && !next.Trust.Drops(inUse.Trust.Roots())
 	hosts = slices.DeleteFunc(hosts, func(host wire.Pointer) bool { return h.SealerFor(host) == nil })
-	if sameAuthorities || len(hosts) == 0 {
+	if h.hasAuthoritiesOf(next) && next.Number == h.own.credentials.Number || len(hosts) == 0 {
 		return Fits
 	}
 	if !h.isTrying() || h.trial.credentials != next {
 		h.trial = &trial{credentials: next, greeter: wire.NewSealer(h.own.network, next.Secrets), askedAt: base.LongAgo}
 	}
 	t := h.trial
-	if t.fit != Fits && h.self.Now-t.askedAt >= trialGap {
+	if t.fit < Fits && h.self.Now-t.askedAt >= trialGap {
 		t.askedAt = h.self.Now
 		for _, host := range hosts {
-			question := wire.Badge{Boot: h.trialBoot(), Holds: t.chains.Held(chainAt(host.Address))}
+			question := wire.Badge{
+				Boot: h.trialBoot(), Holds: t.chains.Held(chainAt(host.Address)), Tried: uint64(next.Number), TriedIssued: uint32(next.Issued),
+			}
+			if h.hasAuthoritiesOf(next) {
+				question.Holds = math.MaxUint16 // The host's chain is not in question.
+			}
 			h.post(host.Address, t.greeter, pack(&question)[0])
 		}
 	}
 	return t.fit
+}
+
+func (h *Hosts) hasAuthoritiesOf(next *credential.Credentials) bool {
+	inUse := h.own.credentials
+	return next.Root == inUse.Root && !next.Trust.Drops(inUse.Trust.Roots())
 }
 
 func (h *Hosts) isTrying() bool { return h.trial != nil && h.self.Now-h.trial.askedAt < TrialLasts }
@@ -77,13 +88,19 @@ func (h *Hosts) hearInTrial(from wire.Pointer, payload []byte) {
 	t, at := h.trial, chainAt(from.Address)
 	switch badge := greeting(&t.chains, at, payload); {
 	case badge == nil:
+	case badge.Boot == h.trialBoot() && h.ends(badge.Ending, t.credentials.Holder):
+		t.fit = Revoked
+	case h.hasAuthoritiesOf(t.credentials):
+		if badge.Boot == h.trialBoot() {
+			t.fit = max(t.fit, Fits)
+		}
 	case badge.Boot == h.Boot() && badge.Has == 0 && len(badge.Public) == 0:
 		t.fit = max(t.fit, IssuerUntrusted)
 	case badge.Boot == h.trialBoot() && t.chains.Whole(at) != nil:
 		if _, err := t.credentials.Trust.Check(from.ID, t.chains.Whole(at)); err != nil {
 			t.fit = max(t.fit, HostUntrusted)
 		} else {
-			t.fit = Fits
+			t.fit = max(t.fit, Fits)
 		}
 	}
 }

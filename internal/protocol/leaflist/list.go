@@ -57,6 +57,8 @@ type List struct {
 	// differed: some other list has.
 	differed bool
 	trust    trust
+	// sleepers has a host's own register, or a member's copies.
+	sleepers []sleepers
 }
 
 // New returns a list that is not current, whatever the disk held.
@@ -145,6 +147,7 @@ func Question() *wire.Digest { return &wire.Digest{Topic: hostTopic} }
 func (l *List) Hear(from *session.Sender, message wire.Message) {
 	l.hosts.Hear(from, message)
 	l.leaves.Hear(from, message)
+	l.hearSleepers(from, message)
 }
 
 // Fetching reports whether the list is known to lack something.
@@ -155,7 +158,7 @@ func (l *List) Unheard() bool { return !l.differed && l.Saved().Empty() && !l.Fe
 
 // Advance sends what is due, and returns when it is next needed.
 func (l *List) Advance() base.Time {
-	next := min(l.hosts.Advance(), l.leaves.Advance())
+	next := min(l.hosts.Advance(), l.leaves.Advance(), l.advanceSleepers())
 	l.reviewTrust()
 	return next
 }
@@ -164,6 +167,7 @@ func (l *List) Advance() base.Time {
 func (l *List) Audit() {
 	l.hosts.Audit()
 	l.leaves.Audit()
+	l.auditSleepers()
 	l.parsed = Hosts{}
 	l.compareAt = min(l.compareAt, l.parts.Self.Now+compareEvery)
 }

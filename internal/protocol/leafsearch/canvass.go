@@ -39,9 +39,9 @@ type question struct {
 	// began is when a host was first asked, and unsureFrom since when the verdict has been that.
 	began, unsureFrom base.Time
 	// lease is the word that has found it, or has told of its goodbye.
-	// heard is the least time for which any host has not heard it.
-	lease wire.Lease
-	heard base.Time
+	// heard is the least time for which any host has not heard it, as of heardAsOf.
+	lease            wire.Lease
+	heard, heardAsOf base.Time
 	// told is the last that a stream has said of it.
 	told verdict
 }
@@ -277,8 +277,8 @@ func (q *question) hear(now base.Time, host skipplus.ID, lease wire.Lease, asked
 			w.running = new(lease)
 		default:
 		}
-		if heard > 0 {
-			q.heard = min(cmp.Or(q.heard, heard), heard)
+		if heard > 0 && (q.heard == 0 || heard < q.heard) {
+			q.heard, q.heardAsOf = heard, now
 		}
 	}
 }

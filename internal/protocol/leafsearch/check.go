@@ -65,7 +65,7 @@ func (ss *Searches) stepCheck(r *request) base.Time {
 			leased := q.verdict == held || q.verdict == metered
 			r.report(Finding{
 				Doubt: Doubt{q.id, q.tellers}, Up: q.verdict == found, Down: down, Held: leased,
-				Marked: q.verdict == marked, Unheard: q.unheard(ss.Self.Now), Lease: q.lease, Heard: q.heard,
+				Marked: q.verdict == marked, Unheard: q.unheard(ss.Self.Now), Lease: q.lease, Heard: q.heardAgo(ss.Self.Now),
 			})
 		default:
 			open = true
@@ -88,6 +88,14 @@ func (q *question) findAfterTellers(now base.Time, waitedFor func(host skipplus.
 	}
 	q.findBy(*q.words[i].running)
 	return true
+}
+
+// heardAgo counts the time for which the verdict has waited, as for a host that has failed.
+func (q *question) heardAgo(now base.Time) base.Time {
+	if q.heard == 0 || q.verdict == found {
+		return q.heard
+	}
+	return q.heard + now - q.heardAsOf
 }
 
 func (q *question) unheard(now base.Time) []skipplus.ID {

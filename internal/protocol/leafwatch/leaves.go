@@ -264,8 +264,8 @@ func (f *Follower) tellDown(l *leaf, found leafsearch.Finding) {
 			down.Reason = watch.ReasonPower
 		}
 	}
-	// A goodbye may have had to wait for the lease of a run before.
-	if found.Lease.State != wire.GaveUp || found.Heard > safety.WordLasts {
+	// A goodbye may have had to wait for a host that has failed, or for the lease of a run before.
+	if found.Lease.State != wire.GaveUp || found.Heard > safety.LongestRoundTrip {
 		down.SilentFor = cmp.Or(found.Heard, f.Self.Now-l.heardAt) + safety.WordLasts + safety.LongestRoundTrip
 	}
 	// A leaf that has gone may be back as a member.

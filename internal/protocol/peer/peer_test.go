@@ -223,3 +223,20 @@ func TestNoJunkKeepsADeadNeighbor(t *testing.T) {
 		}
 	}
 }
+
+func TestWordThatHasWaitedSinceBeforeTheFirstMissShowsNoBlock(t *testing.T) {
+	const comesAt = 2 * time.Second
+	for waited, blocked := range map[base.Time]bool{comesAt + 10*ms: false, comesAt - 10*ms: true} {
+		tried, found := field(always, never), false
+		tried.each = func(w *Watch, c *Conditions) {
+			if c.Now == began+comesAt {
+				w.HeardBy(c.Now, waited, 0, coretest.Peer(1).Address)
+				found = w.FoundBehindBlock()
+			}
+		}
+		state, at := tried.run()
+		if long := at > comesAt+safety.Verdict+time.Second; state != Dead || at < comesAt+safety.Fade || long != blocked || found != blocked {
+			t.Errorf("word that waited %v: state %v after %v, found behind a block: %v", waited, state, at, found)
+		}
+	}
+}

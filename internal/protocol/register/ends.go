@@ -22,6 +22,8 @@ const (
 	askTimes, askEach, askPause = 8, 16, 750 * time.Millisecond
 	// mostRuns fit into one message.
 	mostRuns = 48
+	// longAbsence is more than a restart takes, so that neither a rollout nor a crash loop wears the neighbors' flash.
+	longAbsence = time.Minute
 )
 
 // outlived is a sighting that an earlier run has left as unended.
@@ -39,10 +41,42 @@ func (r *Retirements) recallUnended(earlier Witnessed) {
 			o.nextSave = time.Duration(seen.CarriedNextSave) * time.Second
 		}
 		r.outlived = append(r.outlived, o)
-		// Only a save that promises the next is kept up to date about who answers.
-		if seen.Answering && earlier.NextSave > 0 {
+		// Only a save that promises the next is kept up to date about who answers. Any other is about the two that are probed all the time.
+		if seen.Answering && (earlier.NextSave > 0 || r.wasAdjacent(seen.ID, earlier)) {
 			r.companions = append(r.companions, seen.ID)
 		}
+	}
+}
+
+// wasAdjacent reports whether a save has no neighbor between this gateway and another.
+func (r *Retirements) wasAdjacent(id skipplus.ID, earlier Witnessed) bool {
+	low, high := min(id, r.Self.ID), max(id, r.Self.ID)
+	return !slices.ContainsFunc(earlier.Unended, func(s Sighting) bool { return !s.Carried && low < s.ID && s.ID < high })
+}
+
+// overBy returns a moment by which the run that made a sighting had ended, or zero. The earliest stands while the live timeline can be compared with it.
+func (r *Retirements) overBy(o outlived) Moment {
+	t := &r.timeline
+	if _, kin := t.before(o.CarriedUntil.Timeline); !t.exists() || kin && o.CarriedUntil.Timeline != 0 {
+		return o.CarriedUntil
+	}
+	return t.momentOf(max(r.began, t.began) + time.Second)
+}
+
+// endOutlived ends the doubt about a run if this gateway had its power back before the retirement was made, and has not heard that run since.
+// It then answers others who ask, like one that saw the end.
+func (r *Retirements) endOutlived(s *sighting) {
+	o, held := r.outlivedOf(s.Sighting), r.table.Get(s.ID)
+	if o == nil || !IsRetired(held.Version) {
+		return
+	}
+	made, _ := momentOf(held)
+	at, known := r.timeOf(made)
+	backEarlier := made.surelyAfter(o.CarriedUntil) || r.beganAfter(made, o.CarriedUntil) || r.beganAfter(made, r.overBy(*o))
+	if backEarlier || known && at-timelineMargin > r.began {
+		r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool { return o.ID == s.ID })
+		s.SawEnd = true
+		r.markSpent(s)
 	}
 }
 
@@ -72,12 +106,14 @@ func (r *Retirements) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	ended := why == overlay.Silent || why == overlay.Departed
 	// One that was only stored from the disk has not been seen in this run.
 	if ended && s != nil && s.check == s.hash() && r.outlivedOf(s.Sighting) == nil && n.Boot != 0 {
-		s.SawEnd = true
+		s.SawEnd, s.Left = true, why == overlay.Departed
 		s.check = s.hash()
 	}
 }
 
-func (r *Retirements) askAboutEnds(runs []wire.Run) {
+// listDoubted undoes the retirements that are in doubt, once nobody has known better.
+func (r *Retirements) listDoubted() {
+	runs := slices.Concat(r.listBeside(), r.listUnseen())
 	r.askAt = base.Never
 	if len(runs) == 0 {
 		return
@@ -94,31 +130,66 @@ func (r *Retirements) askAboutEnds(runs []wire.Run) {
 }
 
 func (r *Retirements) onEnds(from *session.Sender, m *wire.Ends) {
-	var ended []wire.Run
+	var answers []*wire.Ends
 	for _, run := range m.Runs[:min(len(m.Runs), mostRuns)] {
-		at := Moment{run.Timeline, run.Seconds}
-		if !m.Asks {
-			r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool { return o.ID == run.ID && r.knowsBetter(from.ID, at, o) })
-		} else if s := r.sightingOf(run.ID); s != nil && s.check == s.hash() && s.SawEnd && s.mayBeAsLateAs(at) {
-			ended = append(ended, wire.Run{ID: s.ID, Timeline: s.Timeline, Seconds: s.Seconds})
+		s, at := r.sightingOf(run.ID), Moment{run.Timeline, run.Seconds}
+		switch {
+		case s == nil || s.check != s.hash():
+		case !m.Asks && r.mayBeAsLate(at, s.Moment):
+			r.takeEnd(from.ID, m, s, at)
+		case m.Asks && s.SawEnd && r.mayBeAsLate(s.Moment, at):
+			answers = withEnd(answers, s.Sighting)
 		}
 	}
-	if len(ended) > 0 {
-		r.Pacer.Post(pacer.Chores, from.Address, &wire.Ends{Runs: ended})
+	for _, answer := range answers {
+		r.Pacer.Post(pacer.Chores, from.Address, answer)
 	}
 }
 
-func (m Moment) mayBeAsLateAs(other Moment) bool {
-	return m.Timeline == other.Timeline && !other.surelyAfter(m)
+// withEnd adds a sighting to the answer that has its facts.
+func withEnd(answers []*wire.Ends, s Sighting) []*wire.Ends {
+	i := slices.IndexFunc(answers, func(m *wire.Ends) bool { return m.Left == s.Left && m.Spent == s.Spent })
+	if i < 0 {
+		i, answers = len(answers), append(answers, &wire.Ends{Left: s.Left, Spent: s.Spent})
+	}
+	answers[i].Runs = append(answers[i].Runs, wire.Run{ID: s.ID, Timeline: s.Timeline, Seconds: s.Seconds})
+	return answers
 }
 
-// knowsBetter reports whether a witness, which last heard a gateway at a moment and then lost it, was on that one's side.
-func (r *Retirements) knowsBetter(witness skipplus.ID, last Moment, o outlived) bool {
+// takeEnd takes in that another witness last heard a run at a moment, and saw it end. A goodbye ends it on whichever side it was heard.
+func (r *Retirements) takeEnd(witness skipplus.ID, m *wire.Ends, s *sighting, last Moment) {
+	if o := r.outlivedOf(s.Sighting); o != nil && (m.Left || r.wasOnItsSide(witness, last, *o)) {
+		r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool { return o.ID == s.ID })
+	}
+	if m.Spent && s.asked > 0 && !s.Spent {
+		r.markSpent(s)
+	}
+}
+
+// mayBeAsLate compares two sightings of one gateway. That ran on one timeline at a time, so one on a later timeline is the later.
+func (r *Retirements) mayBeAsLate(m, other Moment) bool {
+	before, _ := r.timeline.before(m.Timeline)
+	isOthers := func(end timelineEnd) bool { return end.Timeline != 0 && end.Timeline == other.Timeline }
+	return m.Timeline == other.Timeline && !other.surelyAfter(m) || slices.ContainsFunc(before, isOthers)
+}
+
+// wasOnItsSide reports whether a witness, which last heard a gateway at a moment and then lost it, was on that one's side.
+func (r *Retirements) wasOnItsSide(witness skipplus.ID, last Moment, o outlived) bool {
 	held := r.table.Get(o.ID)
 	lost, known := r.unseenSince(held)
-	wasCompanion := !o.Carried && slices.Contains(r.companions, witness)
+	wasCompanion := !o.Carried && slices.Contains(r.companions, witness) && (o.nextSave > 0 || r.hadTimeToSaveLoss(o, last))
 	heardPastMaker := known && last.surelyAfter(lost) && !r.beforeNextSave(o, held)
-	return last.mayBeAsLateAs(o.Moment) && (wasCompanion || heardPastMaker)
+	return wasCompanion || heardPastMaker
+}
+
+// hadTimeToSaveLoss is for a save that promised no other, and by which an adjacent witness still answered.
+// Had this gateway lived until the retirement with a cut between the two, it would have saved that one's end: see [Witnessed.Retracts].
+func (r *Retirements) hadTimeToSaveLoss(o outlived, last Moment) bool {
+	held := r.table.Get(o.ID)
+	made, _ := momentOf(held)
+	lost, told := r.wordOfUnseen(held)
+	sameClock := told && o.Timeline == lost.Timeline && last.Timeline == lost.Timeline
+	return sameClock && !o.surelyAfter(lost) && min(made.since(lost), made.since(last)) > lossSavedWithin
 }
 
 // Retracts reports whether an earlier save says something that could end a good retirement, or clear a doubt, and that is no longer so.
@@ -132,5 +203,17 @@ func (w Witnessed) Retracts(saved Witnessed) bool {
 		ended := is.SawEnd && slices.Contains(saved.Unended, was)
 		missed := saved.NextSave > 0 && was.Answering && is.Missed
 		return ended || missed || is.Spent && !was.Spent
+	})
+}
+
+// HasReturn reports whether a gateway runs that an earlier save has as gone for a while. It may have been retired meanwhile.
+func (w Witnessed) HasReturn(saved Witnessed) bool {
+	return slices.ContainsFunc(saved.Sightings, func(was Sighting) bool {
+		at := slices.IndexFunc(w.Unended, func(s Sighting) bool { return s.ID == was.ID && !s.Carried })
+		if at < 0 || !was.SawEnd && !was.Carried {
+			return false
+		}
+		is := w.Unended[at]
+		return is.Timeline != was.Timeline || is.since(was.Moment) > longAbsence
 	})
 }

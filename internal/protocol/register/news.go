@@ -88,7 +88,7 @@ func (r *Register) digest() wire.Digest {
 
 func (r *Register) tell() base.Time {
 	g, now := &r.gossip, r.Self.Now
-	if len(g.news) == 0 && g.bulkRounds == 0 || len(r.Overlay.Neighbors) == 0 {
+	if len(g.news) == 0 && g.bulkRounds == 0 || len(r.Overlay.Neighbors) == 0 || r.config.Private {
 		return base.Never
 	}
 	if now < g.tellAt {

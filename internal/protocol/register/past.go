@@ -52,6 +52,18 @@ func (w Witnessed) sawNobody() bool {
 	return count > 0 && w.Sightings[count-1].Timeline == w.Past[0].Timeline
 }
 
+// before returns the ends of the timelines that came before this one, or before one of its past.
+func (t *timeline) before(name uint32) (ends []timelineEnd, known bool) {
+	past := t.soundPast()
+	if t.exists() && name == t.name {
+		return past[:], true
+	}
+	if i := slices.IndexFunc(past[:], func(end timelineEnd) bool { return end.Timeline == name }); i >= 0 {
+		return past[i+1:], true
+	}
+	return nil, false
+}
+
 // followsPast reports whether a moment of the present timeline is surely later than one of an earlier, which may have gone on beyond a cut.
 func (t *timeline) followsPast(m, other Moment) bool {
 	past := t.soundPast()

@@ -120,7 +120,7 @@ func (r *Register) lane() pacer.Lane {
 func (r *Register) changeSource() {
 	p := &r.pull
 	p.source, p.tries = netip.AddrPort{}, 0
-	if n := r.Overlay.Draw(); n != nil && !n.Doubted() {
+	if n := r.Overlay.Draw(); n != nil && !n.Doubted() && !r.config.Private {
 		p.source = n.Address
 	}
 }

@@ -32,6 +32,8 @@ type Config struct {
 	Admits func(Entry) bool
 	// Urgent entries go ahead of lookups, however full the link. A gateway that lacks a revocation gets no further key.
 	Urgent bool
+	// Private: only a few gateways have a copy, and its owner shows them the digest. Neither neighbors nor the driver hear of changes.
+	Private bool
 }
 
 // Register is one gateway's copy.
@@ -85,7 +87,7 @@ func (r *Register) hear(entries []wire.AgedEntry) []Entry {
 
 func (r *Register) merge(entries iter.Seq2[Entry, tick]) (news []Entry) {
 	if r.table, news = r.table.with(entries); len(news) > 0 {
-		if r.changedAt = r.Self.Now; !r.amidChange {
+		if r.changedAt = r.Self.Now; !r.amidChange && !r.config.Private {
 			r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
 		}
 	}

@@ -23,8 +23,8 @@ const maxSightings = 192
 // Retirements is the register of the gateways that are dark on purpose.
 type Retirements struct {
 	Register
-	// CutOff, if set, reports whether this gateway is on the small side of a cut.
-	CutOff func() bool
+	// CutOff, if set, reports whether this gateway is on the small side of a cut. LacksMajority is true in each half too.
+	CutOff, LacksMajority func() bool
 
 	center bool
 	// sightings are of those that are or were neighbors.
@@ -35,7 +35,8 @@ type Retirements struct {
 	beside    Register
 	// Each of outlived is kept until there is a newer sighting.
 	outlived []outlived
-	// companions still answered when the last run saved that it might be cut off. askAt is when to ask again about a doubt, and askNext whom.
+	// companions still answered when the last run saved that it might be cut off, or else were adjacent and answered at its last save.
+	// askAt is when to ask again about a doubt, and askNext whom.
 	companions []skipplus.ID
 	askAt      base.Time
 	askNext    uint16
@@ -54,16 +55,25 @@ type Sighting struct {
 
 // Facts are what else is known of a sighting. A newer one has none of them.
 type Facts struct {
-	// SawEnd: its gateway then said goodbye, or had its verdict.
-	SawEnd bool
+	// SawEnd: its gateway then said goodbye, which Left says too, or had its verdict.
+	SawEnd, Left bool
 	// Spent: a retirement has surely followed it. So it ends no other, though a merge may keep one that is earlier, or that it cannot date.
 	Spent bool
+	// Apart: its witness reached no majority of the fleet just then.
+	Apart bool
 	// The rest is only for a disk. Answering: its gateway has been heard since any suspect was first missed.
 	// Missed, which no disk keeps, says that it is a suspect.
 	Answering, Missed bool
 	// Carried: an earlier run has left it as unended, with CarriedNextSave for its [Witnessed.NextSave], in seconds.
+	// That run was over by CarriedUntil, unless this is zero.
 	Carried         bool
 	CarriedNextSave uint16
+	CarriedUntil    Moment
+}
+
+// lasting returns those that are not only for a disk.
+func (f Facts) lasting() Facts {
+	return Facts{SawEnd: f.SawEnd, Left: f.Left, Spent: f.Spent, Apart: f.Apart}
 }
 
 // Witnessed is what a gateway leaves for its next run.
@@ -89,15 +99,16 @@ type sighting struct {
 	check uint16
 	// askedAt has the low bits of the tick at which it was last challenged. Junk there only dates an echo early.
 	askedAt uint16
+	// asked is how often others have been asked about it: see beside.go.
+	asked uint8
 }
 
 func (s sighting) hash() uint16 {
 	check := uint16(hashOf(Entry{Key: s.ID ^ skipplus.ID(s.Timeline), Version: uint64(s.Seconds)<<32 | uint64(uint32(s.at))}))
-	if s.SawEnd {
-		check++
-	}
-	if s.Spent {
-		check += 2
+	for bit, set := range [...]bool{s.SawEnd, s.Spent, s.Apart, s.Left} {
+		if set {
+			check += 1 << bit
+		}
 	}
 	return check
 }
@@ -117,7 +128,7 @@ func NewRetirements(parts Parts, saved Table, earlier Witnessed, center bool, ce
 func (r *Retirements) Recall(earlier Witnessed) {
 	for _, seen := range earlier.Sightings {
 		if r.sightingOf(seen.ID) == nil {
-			seen.Facts = Facts{SawEnd: seen.SawEnd, Spent: seen.Spent}
+			seen.Facts = seen.lasting()
 			s := r.addSighting(sighting{Sighting: seen, at: -maxTicks})
 			s.check = s.hash()
 		}
@@ -145,14 +156,16 @@ func (r *Retirements) inUse() bool { return r.center || len(r.table.pieces) > 0 
 
 // Witnessed returns what is for the disk.
 func (r *Retirements) Witnessed() (w Witnessed) {
+	r.noteApart()
 	missedAt := r.lastMissedAt()
 	for _, s := range slices.SortedStableFunc(slices.Values(r.sightings), byTime) {
 		if s.check != s.hash() {
 			continue
 		}
-		seen := Sighting{s.ID, s.Moment, Facts{SawEnd: s.SawEnd, Spent: s.Spent}}
+		seen := Sighting{s.ID, s.Moment, s.lasting()}
 		if o := r.outlivedOf(seen); o != nil {
 			seen.Carried, seen.CarriedNextSave = true, uint16(min(o.nextSave, LongestSavePause)/time.Second)
+			seen.CarriedUntil = r.overBy(*o)
 			w.Unended = append(w.Unended, seen)
 		} else if n := r.Overlay.Neighbors.Find(s.ID); n != nil {
 			seen.Answering, seen.Missed = !n.Doubted() && !n.Probing() && n.HeardAt() > missedAt, n.Doubted()
@@ -333,6 +346,7 @@ func (r *Retirements) addSighting(s sighting) *sighting {
 // Hear also holds each retirement that a message has against what this gateway has seen.
 func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 	r.unseen.Hear(from, message)
+	words := r.beside.table.summary
 	r.beside.Hear(from, message)
 	var entries []wire.AgedEntry
 	if m, is := message.(*wire.Digest); is && m.Topic == retirementTopic {
@@ -357,6 +371,9 @@ func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 			}
 		}
 	})
+	if r.beside.table.summary != words {
+		r.spendAll()
+	}
 }
 
 // holdAgainst ends a retirement that a sighting follows. The message that has brought it may know it to be older than this copy does.
@@ -379,6 +396,7 @@ func (r *Retirements) holdAgainst(s sighting, heard wire.AgedEntry) {
 
 // spend notes that the retirement which is held is surely later than a sighting.
 func (r *Retirements) spend(s *sighting) {
+	r.endOutlived(s)
 	held := r.table.Get(s.ID)
 	if s.Spent || !IsRetired(held.Version) || r.Overlay.Neighbors.Find(s.ID) != nil {
 		return
@@ -390,13 +408,22 @@ func (r *Retirements) spend(s *sighting) {
 	}
 	at, known := r.timeOf(made)
 	afterBlackout := known && made.Timeline != s.Timeline && at-timelineMargin > heardBy
-	if afterBlackout { // No doubt about that run's end could touch this retirement.
-		r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool { return o.ID == s.ID })
+	if afterBlackout || made.surelyAfter(s.Moment) || r.shownEarlier(*s, held) {
+		r.markSpent(s)
 	}
-	if afterBlackout || made.surelyAfter(s.Moment) {
-		s.Spent = true
-		s.check = s.hash()
-		r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
+}
+
+func (r *Retirements) markSpent(s *sighting) {
+	s.Spent = true
+	s.check = s.hash()
+	r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
+}
+
+func (r *Retirements) spendAll() {
+	for i := range r.sightings {
+		if s := &r.sightings[i]; s.check == s.hash() {
+			r.spend(s)
+		}
 	}
 }
 
@@ -436,7 +463,7 @@ func (r *Retirements) undo(retirement Entry, ran Moment, date int64) {
 func (r *Retirements) Advance() base.Time {
 	r.runs(r.Self.ID)
 	if r.askAt <= r.Self.Now {
-		r.listUnseen()
+		r.listDoubted()
 	}
 	r.askNeighbor()
 	next := r.Register.Advance()
@@ -451,11 +478,9 @@ func (r *Retirements) Audit() {
 	r.Register.Audit()
 	r.auditTimeline()
 	r.sightings = slices.DeleteFunc(r.sightings, func(s sighting) bool { return s.check != s.hash() })
-	for i := range r.sightings {
-		r.spend(&r.sightings[i])
-	}
+	r.noteApart()
+	r.spendAll()
 	r.unseen.Audit()
-	r.listUnseen()
 	r.beside.Audit()
-	r.listBeside()
+	r.listDoubted()
 }

@@ -24,6 +24,8 @@ const (
 	unseenNote = 12
 	// SecondSaveWithin of a cut, its large side has saved its sightings a second time.
 	SecondSaveWithin = 40 * time.Second
+	// lossSavedWithin of it, a gateway has saved the end of an adjacent neighbor beyond it. That is 10 s for the verdict as above, 3 s for the save, and rounding.
+	lossSavedWithin = 15 * time.Second
 	// LongestSavePause is how long the small side waits between saves at most.
 	LongestSavePause = 15 * time.Minute
 	// cutShowsWithin is how soon a center knows that it is cut off.
@@ -80,13 +82,12 @@ func (r *Retirements) wordOfUnseen(retirement Entry) (since Moment, known bool) 
 }
 
 // listUnseen undoes each retirement that a run may have outlasted, which outlived one of this gateway's. All who do so write the same entry.
-// It first asks whether another has seen that run's end: see ends.go.
-func (r *Retirements) listUnseen() {
+// It returns the runs that others must first be asked about: see ends.go.
+func (r *Retirements) listUnseen() (open []wire.Run) {
 	r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool {
 		s := r.sightingOf(o.ID)
 		return s == nil || s.Moment != o.Moment || r.endedBeforeCut(o)
 	})
-	var open []wire.Run
 	for i := range r.outlived {
 		o := &r.outlived[i]
 		switch held := r.table.Get(o.ID); {
@@ -99,14 +100,14 @@ func (r *Retirements) listUnseen() {
 			r.listAgain(held)
 		}
 	}
-	r.askAboutEnds(open)
+	return open
 }
 
 // endedBeforeCut reports whether a maker's word clears a run. The witness must not doubt it again once that word is lost.
 func (r *Retirements) endedBeforeCut(o outlived) bool {
 	held := r.table.Get(o.ID)
-	_, told := r.wordOfUnseen(held)
-	return told && !r.isCutOff() && !r.beforeNextSave(o, held) && !r.unseenByMaker(o, held)
+	lost, told := r.wordOfUnseen(held)
+	return told && lost.Timeline == o.Timeline && !r.isCutOff() && !r.beforeNextSave(o, held) && !r.unseenByMaker(o, held)
 }
 
 func (r *Retirements) isCutOff() bool { return r.CutOff != nil && r.CutOff() }
@@ -132,6 +133,7 @@ func (r *Retirements) unseenByMaker(o outlived, retirement Entry) bool {
 		return false
 	}
 	made, _ := momentOf(retirement)
-	beforeSecondSave := o.since(lost) > -cutShowsWithin && made.since(lost) <= SecondSaveWithin
+	// One that had promised an earlier save lost power before that.
+	beforeSecondSave := o.nextSave == 0 && o.since(lost) > -cutShowsWithin && made.since(lost) <= SecondSaveWithin
 	return o.surelyAfter(lost) || beforeSecondSave
 }

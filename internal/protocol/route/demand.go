@@ -18,6 +18,9 @@ const (
 	// Ranges go to a collector once they take crowdLoad of a member's budget, or busyLoad while its link is full.
 	// They are counted over rangeMemories times a rate's memory.
 	crowdLoad, busyLoad, rangeMemories = 0.3, 0.15, 8
+	// With certificates they go only from provedLoad. Each stranger that gets a list asks every member for its proof,
+	// which takes a datagram of its own, while answers to calls leave in bundles.
+	provedLoad = 2 * hotLoad
 	// One collector can send a list every collectEvery, besides its calls.
 	collectEvery, maxCollectors = 40 * time.Millisecond, 16
 )
@@ -106,7 +109,10 @@ func (r *Router) crowd() uint8 {
 	// A single Open would pass for a crowd on a slow link.
 	rate := base.Rate{Level: r.demand.ranges.LevelAt(now) - maxNear/2, At: now}
 	most := crowdLoad
-	if r.Pacer.State() >= pacer.Full {
+	switch {
+	case r.Port.Notarized() && !r.Pacer.Slowed():
+		most = provedLoad
+	case r.Pacer.State() >= pacer.Full:
 		most = busyLoad
 	}
 	if rate.Share(now, r.Pacer.Takes(1))/rangeMemories < most && !r.standing.collected() {

@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -190,24 +191,43 @@ func TestAHopThatGivesNoReceiptIsGoneAround(t *testing.T) {
 	}
 }
 
+// beset has a gateway called so many times a round. It returns whether that had itself spared, and the most collectors that it called for.
+func beset(r *routetest.Rig, perRound int) (spared bool, collectors uint8) {
+	for range 30 {
+		r.Pass(r.Self.Round)
+		for i := range perRound {
+			q := query(wire.Call, 1000)
+			q.To, q.Ticket.Search = coretest.Peer(1000), uint32(i)
+			r.Router.OnQuery(repairtest.From(origin), &q)
+		}
+		sent := r.Take()
+		spared = spared || len(repairtest.Only[*wire.Spare](sent)) > 0
+		for _, s := range repairtest.Only[*wire.Report](sent) {
+			collectors = max(collectors, s.Message.Collectors)
+		}
+	}
+	return spared, collectors
+}
+
 func TestACrowdIsSharedOutAndAFewAskersAreNot(t *testing.T) {
 	for perRound, crowd := range map[int]bool{1: false, 200: true} {
-		r, spared, collectors := routetest.InFleet(1000, fleet), false, uint8(0)
-		for range 30 {
-			r.Pass(r.Self.Round)
-			for i := range perRound {
-				q := query(wire.Call, 1000)
-				q.To, q.Ticket.Search = coretest.Peer(1000), uint32(i)
-				r.Router.OnQuery(repairtest.From(origin), &q)
-			}
-			sent := r.Take()
-			spared = spared || len(repairtest.Only[*wire.Spare](sent)) > 0
-			for _, s := range repairtest.Only[*wire.Report](sent) {
-				collectors = max(collectors, s.Message.Collectors)
-			}
-		}
-		if spared != crowd || (collectors > 0) != crowd {
+		if spared, collectors := beset(routetest.InFleet(1000, fleet), perRound); spared != crowd || (collectors > 0) != crowd {
 			t.Errorf("at %d calls a round, spared is %v, with %d collectors", perRound, spared, collectors)
+		}
+	}
+}
+
+func TestWithCertificatesOnlyALargerCrowdGoesToCollectors(t *testing.T) {
+	for _, c := range []struct {
+		perRound            int
+		certified, collects bool
+	}{{25, false, true}, {25, true, false}, {200, true, true}} {
+		r := routetest.InFleet(1000, fleet)
+		if c.certified {
+			r.Port.SetNotary(func(_ netip.AddrPort, messages []byte, _ int) ([]byte, *wire.Sealer) { return messages, nil })
+		}
+		if _, collectors := beset(r, c.perRound); (collectors > 0) != c.collects {
+			t.Errorf("%+v: it called for %d", c, collectors)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 // arrive starts three new gateways on one side of a block. From the moment that each is acknowledged, the other side asks about it.
@@ -136,36 +137,53 @@ func TestADistrictThatDoublesBehindATieIsNotDenied(t *testing.T) {
 	}
 }
 
-func TestASmallSiteThatReturnsBehindAPairIsNotDenied(t *testing.T) {
-	t.Parallel()
+// returnBehindTie has all of a district but its end lose power, and start again once the tie has lapsed. The far side asks about those that are acknowledged.
+func (d blockedDistrict) returnBehindTie(t *testing.T, seed uint64) (requests []districtRequest) {
+	t.Helper()
+	world, random := sim.NewWorld(sim.Settings{Seed: seed}), rand.New(rand.NewPCG(seed, 0))
+	sides, ends := d.block(t, world, random)
+	hidden, far := allBut(sides[0], ends...), allBut(sides[1], ends...)
+	world.RunFor(10 * time.Second)
+	for _, n := range hidden {
+		n.PowerCut()
+	}
+	world.RunFor(28 * time.Second)
+	for _, n := range hidden {
+		n.Start(ends[0].Address())
+	}
+	for began := world.Now(); world.Now() < began+25*time.Second; world.RunFor(100 * time.Millisecond) {
+		if n := hidden[random.IntN(len(hidden))]; n.Status().Joined {
+			r := districtRequest{Call: sim.LookupCall(n.ID()), origin: far[random.IntN(len(far))], askedAt: world.Now() - began, living: 1}
+			r.origin.Ask(0, r.Call)
+			requests = append(requests, r)
+		}
+	}
+	world.RunFor(11 * time.Second)
+	return requests
+}
+
+func (d blockedDistrict) mustReturnUndenied(t *testing.T) {
+	t.Helper()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			world, random := sim.NewWorld(sim.Settings{Seed: seed}), rand.New(rand.NewPCG(seed, 0))
-			sides, ends := blockedDistrict{fleet: 36, size: 3}.block(t, world, random)
-			hidden, far := allBut(sides[0], ends...), allBut(sides[1], ends...)
-			world.RunFor(10 * time.Second)
-			for _, n := range hidden {
-				n.PowerCut()
-			}
-			world.RunFor(28 * time.Second)
-			for _, n := range hidden {
-				n.Start(ends[0].Address())
-			}
-			var requests []districtRequest
-			for end := world.Now() + 25*time.Second; world.Now() < end; world.RunFor(100 * time.Millisecond) {
-				if n := hidden[random.IntN(len(hidden))]; n.Status().Joined {
-					r := districtRequest{Call: sim.LookupCall(n.ID()), origin: far[random.IntN(len(far))], living: 1}
-					r.origin.Ask(0, r.Call)
-					requests = append(requests, r)
-				}
-			}
-			world.RunFor(11 * time.Second)
+			requests := d.returnBehindTie(t, seed)
 			if err := denials(requests); err != nil || len(requests) == 0 {
 				t.Errorf("of %d: %v", len(requests), err)
 			}
 		})
 	}
+}
+
+func TestASmallSiteThatReturnsBehindAPairIsNotDenied(t *testing.T) {
+	t.Parallel()
+	blockedDistrict{fleet: 36, size: 3}.mustReturnUndenied(t)
+}
+
+// Repair seldom gets across that link, so only the end's view shows the far side who is back.
+func TestADistrictThatReturnsBehindALossyPairIsNotDenied(t *testing.T) {
+	t.Parallel()
+	blockedDistrict{fleet: 36, size: 12, tieLink: link.Profile{Loss: 0.2}}.mustReturnUndenied(t)
 }
 
 // tieSecond blocks further gateways from all others, but for one pair.

@@ -73,3 +73,24 @@ func TestAWordThatNobodyAskedForProvesOnlyItsSource(t *testing.T) {
 		t.Errorf("got %+v", a.answers)
 	}
 }
+
+// Each attempt may be given other addresses, and a slow origin has no time to hear of them and to call them in one.
+func TestARetryRestsOnTheLastCallsOfTheAttemptBefore(t *testing.T) {
+	first := stranger()
+	second := first + 10
+	ids := skipplus.Range{From: first, To: second}
+	for _, calledBefore := range []bool{true, false} {
+		a := listing(t, ids, 10)
+		if a.f.run(timeout - 2*hop); calledBefore {
+			a.hear(600, silentReport(wire.Pending, first))
+		}
+		a.f.run(time.Second)
+		a.f.list(askerID, ids, 10)
+		a.ticket = repairtest.Only[*wire.Query](a.Take())[0].Message.Ticket
+		a.hear(600, silentReport(wire.Pending, second))
+		a.searches.Advance()
+		if calls := slices.Contains(repairtest.Receivers(repairtest.Only[*wire.Query](a.Take())), second); calls == calledBefore {
+			t.Errorf("the attempt before made a last call: %v, and so did the retry: %v", calledBefore, calls)
+		}
+	}
+}

@@ -27,6 +27,8 @@ type attempts struct {
 	failed, crowd uint8
 	// name is that of the first collector that the last retry asked. The next asks those that follow.
 	name uint8
+	// calledUntil is when the wait for their last calls ends, or long ago.
+	calledUntil base.Time
 }
 
 // expiry is a client's range that has run out of time. No answer rests on it, so junk in it costs only an attempt.
@@ -44,7 +46,10 @@ func (a *asker) noteExpiry(s *search) {
 		return
 	}
 	a.expired = slices.DeleteFunc(a.expired, func(e expiry) bool { return e.want == s.want })
-	last := expiry{want: s.want, at: a.Self.Now, attempts: attempts{s.earlier.failed + 1, s.earlier.crowd, s.earlier.name}}
+	last := expiry{want: s.want, at: a.Self.Now, attempts: s.earlier}
+	if last.failed++; last.failed == 1 || s.opinion.calledUntil > last.calledUntil {
+		last.calledUntil = s.opinion.calledUntil
+	}
 	for _, e := range s.within(s.want) {
 		if e.likely() && len(last.members) < mostCharged {
 			last.members = append(last.members, e.Pointer)

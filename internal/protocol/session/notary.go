@@ -16,6 +16,9 @@ type Notary func(to netip.AddrPort, messages []byte, room int) ([]byte, *wire.Se
 // SetNotary sets that.
 func (p *Port) SetNotary(notary Notary) { p.notary = notary }
 
+// Notarized reports whether this gateway's datagrams carry proofs.
+func (p *Port) Notarized() bool { return p.notary != nil }
+
 // notarize returns the sealer for the datagram under way. No relay could open one under another than the port's own.
 func (p *Port) notarize(to netip.AddrPort) (sealer *wire.Sealer) {
 	if p.bareSealer != nil {

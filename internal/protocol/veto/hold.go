@@ -26,7 +26,7 @@ const (
 // Until then a block looks just like a power cut, so losses wait. A hold names nobody, since nobody knows whom a block hides.
 type hold struct {
 	began, until base.Time
-	// brief: it rests on no word, and began in a storm that is already under way. It gets no time to spare.
+	// brief: it began among quick links, or in a storm that is already under way. It gets no time to spare.
 	brief bool
 }
 
@@ -36,7 +36,11 @@ func (h hold) takes() base.Time { return h.until - h.began }
 func (h hold) extended() bool { return h.takes() > safety.HoldDeadline+leastGrace }
 
 // allows is how long after its own first missed try a loss waits. Only those of the hold's own moment wait past the deadline.
-func (h hold) allows(missedAt, moment base.Time) base.Time {
+// One that was missed before its date may have been so by a lead, which does not count.
+func (h hold) allows(missedAt, moment, lead base.Time) base.Time {
+	if lead = min(lead, h.began-missedAt); lead > 0 && !h.brief {
+		return lead + h.allows(missedAt+lead, moment, 0)
+	}
 	if h.brief || (missedAt-h.began).Abs() >= moment {
 		return min(h.takes(), safety.HoldDeadline)
 	}
@@ -116,6 +120,8 @@ type Holds struct {
 	heldSince base.Time
 	// vagueness is how much further apart than usual gateways may date one block, among poor links.
 	vagueness base.Time
+	// lead is how much sooner than all others the first losses may be missed, in bad weather.
+	lead base.Time
 	// lone is the last to end of those that were offered, on the word of loneWitness.
 	lone        hold
 	loneWitness skipplus.ID
@@ -125,6 +131,9 @@ type Holds struct {
 func (v *Holds) stand(h hold) {
 	trip := v.meanTrip()
 	v.vagueness = safety.Stretch(safety.SameBlock, trip)
+	if v.lead = 0; v.inWeather() {
+		v.lead = v.vagueness
+	}
 	until := h.until + safety.Stretch(h.takes(), trip)
 	if trip < safety.UsualRoundTrip && v.inStorm(h.began) {
 		until = min(until, max(h.until, h.began+safety.HoldDeadline)) // the promises give more time only beyond that round trip
@@ -156,7 +165,11 @@ func (v *Holds) inStorm(missedAt base.Time) bool {
 func (v *Holds) keeps(l *lease, more, now base.Time) bool {
 	return slices.ContainsFunc(v.standing, func(h hold) bool {
 		mayHide := l.onThisSideAt <= h.began+sameMoment+v.vagueness
-		return mayHide && now <= h.until+retellAfter && now-l.missedAt <= h.allows(l.missedAt, safety.SameBlock+v.vagueness)+more
+		since := l.missedAt
+		if h.brief {
+			since = min(since, l.triedSince)
+		}
+		return mayHide && now <= h.until+retellAfter && now-since <= h.allows(since, safety.SameBlock+v.vagueness, v.lead)+more
 	})
 }
 

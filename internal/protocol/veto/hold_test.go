@@ -292,10 +292,16 @@ func TestNeighborsThatAreShortOfCPUDoNotLengthenAHold(t *testing.T) {
 	}
 }
 
-func TestAHoldBesideASlowWitnessIsBriefOnceAStormIsUnderWay(t *testing.T) {
+func TestAHoldBesideASlowWitnessIsLongOnlyAfterACalmAmongSlowLinks(t *testing.T) {
 	const slowest = 900 * time.Millisecond
-	for earlier, want := range map[int]time.Duration{0: safety.SlowEnd(slowest), 2: safety.Bridge(slowest)} {
-		r := newRig()
+	const slowTrip = 500 * time.Millisecond
+	long := safety.SlowEnd(slowest) + safety.Stretch(safety.SlowEnd(slowest), slowTrip)
+	for _, c := range []struct {
+		earlier int
+		slow    []skipplus.ID
+		want    time.Duration
+	}{{0, all, long}, {2, all, safety.Bridge(slowest)}, {0, left, safety.Bridge(slowest)}, {0, nil, safety.Bridge(slowest)}} {
+		r, earlier, want := newRig(), c.earlier, c.want
 		for _, id := range left[:earlier] {
 			r.lose(id)
 		}
@@ -304,6 +310,11 @@ func TestAHoldBesideASlowWitnessIsBriefOnceAStormIsUnderWay(t *testing.T) {
 			r.wait(time.Second)
 		}
 		r.Detector.Judge()
+		for _, id := range c.slow {
+			if n := r.Neighbor(id); n != nil {
+				n.Echoed(r.Self.Now, slowTrip)
+			}
+		}
 		for _, id := range right[:2] {
 			r.Neighbor(id).Synced(r.Self.Now, &wire.Sync{Slowest: uint8(slowest / wire.SlackUnit)})
 			r.miss(id)
@@ -312,7 +323,7 @@ func TestAHoldBesideASlowWitnessIsBriefOnceAStormIsUnderWay(t *testing.T) {
 		}
 		r.review()
 		if held := r.heldFor(right[0], func(time.Duration) {}); (held - want).Abs() > 2*step {
-			t.Errorf("after %d losses, the next was held for %v, not %v", earlier, held, want)
+			t.Errorf("after %d losses beside %d slow links, the next was held for %v, not %v", earlier, len(c.slow), held, want)
 		}
 	}
 }
@@ -361,6 +372,38 @@ func TestOneDistantNeighborDoesNotLengthenAHoldButManyDo(t *testing.T) {
 		r.hearHold(right[1], 1, 0, safety.VetoLasts)
 		if held := r.heldFor(right[0], func(time.Duration) {}); (held > safety.VetoLasts+2*step) != lengthens {
 			t.Errorf("beside %d, it was held for %v", distant, held)
+		}
+	}
+}
+
+func TestABriefHoldCountsFromTheFirstTrialOfALoss(t *testing.T) {
+	const sooner, takes = 2 * time.Second, 4 * time.Second
+	for brief, want := range map[bool]time.Duration{true: takes - sooner, false: takes} {
+		r := newRig()
+		r.wait(2 * sooner)
+		r.OnVerdict(&wire.Verdict{ID: right[0], Boot: r.Neighbor(right[0]).Boot, Waited: wire.SpanOf(sooner)})
+		r.lose(right[0])
+		r.OnTie(repairtest.From(left[0]), &wire.Tie{Awaited: true, Brief: brief, Hops: 1, Lasts: wire.SpanOf(takes)}, nil)
+		if held := r.heldFor(right[0], func(time.Duration) {}); (held - want).Abs() > 2*step {
+			t.Errorf("brief: %v, and it was held for %v, not %v", brief, held, want)
+		}
+	}
+}
+
+func TestWordOfAGatewayThatThenSaysThatItLagsBeginsNoHold(t *testing.T) {
+	for _, lags := range []bool{false, true} {
+		r := newRig()
+		r.miss(right[0])
+		r.lose(right[1])
+		r.lose(right[2])
+		r.forgetInViews(right[:3]...)
+		r.wait(safety.Verdict)
+		if r.hearOfAnswer(right[0]); lags {
+			r.Neighbor(right[0]).Synced(r.Self.Now, &wire.Sync{Lag: uint8(time.Second / wire.SlackUnit)})
+		}
+		r.pass(time.Second, func() { r.hearOfAnswer(right[0]) })
+		if r.Held(right[1]) == lags {
+			t.Errorf("it lags: %v, and another is held: %v", lags, lags)
 		}
 	}
 }

@@ -68,3 +68,26 @@ func TestNeighborsThatLagShowNoWall(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoinerThatLagsKeepsAVetoToItself(t *testing.T) {
+	for joined, want := range map[bool]int{true: len(all) - 1, false: 0} {
+		r := newRig()
+		r.Self.Joined = joined
+		r.Self.NoteLag(time.Second)
+		if told := r.hear(stranger, 0, 1); len(told) != want || !r.Names(stranger) {
+			t.Errorf("joined %v: it told %d, and kept it: %v", joined, len(told), r.Names(stranger))
+		}
+	}
+}
+
+func TestAnAccusationWaitsForATurnOnlyBetweenMembers(t *testing.T) {
+	for _, c := range []struct{ joined, accusedJoined, want bool }{{true, true, true}, {false, true, false}, {true, false, false}} {
+		r := newRig()
+		r.Self.Joined, r.Neighbor(right[0]).Joining = c.joined, !c.accusedJoined
+		r.Self.NoteLag(time.Second)
+		r.OnAccused(right[0], coretest.Peer(left[0]))
+		if lodged := len(repairtest.Only[*wire.Veto](r.Take())) > 0; lodged != c.want {
+			t.Errorf("%+v: it lodged a veto: %v", c, lodged)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package veto
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	distant = safety.LongestRoundTrip / 2
 	// Links slower than any narrow one say nothing of the fleet, while they are no more than one in outlierOneIn.
 	outlierOneIn = 6
+	// Word spreads quickly while one link in quickOneIn is quick.
+	quickOneIn = 6
 	// lateBy is a lag that alone may have a try repeated.
 	lateBy = 100 * time.Millisecond
 	// A round trip that has grown by more than jitter has met a queue.
@@ -123,6 +126,10 @@ func (v *Load) lags(id skipplus.ID) bool {
 	return v.Self.Lagging() || n != nil && n.Lagging()
 }
 
+// joinsOnFullCore reports whether this gateway needs all its turns for its own join.
+// A district returns together, and vetoes among its joiners would take half of their machines.
+func (v *Load) joinsOnFullCore() bool { return !v.Self.Joined && v.Self.Lagging() }
+
 // distance is a neighbor's round trip, or zero if a full link at either end may explain that. A storm fills many, and those testify unasked.
 // Among a handful it is zero too, since every trial there waits for the slowest way.
 func (v *Load) distance(n *overlay.Neighbor) base.Time {
@@ -132,25 +139,48 @@ func (v *Load) distance(n *overlay.Neighbor) base.Time {
 	return min(n.RoundTrip(), n.Slack())
 }
 
-// meanTrip is the mean round trip to the outer half of the neighbors, with a narrow link as slow as a block would make it.
+// farTrips yields the round trips to the outer half of the neighbors, with a narrow link as slow as a block would make it.
 // Those are a sample of the fleet, where the nearer ones share this gateway's feeder.
-func (v *Load) meanTrip() base.Time {
-	all, sum := v.Table.Neighbors, base.Time(0)
-	far, outliers, theirs := (len(all)+3)/4, 0, base.Time(0)
-	for _, n := range slices.Concat(all[:far], all[len(all)-far:]) {
-		trip := detector.AsLink(n)
-		if !v.late(n) { // lag swells the measure, and says nothing of the fleet's links
-			trip = max(trip, n.RoundTrip())
+func (v *Load) farTrips() iter.Seq[base.Time] {
+	return func(yield func(base.Time) bool) {
+		all := v.Table.Neighbors
+		far := (len(all) + 3) / 4
+		for _, n := range slices.Concat(all[:far], all[len(all)-far:]) {
+			trip := detector.AsLink(n)
+			if !v.late(n) { // lag swells the measure, and says nothing of the fleet's links
+				trip = max(trip, n.RoundTrip())
+			}
+			if !yield(min(trip, safety.LongestRoundTrip)) {
+				return
+			}
 		}
-		trip = min(trip, safety.LongestRoundTrip)
-		if sum += trip; trip > safety.CrowdedRelay {
+	}
+}
+
+// meanTrip is their mean.
+func (v *Load) meanTrip() base.Time {
+	var count, outliers int
+	var sum, theirs base.Time
+	for trip := range v.farTrips() {
+		if count, sum = count+1, sum+trip; trip > safety.CrowdedRelay {
 			outliers, theirs = outliers+1, theirs+trip
 		}
 	}
-	if outliers > 0 && outliers*outlierOneIn <= 2*far {
-		return (sum - theirs) / base.Time(2*far-outliers) // the deadline allows for a single slow way as it is
+	if outliers > 0 && outliers*outlierOneIn <= count {
+		return (sum - theirs) / base.Time(count-outliers) // the deadline allows for a single slow way as it is
 	}
-	return sum / base.Time(max(2*far, 1))
+	return sum / base.Time(max(count, 1))
+}
+
+// lacksQuickLinks reports whether hardly any of those is quick. Otherwise accusations and word go by the quick ones.
+func (v *Load) lacksQuickLinks() bool {
+	var count, quick int
+	for trip := range v.farTrips() {
+		if count++; trip < slowEnd {
+			quick++
+		}
+	}
+	return quickOneIn*quick < count
 }
 
 func (v *Load) answersDirectly(n *overlay.Neighbor) bool {

@@ -37,6 +37,10 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.R
 
 // OnTie takes in word of a tie. lost reports whether any of this gateway's losses passes a test.
 func (v *Vetoes) OnTie(from *session.Sender, m *wire.Tie, lost func(func(Loss) bool) bool) {
+	if m.Lead {
+		v.takeLead(m.Way, v.Self.Now-m.Age()-v.transit(from.ID), from.ID)
+		return
+	}
 	if m.Far.IsValid() && !from.Via.IsValid() {
 		v.noteEnds(from.Address, m.Far)
 	}
@@ -60,6 +64,7 @@ func (v *Vetoes) OnTie(from *session.Sender, m *wire.Tie, lost func(func(Loss) b
 		})
 	} else if t := v.renewTie(&word); t != nil {
 		if t.seconded = true; m.Hops < nearHops || v.SeesBlock() || lost(t.explains) {
+			t.tellers.Renew(from.ID, v.Self.Now, fewTold)
 			v.passTie(t, word, from.ID)
 		}
 	}

@@ -30,36 +30,41 @@ func (v *Signs) holdForSuspects() {
 	if !v.Detector.Doubting() || v.count((*overlay.Neighbor).Accused) < wallCrossings {
 		return
 	}
-	wordAt, beyond := v.lastWordFromAcross(), v.proofBeyond()
+	v.holdInWeather()
+	wordAt, beyond, quick := v.lastWordFromAcross(), v.proofBeyond(), !v.lacksQuickLinks()
 	for _, n := range v.Table.Neighbors {
 		if !n.Probing() || n.Lagging() { // that explains its silence, and its own trial allows for it
 			continue
 		}
 		missedAt, slow := n.Challenge().FirstAt, v.distance(n)
 		if slow >= slowEnd && v.Self.Now > missedAt+slow {
-			v.holdSuspect(missedAt, safety.SlowEnd(slow), v.inStorm(missedAt))
+			v.holdSuspect(missedAt, safety.SlowEnd(slow), quick && slow < distant || v.inStorm(missedAt))
 			v.askHolders(n)
 		}
-		least := beyond
-		if wordAt > missedAt {
-			least = max(least, safety.VetoLasts) // the proof takes longer than a verdict
-		}
-		lost := n.PresumedDead() || least > 0
-		if !lost || !n.Accused() {
-			continue
-		}
-		if v.seconded() && !v.Explains(Loss{At: v.Self.Now, DirectAt: n.DirectAt}) {
-			least = max(least, safety.HoldDeadline) // the block may have grown, and its bridge is slow for being full
-		}
-		if n.Slowest() >= slowEnd && v.CutOff() {
-			least = max(least, safety.HoldDeadline) // all its word must come through the poor link, which the large side floods
-		}
-		if least == 0 && v.inStorm(missedAt) {
-			v.holdSuspect(missedAt, safety.Bridge(n.Slowest()), true)
-		} else {
-			v.holdSuspect(missedAt, max(safety.SlowEnd(n.Slowest()), least), false)
+		hasWord := wordAt > missedAt
+		if n.Accused() && (n.PresumedDead() || hasWord || beyond > 0) {
+			v.holdForWitness(n, beyond, hasWord, quick)
 		}
 	}
+}
+
+// holdForWitness awaits word through a suspect's slowest witness, or the proof of word that has come. It waits some time at least.
+func (v *Signs) holdForWitness(n *overlay.Neighbor, least base.Time, hasWord, quick bool) {
+	if v.seconded() && !v.Explains(Loss{At: v.Self.Now, DirectAt: n.DirectAt}) {
+		least = max(least, safety.HoldDeadline) // the block may have grown, and its bridge is slow for being full
+	}
+	if n.Slowest() >= slowEnd && v.CutOff() {
+		least = max(least, safety.HoldDeadline) // all its word must come through the poor link, which the large side floods
+	}
+	missedAt := n.Challenge().FirstAt
+	brief, takes := least == 0 && (quick || !hasWord && v.inStorm(missedAt)), safety.SlowEnd(n.Slowest())
+	if brief {
+		takes = safety.Bridge(n.Slowest())
+	}
+	if hasWord {
+		least = max(least, safety.VetoLasts) // the proof takes longer than a verdict
+	}
+	v.holdSuspect(missedAt, max(takes, least), brief)
 }
 
 // holdSuspect begins a hold of some length. A weak gateway tells nobody, since its own link may be why it misses several.
@@ -94,7 +99,7 @@ func (v *Signs) holdForCrossings() {
 		c := &v.crossings[i]
 		losses, _ := v.lossesSince(c.missedAt - safety.SameBlock)
 		switch {
-		case c.answered || losses < wallCrossings:
+		case c.answered || losses < wallCrossings || v.lags(c.id):
 		case c.slowest >= slowEnd && c.livedAt > c.since+c.slowest: // the first direct try has had its time
 			v.beginHold(c.missedAt, c.livedAt+c.slowest+safety.VetoLasts)
 		case c.slowest >= slowEnd:
@@ -116,6 +121,7 @@ func (v *Signs) holdForCrossings() {
 // holdForDetour has the losses that came with a detour held while its rounds go on.
 // Those take longer than a verdict, and than any wait for first word.
 func (v *Signs) holdForDetour(d *detour) {
+	v.offerLead(d)
 	if d.open || d.rounds > 2*proofRounds || len(d.hidden) == 0 || v.seconded() || v.lags(d.ID) {
 		return
 	}

@@ -32,7 +32,7 @@ func (v *Maydays) hurriesMaydays() bool {
 // The accusers cannot know that, since a gateway that idles sees little of its own lag.
 func (v *Maydays) awaitTurn(id, by skipplus.ID) {
 	n, accuser := v.Table.Neighbors.Find(id), v.Table.Neighbors.Find(by)
-	if v.Self.Lag < peer.NotableLag || n.Lagging() || n.Doubted() || accuser != nil && accuser.Lagging() {
+	if v.Self.Lag < peer.NotableLag || v.joinsOnFullCore() || v.joining(n) || n.Lagging() || n.Doubted() || accuser != nil && accuser.Lagging() {
 		return
 	}
 	v.protect(id, safety.NextTurn(v.Self.Lag), false)

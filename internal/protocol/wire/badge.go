@@ -10,7 +10,10 @@ type Badge struct {
 	Holds uint16
 	// Public is the sender's key for X25519, which it has signed. Without one, the message only asks.
 	Public, Signature []byte
-	// Ending are the revocations for which a host refuses the leaf.
+	// Tried, unless zero, is the number of a certificate that the leaf does not use yet. That was issued at TriedIssued.
+	Tried       uint64
+	TriedIssued uint32
+	// Ending are the revocations for which a host refuses the leaf, or would with that certificate.
 	Ending []Entry
 }
 
@@ -21,6 +24,8 @@ func (m *Badge) fields(c *codec) {
 	integer(c, &m.Holds, 2)
 	c.blob(&m.Public, publicBytes)
 	c.blob(&m.Signature, maxSignatureBytes)
+	c.varying(&m.Tried)
+	optional(c, m.Tried != 0, &m.TriedIssued, 4, 0)
 	for i := range count(c, &m.Ending) {
 		e := &m.Ending[i]
 		note := []byte(e.Note)

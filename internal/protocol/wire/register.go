@@ -120,8 +120,9 @@ func (m *Timeline) fields(c *codec) {
 
 // Ends asks whether the receiver has seen some runs end, each at about its moment or later. The answer has those that it has, and when it last heard each.
 type Ends struct {
-	Asks bool
-	Runs []Run
+	// Left, in an answer, says that each has said goodbye, and Spent that a retirement has surely followed each.
+	Asks, Left, Spent bool
+	Runs              []Run
 }
 
 // Run says that a gateway ran at a second of a [Timeline].
@@ -131,7 +132,7 @@ type Run struct {
 }
 
 func (m *Ends) fields(c *codec) {
-	c.flags(&m.Asks)
+	c.flags(&m.Asks, &m.Left, &m.Spent)
 	for i := range count(c, &m.Runs) {
 		c.id(&m.Runs[i].ID)
 		integer(c, &m.Runs[i].Timeline, 4)

@@ -45,7 +45,7 @@ func Init(dir, network, replaces string) (err error) {
 	if err != nil {
 		return err
 	}
-	return create(dir, true, append(files, keyFile(authorityKeyFile, key), trustFile(slices.Insert(trusted, 0, own)), formatIssued(earlier))...)
+	return create(dir, append(files, keyFile(authorityKeyFile, key), trustFile(slices.Insert(trusted, 0, own)), formatIssued(earlier))...)
 }
 
 // Open reads an authority's folder.

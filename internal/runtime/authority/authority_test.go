@@ -57,7 +57,7 @@ func TestBadCredentialsGetAnErrorThatNamesTheFile(t *testing.T) {
 
 func TestEveryCertificateIsListedThoughACrashCutALineShort(t *testing.T) {
 	dir, a := enrolled(t)
-	err := errors.Join(file{issuedFile, []byte("0000000000000007 4a")}.write(a.dir, os.O_APPEND, false), a.Enroll(t.Context(), Order{ID: 7, Dir: filepath.Join(dir, "third")}))
+	err := errors.Join(file{issuedFile, []byte("0000000000000007 4a")}.write(a.dir, os.O_APPEND), a.Enroll(t.Context(), Order{ID: 7, Dir: filepath.Join(dir, "third")}))
 	third, readErr := ReadCredentials(filepath.Join(dir, "third"))
 	if again := a.Enroll(t.Context(), Order{ID: 7, Dir: filepath.Join(dir, "fourth")}, Order{ID: 7, Dir: filepath.Join(dir, "own")}); again == nil {
 		t.Error("a key was replaced")

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"fernmoor.example/fernmoor/internal/base/files"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 )
 
@@ -34,17 +35,17 @@ func lacks(dir string, names ...string) error {
 	return nil
 }
 
-// create writes files that do not exist yet, all or none, and syncs them if they could not be made again.
-func create(dir string, durable bool, files ...file) error {
-	names := make([]string, len(files))
-	for i, f := range files {
+// create writes files that do not exist yet, all or none. A power cut after it has returned loses nothing.
+func create(dir string, all ...file) error {
+	names := make([]string, len(all))
+	for i, f := range all {
 		names[i] = f.name
 	}
 	if err := vacant(dir, names...); err != nil {
 		return err
 	}
 	_, absent := os.Stat(dir)
-	if err := stage(dir, durable, files); err != nil {
+	if err := stage(dir, all); err != nil {
 		if absent != nil {
 			_ = os.Remove(dir) // An empty folder is in nobody's way.
 		}
@@ -53,11 +54,17 @@ func create(dir string, durable bool, files ...file) error {
 	if err := lacks(dir, names...); err != nil { // Another run has been quicker.
 		return errors.Join(err, os.RemoveAll(filepath.Join(dir, finishedFolder)))
 	}
-	return moveUp(dir)
+	if err := moveUp(dir); err != nil {
+		return err
+	}
+	// Not every file system syncs a folder, and the one above may not be readable.
+	_ = files.Machine.Sync(dir)
+	_ = files.Machine.Sync(filepath.Dir(filepath.Clean(dir)))
+	return nil
 }
 
 // stage writes the finished folder, or nothing.
-func stage(dir string, durable bool, files []file) (err error) {
+func stage(dir string, all []file) (err error) {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return err
 	}
@@ -65,8 +72,8 @@ func stage(dir string, durable bool, files []file) (err error) {
 	if err != nil {
 		return err
 	}
-	for i := 0; i < len(files) && err == nil; i++ {
-		err = files[i].write(unfinished, os.O_EXCL, durable)
+	for i := 0; i < len(all) && err == nil; i++ {
+		err = all[i].write(unfinished, os.O_EXCL)
 	}
 	if err == nil {
 		err = os.Rename(unfinished, filepath.Join(dir, finishedFolder))
@@ -80,13 +87,13 @@ func stage(dir string, durable bool, files []file) (err error) {
 // moveUp puts the files of a finished folder in their places, if there is one, and clears away what earlier runs have left.
 func moveUp(dir string) error {
 	finished := filepath.Join(dir, finishedFolder)
-	files, err := os.ReadDir(finished)
+	staged, err := os.ReadDir(finished)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	for i := 0; i < len(files) && err == nil; i++ {
-		if err = lacks(dir, files[i].Name()); err == nil {
-			err = os.Rename(filepath.Join(finished, files[i].Name()), filepath.Join(dir, files[i].Name()))
+	for i := 0; i < len(staged) && err == nil; i++ {
+		if err = lacks(dir, staged[i].Name()); err == nil {
+			err = os.Rename(filepath.Join(finished, staged[i].Name()), filepath.Join(dir, staged[i].Name()))
 		}
 	}
 	if err != nil {
@@ -101,7 +108,7 @@ func moveUp(dir string) error {
 	return os.Remove(finished)
 }
 
-func (f file) write(dir string, flag int, durable bool) error {
+func (f file) write(dir string, flag int) error {
 	mode := fs.FileMode(0o644)
 	if filepath.Ext(f.name) == ".key" {
 		mode = 0o600
@@ -110,7 +117,7 @@ func (f file) write(dir string, flag int, durable bool) error {
 	if err != nil {
 		return err
 	}
-	if _, err = out.Write(f.content); err == nil && durable {
+	if _, err = out.Write(f.content); err == nil {
 		err = out.Sync()
 	}
 	return errors.Join(err, out.Close())

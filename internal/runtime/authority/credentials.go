@@ -74,7 +74,7 @@ func request(dir, keyName, requestName string, subject pkix.Name, useECDSA bool,
 	if err != nil {
 		return err
 	}
-	return create(dir, true, append(more, keyFile(keyName, key), pemFile(requestName, requestBlock, der))...)
+	return create(dir, append(more, keyFile(keyName, key), pemFile(requestName, requestBlock, der))...)
 }
 
 func newKey() ed25519.PrivateKey {

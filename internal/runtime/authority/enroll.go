@@ -126,7 +126,7 @@ func (a *Authority) fulfill(order Order, serial *big.Int, key ed25519.PrivateKey
 	if err != nil {
 		return err
 	}
-	return create(order.Dir, false, append(files, pemFile(CertificateFile, certificateBlock, certificate.Raw))...)
+	return create(order.Dir, append(files, pemFile(CertificateFile, certificateBlock, certificate.Raw))...)
 }
 
 // Issued returns the numbers of all certificates that have been issued here, by id.

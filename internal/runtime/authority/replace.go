@@ -48,7 +48,7 @@ func allIssued(dir string) ([]issue, error) {
 		listed[each.number()] = true
 	}
 	if before = slices.DeleteFunc(before, func(each issue) bool { return listed[each.number()] }); len(before) > 0 {
-		_ = formatIssued(before).write(dir, os.O_APPEND, true) // A folder that is read-only can still revoke.
+		_ = formatIssued(before).write(dir, os.O_APPEND) // A folder that is read-only can still revoke.
 	}
 	return append(list, before...), err
 }

@@ -58,7 +58,7 @@ func TestARevokerKnowsTheFolderThatItReplaces(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "revoker")
 	err := RequestRevoker(dir, "", old.dir, false)
 	if err == nil { // The signed certificate goes at the top.
-		err = trustFile(append(next.trusted[:1:1], old.trusted...)).write(dir, os.O_TRUNC, false)
+		err = trustFile(append(next.trusted[:1:1], old.trusted...)).write(dir, os.O_TRUNC)
 	}
 	if path, _ := folderBefore(dir); err != nil || path != old.dir {
 		t.Error(path, err)

@@ -24,7 +24,7 @@ func TestTheListKeepsWhatWasNotRefusedAndPassesItOn(t *testing.T) {
 	listOf(t, old).Add(2, 3)
 	listOf(t, old).Refused(2, 3)
 	torn := file{revokedFile, []byte("revoked 000000000000004")}
-	if err := torn.write(old.dir, os.O_APPEND, false); err != nil {
+	if err := torn.write(old.dir, os.O_APPEND); err != nil {
 		t.Fatal(err)
 	}
 	listOf(t, old).Add(5)

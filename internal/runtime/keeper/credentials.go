@@ -12,6 +12,9 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
+// ErrRevoked refuses credentials at a reload.
+var ErrRevoked = invalid.Errorf("the certificate has been revoked: enroll this gateway again")
+
 // Credentials returns those in use, or nil. It is called outside a turn.
 func (k *Keeper) Credentials() (own *credential.Credentials) {
 	k.driver.Hold(func() { own = k.config.Credentials })
@@ -45,7 +48,7 @@ func (k *Keeper) CheckCredentials(own *credential.Credentials) (gateway.NewCrede
 	_, former := revokersUnder(own.Trust, earlier)
 	sorted.After = keyring.Recall(own.Trust, former, sorted.Before.All(), keysEnded || sorted.Before.Revocations.Summary().Len > 0)
 	if own.Number != old.Number && len(sorted.After.Ending(own.Holder)) > 0 {
-		return next, invalid.Errorf("the certificate has been revoked: enroll this gateway again")
+		return next, ErrRevoked
 	}
 	return next, nil
 }

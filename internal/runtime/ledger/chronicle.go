@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -48,6 +49,15 @@ func (c *chronicle) add(e Entry, now instant) {
 		c.unsaved = append(c.unsaved, e)
 	} else if c.droppedAt == 0 {
 		c.droppedAt = now
+	}
+}
+
+// markDowns gives the outages from an index on the mark of the event that has brought them, which other watches may not have yet.
+func (c *chronicle) markDowns(from int, leaves watch.IDSet) {
+	for i := from; i < len(c.unsaved); i++ {
+		if e := &c.unsaved[i]; e.Kind == KindDown && (leaves == nil || hasSome(leaves, e.IDs)) {
+			e.Partitioned = true
+		}
 	}
 }
 

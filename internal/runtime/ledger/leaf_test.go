@@ -62,3 +62,28 @@ func TestALeafThatANewWatchLacksMayHaveGoneAWholeLeaseBeforeTheLastOneEnded(t *t
 		t.Errorf("it may have died at %v, and is dated %+v", mayHaveDiedAt, deaths)
 	}
 }
+
+// A client's narrower watch learns of the mark only after the picture's has.
+func TestALeafsOutageIsStoredWithItsMarkThoughAnotherWatchStillLacksThat(t *testing.T) {
+	const member, leaf = 1, 2
+	list := leaflist.Listing(nil, []leaflist.Leaf{{ID: leaf, Keepalive: time.Minute}})
+	marked := watch.Event{Kind: watch.Synced, Partitioned: true, Apart: true, Leaves: &list}
+	down := watch.Event{Kind: watch.Down, Gateway: wire.Pointer{ID: leaf}, Reason: watch.ReasonSilent, Partitioned: true, Leaves: &list}
+	for name, lose := range map[string]func(*bench){
+		"by its down":   func(b *bench) { b.watch.Note(marked, b.now); b.watch.Note(down, b.now) },
+		"by a new list": func(b *bench) { b.Open([]skipplus.Range{all}).Note(marked, b.now) },
+	} {
+		b := newBench(t, 2)
+		b.Chronicle([]skipplus.Range{all})
+		narrow := b.Open([]skipplus.Range{skipplus.Only(leaf)})
+		narrow.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: leaf}}, b.now)
+		narrow.Note(watch.Event{Kind: watch.Synced}, b.now)
+		lose(b)
+		entries, _ := b.TakeEntries(Told{}, false, b.now)
+		downs := slices.DeleteFunc(entries, func(e Entry) bool { return e.Kind != KindDown })
+		wrong := func(e Entry) bool { return e.Partitioned == (e.IDs.From == member) }
+		if !slices.ContainsFunc(downs, func(e Entry) bool { return e.IDs.From == leaf }) || slices.ContainsFunc(downs, wrong) {
+			t.Errorf("%s: it stores %+v", name, downs)
+		}
+	}
+}

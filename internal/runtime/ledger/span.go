@@ -64,10 +64,11 @@ func (s *span) followLeaves(leaves watch.IDSet, step int) {
 
 // mayLackSome is for a span whose watches are all marked.
 func (s *span) mayLackSome(ids skipplus.Range) bool {
-	if s.lackingLeaves == 0 {
-		return true
-	}
-	for range s.leaves.Within(ids) {
+	return s.lackingLeaves == 0 || hasSome(s.leaves, ids)
+}
+
+func hasSome(set watch.IDSet, ids skipplus.Range) bool {
+	for range set.Within(ids) {
 		return true
 	}
 	return false

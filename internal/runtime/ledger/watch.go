@@ -50,6 +50,9 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 	l := w.ledger
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if event.Partitioned {
+		defer l.chronicle.markDowns(len(l.chronicle.unsaved), event.Leaves)
+	}
 	switch id, now := event.Gateway.ID, l.advance(t); event.Kind {
 	case watch.Up:
 		w.noteUp(event, now)

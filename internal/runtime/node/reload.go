@@ -9,10 +9,11 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/leafkey"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/keeper"
 )
 
 // CheckReload checks the Profile, Settings, Seeds and Credentials of a config, and returns what puts them into use.
-// A leaf asks its hosts about another authority, which may take [leafkey.TrialLasts].
+// A leaf asks its hosts about other credentials, which may take [leafkey.TrialLasts].
 // The rest should be as at the start. Nothing changes before that call, which cannot fail. Only one reload may be under way.
 func (n *Node) CheckReload(config Config) (apply func(), _ error) {
 	core, seeds, err := config.parse()
@@ -53,11 +54,13 @@ func (n *Node) tryAtHosts(own *credential.Credentials) error {
 				fit = leaf.TryCredentials(n.now, own)
 			}
 		})
-		if fit == leafkey.Fits {
+		if fit >= leafkey.Fits {
 			break
 		}
 	}
 	switch fit {
+	case leafkey.Revoked:
+		return keeper.ErrRevoked
 	case leafkey.IssuerUntrusted:
 		return invalid.Errorf("this leaf's hosts do not trust the certificate's authority: " +
 			"give them the new ca.crt and reload them first, or restart it if that is meant")

@@ -93,7 +93,7 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 	}
 	witnessed, cutOff := core.Witnessed(), core.LacksMajority()
 	switch {
-	case promised || s.maySave(r.now, cutOff):
+	case promised || s.maySave(r.now, cutOff) || witnessed.HasReturn(s.saved):
 		s.lookAt = base.Never
 	case witnessed.Retracts(s.saved):
 		// Such a save calls no further run unended, so neighbors that come and go cannot chain them.

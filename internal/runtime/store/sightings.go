@@ -36,17 +36,43 @@ const (
 	spentBit
 	answeringBit
 	carriedBit
+	apartBit
+	leftBit
 	carriedShift = 8
 )
 
-func factsLine(s register.Sighting) register.Sighting {
+func flagsOf(f *register.Facts) map[uint32]*bool {
+	return map[uint32]*bool{sawEndBit: &f.SawEnd, spentBit: &f.Spent, answeringBit: &f.Answering, carriedBit: &f.Carried, apartBit: &f.Apart, leftBit: &f.Left}
+}
+
+// factsLines has a second line if the sighting has a CarriedUntil. That looks like one more repeat.
+func factsLines(s register.Sighting) (lines []register.Sighting) {
 	bits := uint32(s.CarriedNextSave) << carriedShift
-	for bit, set := range map[uint32]bool{sawEndBit: s.SawEnd, spentBit: s.Spent, answeringBit: s.Answering, carriedBit: s.Carried} {
-		if set {
+	for bit, set := range flagsOf(&s.Facts) {
+		if *set {
 			bits |= bit
 		}
 	}
-	return register.Sighting{ID: s.ID, Moment: register.Moment{Seconds: bits}}
+	if bits != 0 {
+		lines = append(lines, register.Sighting{ID: s.ID, Moment: register.Moment{Seconds: bits}})
+	}
+	if s.Carried && s.CarriedUntil.Timeline != 0 {
+		lines = append(lines, register.Sighting{ID: s.ID, Moment: s.CarriedUntil})
+	}
+	return lines
+}
+
+// withLine adds what one line says.
+func withLine(f register.Facts, line register.Sighting) register.Facts {
+	if !isFactsLine(line) {
+		f.CarriedUntil = line.Moment
+		return f
+	}
+	for bit, set := range flagsOf(&f) {
+		*set = line.Seconds&bit != 0
+	}
+	f.CarriedNextSave = uint16(line.Seconds >> carriedShift)
+	return f
 }
 
 func isFactsLine(s register.Sighting) bool {
@@ -60,13 +86,8 @@ func withFacts(lines []register.Sighting) []register.Sighting {
 		return lines
 	}
 	facts := map[skipplus.ID]register.Facts{}
-	for _, line := range lines[first:] {
-		if bits := line.Seconds; isFactsLine(line) {
-			facts[line.ID] = register.Facts{
-				SawEnd: bits&sawEndBit != 0, Spent: bits&spentBit != 0, Answering: bits&answeringBit != 0,
-				Carried: bits&carriedBit != 0, CarriedNextSave: uint16(bits >> carriedShift),
-			}
-		}
+	for _, line := range lines[first : len(lines)-1] {
+		facts[line.ID] = withLine(facts[line.ID], line)
 	}
 	for i, line := range lines[:first] {
 		lines[i].Facts = facts[line.ID]
@@ -125,9 +146,7 @@ func formatSightings(w register.Witnessed, clock MachineClock) []byte {
 	}
 	var facts []register.Sighting
 	for _, s := range w.Sightings {
-		if line := factsLine(s); isFactsLine(line) {
-			facts = append(facts, line)
-		}
+		facts = append(facts, factsLines(s)...)
 	}
 	if len(facts) > 0 {
 		lines = slices.Concat(lines, facts, lines[len(lines)-1:])

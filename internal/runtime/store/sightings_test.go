@@ -71,7 +71,9 @@ func TestUnendedSightingsOutlastAPowerCutAndARollback(t *testing.T) {
 func TestWhatIsKnownOfASightingOutlastsAPowerCut(t *testing.T) {
 	folder := openFolder(t, t.TempDir())
 	saved := register.Witnessed{Timeline: 7}
-	for i, facts := range []register.Facts{{SawEnd: true}, {Spent: true}, {}, {Carried: true, CarriedNextSave: 900}, {Answering: true}} {
+	for i, facts := range []register.Facts{
+		{SawEnd: true, Apart: true}, {Spent: true, Left: true}, {}, {Carried: true, CarriedNextSave: 900, CarriedUntil: register.Moment{Timeline: 9, Seconds: 40}}, {Answering: true},
+	} {
 		saved.Sightings = append(saved.Sightings, register.Sighting{ID: skipplus.ID(i), Moment: register.Moment{Timeline: 7, Seconds: uint32(i)}, Facts: facts})
 	}
 	saved.Unended = saved.Sightings[3:]

@@ -132,28 +132,28 @@ func TestTwoFaultsOfTheOnlyWaySeldomGetItsGatewayDenied(t *testing.T) {
 func TestTheHardestCasesKeepThePromises(t *testing.T) {
 	for name, c := range map[string]struct {
 		bug   string
-		seeds uint64
+		seeds int
 		most  int
 	}{
 		"rare/narrow-bridge-among-poor-links":           {"k36-bridge-denies-healthy-gateways", 12, 3},
-		"rare/weak-tie-is-proved-too-late":              {"n-weak-pair-is-proved-too-late", 1, 1},
-		"rare/weak-tie-denies-long-into-its-block":      {"n-weak-pair-is-proved-too-late", 1, 1},
+		"rare/weak-tie-is-proved-too-late":              {"n-weak-pair-is-proved-too-late", 2, 1},
+		"rare/weak-tie-denies-long-into-its-block":      {"n-weak-pair-is-proved-too-late", 2, 1},
 		"rare/pair-is-blocked-one-way":                  {"n-weak-pair-is-proved-too-late", 4, 1},
 		"rare/narrow-pair-among-narrow-links":           {"n-weak-pair-is-proved-too-late", 6, 2},
 		"rare/district-is-missed-late-by-strangers":     {"n-weak-pair-is-proved-too-late", 8, 2},
 		"rare/pair-among-slow-links":                    {"n-weak-pair-is-proved-too-late", 4, 1},
 		"rare/every-witness-of-a-block-is-weak":         {"n-weak-pair-is-proved-too-late", 4, 2},
 		"rare/pair-in-a-jammed-fleet":                   {"n-weak-pair-is-proved-too-late", 4, 3},
+		"rare/pair-with-a-small-budget":                 {"k36-bridge-denies-healthy-gateways", 6, 4},
+		"rare/district-grows-around-two-deaf-ones":      {"k36-bridge-denies-healthy-gateways", 6, 4},
 		"rare/only-tie-is-deaf-and-loses-its-disk":      {"k04-fleets-whose-only-tie-is-blocked", 20, 6},
 		"rare/pair-merged-by-a-restart":                 {"n-pair-merged-by-a-restart", 8, 3},
 		"walled/bridge-has-no-neighbor-behind-the-wall": {"k36-bridge-denies-healthy-gateways", 12, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			denials := denialsIn(t, readScript(t, "testdata/"+name+".txt"), c.seeds)
-			if knownbug.Sometimes(t, c.bug, errors.Join(denials...)); len(denials) > c.most {
-				t.Errorf("%d of %d seeds deny, which is more than that bug explains", len(denials), c.seeds)
-			}
+			denials := denialsIn(t, readScript(t, "testdata/"+name+".txt"), uint64(c.seeds))
+			knownbug.AtMost(t, c.bug, knownbug.Rate{Most: c.most, Of: c.seeds}, denials)
 		})
 	}
 }

@@ -38,9 +38,11 @@ func (j *leafJudge) callable(origin, leaf int32, during span) bool {
 	if forgets || own || moved || j.settings.MonthlyMB > 0 || !j.lives[leaf].findable(during) {
 		return false
 	}
-	// A host that has lost its disk or has had junk cannot know where a leaf is, until that next calls.
+	// A host that has had junk cannot know where a leaf is, until that next calls.
+	// Nor can one that has lost its disk, if it has lost the neighbors that knew too.
 	renewal := during.since(max(calledAfterReturn, keepalive+calledAfterKeepalive))
-	forgot := func(host int32) bool { return t.wiped[host].touch(renewal) || t.junk[host].touch(renewal) }
+	bereft := t.upset.touch(renewal.since(keepalive + deniedAfterKeepalive))
+	forgot := func(host int32) bool { return bereft && t.wiped[host].touch(renewal) || t.junk[host].touch(renewal) }
 	if slices.ContainsFunc(j.hostsOf(leaf), forgot) {
 		return j.siteServes(origin, leaf, renewal, leaf)
 	}

@@ -301,11 +301,20 @@ func TestALeafWithALongKeepaliveIsFoundSoonAfterItsHostsRestart(t *testing.T) {
 			h.lookup(102*sec+later, 0, firstLeaf, deniedWithMark)
 		}
 	}
+	bereft := func(later time.Duration) func(*history) {
+		return func(h *history) {
+			h.on(90*sec, scenario.OpPause, 1, 2, 3, 4, 5)
+			h.on(91*sec, scenario.OpResume, 1, 2, 3, 4, 5)
+			deniedAfter(scenario.DiskEmpty, later)(h)
+		}
+	}
 	runLeafStories(t, []story{
+		{"with new disks and many members off", "", bereft(123 * sec)},
+		{"that, after its keep-alive", "L4", bereft(128 * sec)},
 		{"within 30 s", "", deniedAfter(scenario.DiskKept, 29*sec)},
 		{"after that", "L4", deniedAfter(scenario.DiskKept, 31*sec)},
-		{"with new disks", "", deniedAfter(scenario.DiskEmpty, 123*sec)},
-		{"that, after its keep-alive", "L4", deniedAfter(scenario.DiskEmpty, 128*sec)},
+		{"with new disks, within 30 s", "", deniedAfter(scenario.DiskEmpty, 29*sec)},
+		{"with new disks, after that", "L4", deniedAfter(scenario.DiskEmpty, 31*sec)},
 	})
 }
 

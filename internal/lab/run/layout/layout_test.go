@@ -134,3 +134,19 @@ func TestConcurrentRunsGetSeparateBlocks(t *testing.T) {
 		blocks = append(blocks, site.Block)
 	}
 }
+
+func TestACenterHasAProcessOfItsOwnAndAmongManyAMachine(t *testing.T) {
+	s := generated(t, "storm", 600)
+	center := &s.Fleet[300]
+	center.RoundDatagrams = 4096
+	for machines, want := range map[int]int{1: 2, machinesPerCenter: 1} {
+		l, err := New(s, Site{Hosts: hosts(machines), BasePort: 9000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		pieces := l.Machines[machines-1].Pack(600)
+		if len(pieces) != want || !slices.Equal(pieces[want-1].IDs(), []skipplus.ID{center.ID}) {
+			t.Errorf("of %d machines, the last has %d pieces and %d gateways", machines, len(pieces), len(l.Machines[machines-1].IDs()))
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -40,9 +41,23 @@ func (s Share) IDs() []skipplus.ID {
 }
 
 // Pack cuts the share into pieces of at most size gateways. A unit larger than
-// that gets a piece of its own. Each piece takes gateways from all along the
-// line, because the work of a storm or a hot feeder falls on a short stretch of it.
+// that gets a piece of its own, and so does a control center, as it would in the field.
 func (s Share) Pack(size int) []Share {
+	pieces := slices.DeleteFunc(slices.Clone(s), Unit.hasCenter).interleave(size)
+	for _, unit := range s {
+		if unit.hasCenter() {
+			pieces = append(pieces, Share{unit})
+		}
+	}
+	return pieces
+}
+
+func (u Unit) hasCenter() bool {
+	return slices.ContainsFunc(u.Gateways, func(g scenario.Gateway) bool { return g.RoundDatagrams > base.DefaultBudget })
+}
+
+// interleave has each piece take gateways from all along the line, because the work of a storm or a hot feeder falls on a short stretch of it.
+func (s Share) interleave(size int) []Share {
 	var pieces []Share
 	room, stride := 0, (len(s.Gateways())+size-1)/size
 	for first := range stride {
@@ -88,8 +103,27 @@ func unitsOf(s *scenario.Scenario) []Unit {
 	return units
 }
 
-// divide gives each machine about as many gateways as the others.
+// machinesPerCenter are needed before a control center gets one of them to itself.
+const machinesPerCenter = 20
+
+// divide gives the last machines to the control centers, where there are enough. A center's work would starve the gateways beside it.
 func divide(units []Unit, machines, zones int) []Share {
+	others := slices.DeleteFunc(slices.Clone(units), Unit.hasCenter)
+	centers := len(units) - len(others)
+	if centers*machinesPerCenter > machines || len(others) == 0 {
+		return deal(units, machines, zones)
+	}
+	shares := deal(others, machines-centers, min(zones, machines-centers))
+	for _, unit := range units {
+		if unit.hasCenter() {
+			shares = append(shares, Share{unit})
+		}
+	}
+	return shares
+}
+
+// deal gives each machine about as many gateways as the others.
+func deal(units []Unit, machines, zones int) []Share {
 	shares := make([]Share, machines)
 	total, placed := len(Share(units).Gateways()), 0
 	firstOf := func(zone int) int { return zone * machines / zones }

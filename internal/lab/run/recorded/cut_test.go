@@ -1,11 +1,10 @@
 package recorded_test
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
@@ -15,33 +14,61 @@ import (
 func TestNorInOneCutWithManyBlackouts(t *testing.T) {
 	search(t, func(t *testing.T, seed uint64) {
 		p := newPlay(t, seed)
-		decidesAt := p.random.IntN(4)
-		stepsInCut := decidesAt + 2 + p.random.IntN(3)
-		center, g := p.centers[1], p.targets[0]
-		moves := []func(){
-			func() { p.comeOrGo(g) }, func() { p.comeOrGo(g) }, func() { p.restart(center) },
-			func() { p.blackOut(center) }, func() { p.blackOut(p.centers[0]) },
-		}
-		if p.oneIn(2) {
-			p.comeOrGo(g)
-			p.RunFor(apart)
-		}
-		p.cutOff(pick(p, []int{1, 4, 6}))
-		for step := range stepsInCut {
-			p.RunFor(pick(p, []time.Duration{apart, settles}))
-			p.noteDisks()
-			p.start(p.centers...)
-			p.start(p.witness...)
-			if step == decidesAt {
-				p.decide(center, g)
-			} else {
-				pick(p, moves)()
-			}
-		}
+		p.playOneCut()
 		p.RunFor(apart)
 		p.settle()
 		p.judge()
 	})
+}
+
+func (p *play) playOneCut() {
+	decidesAt := p.random.IntN(4)
+	stepsInCut := decidesAt + 2 + p.random.IntN(3)
+	center, g := p.centers[1], p.targets[0]
+	moves := []func(){
+		func() { p.comeOrGo(g) }, func() { p.comeOrGo(g) }, func() { p.restart(center) },
+		func() { p.blackOut(center) }, func() { p.blackOut(p.centers[0]) },
+	}
+	if p.oneIn(2) {
+		p.comeOrGo(g)
+		p.RunFor(apart)
+	}
+	p.cutOff(pick(p, []int{1, 4, 6}))
+	for step := range stepsInCut {
+		p.RunFor(pick(p, []time.Duration{apart, settles}))
+		p.noteDisks()
+		p.start(p.centers...)
+		p.start(p.witness...)
+		if step == decidesAt {
+			p.decide(center, g)
+		} else {
+			pick(p, moves)()
+		}
+	}
+}
+
+// No other search has a fault within two minutes of a heal.
+func TestNorIfAllLosePowerSoonAfterThatCutHeals(t *testing.T) {
+	search(t, func(t *testing.T, seed uint64) {
+		p := newPlay(t, seed)
+		p.playOneCut()
+		p.RunFor(apart)
+		p.healAndBlackOut(time.Duration(p.random.Int64N(int64(2 * apart))))
+		p.settle()
+		p.judge()
+	})
+}
+
+// healAndBlackOut counts the cut as lasting until the blackout, since the sides need some seconds to compare their clocks.
+func (p *play) healAndBlackOut(after time.Duration) {
+	p.heal()
+	p.heal = func() {}
+	p.RunFor(after)
+	p.say("all lose power %v after the heal", after)
+	for _, a := range p.Agents {
+		a.PowerCut()
+	}
+	p.RunFor(apart)
 }
 
 // In each story the gateway is dark when the center is cut off alone. It then runs beyond the cut, is retired, and runs on.
@@ -86,52 +113,73 @@ func TestACenterThatIsCutOffAloneHidesNoRun(t *testing.T) {
 	}
 }
 
-// The witnesses still wait for a word about the retirement's timeline when theirs ends too.
+// The witnesses have yet to hear of the retirement, or still wait for a word about its timeline, when theirs ends too.
 func TestABlackoutJustAfterAHealHidesNoRun(t *testing.T) {
 	t.Parallel()
-	p := newPlay(t, 0)
-	center, g := p.centers[1], p.targets[0]
-	blackOut := func() { p.blackOut(center) }
-	retire := func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id)}) }
-	for _, step := range []func(){func() { p.cutOff(4) }, blackOut, retire, g.agent.PowerCut, blackOut} {
-		step()
-		p.RunFor(time.Minute)
+	for _, after := range []time.Duration{2 * time.Second, 10 * time.Second, 15 * time.Second} {
+		for _, diesFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(after, " later, dead before the cut: ", diesFirst), func(t *testing.T) {
+				t.Parallel()
+				p := newPlay(t, 0)
+				center, g := p.centers[1], p.targets[0]
+				if diesFirst {
+					g.agent.PowerCut()
+					p.RunFor(time.Minute)
+				}
+				blackOut := func() { p.blackOut(center) }
+				retire := func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id)}) }
+				for _, step := range []func(){func() { p.cutOff(4) }, blackOut, retire, g.agent.PowerCut, blackOut} {
+					step()
+					p.RunFor(time.Minute)
+				}
+				if _, retired := p.has(center, ledger.Retired, g.id); !retired {
+					t.Fatal("it was never retired")
+				}
+				p.heal()
+				p.heal = nil
+				p.RunFor(after)
+				blackOut()
+				p.settle()
+				if _, dark := p.has(center, ledger.Dark, g.id); dark == diesFirst {
+					t.Errorf("it is dark: %t", dark)
+				}
+			})
+		}
 	}
-	if _, retired := p.has(center, ledger.Retired, g.id); !retired {
-		t.Fatal("it was never retired")
-	}
-	p.heal()
-	p.heal = nil
-	p.RunFor(10 * time.Second)
-	blackOut()
-	p.settle()
-	var shown error
-	if _, dark := p.has(center, ledger.Dark, g.id); !dark {
-		shown = errors.New("it has run after its retirement, and stays retired")
-	}
-	knownbug.Always(t, "n-blackout-just-after-a-heal", shown)
 }
 
 // The gateway loses power with its site long before the cut, whose start the center's new disk lacks.
 func TestARetirementStandsThoughItsGatewayLostPowerInAnEarlierCut(t *testing.T) {
 	t.Parallel()
-	p := newPlay(t, 0)
-	center, g := p.centers[1], p.targets[2]
-	retire := func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id)}) }
-	for _, step := range []func(){
-		func() { p.cutOff(4) }, func() { p.blackOut(center) }, p.cutOrHeal,
-		func() { p.cutOff(6) }, func() { p.loseDisk(center) }, retire,
-	} {
-		step()
-		p.RunFor(settles)
+	for name, c := range map[string]struct {
+		far     int
+		rollout bool
+	}{"the_witnesses_run_on": {far: 6}, "they_restart_beyond_the_cut": {far: 2, rollout: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlay(t, 0)
+			center, g := p.centers[1], p.targets[2]
+			retire := func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id)}) }
+			for _, step := range []func(){
+				func() { p.cutOff(4) }, func() { p.blackOut(center) }, p.cutOrHeal,
+				func() { p.cutOff(c.far) }, func() { p.loseDisk(center) }, retire,
+			} {
+				step()
+				p.RunFor(settles)
+			}
+			if _, retired := p.has(center, ledger.Retired, g.id); !retired {
+				t.Fatal("it was never retired")
+			}
+			for _, a := range p.witness {
+				if c.rollout {
+					p.restart(a)
+					p.RunFor(apart)
+				}
+			}
+			p.settle()
+			if _, dark := p.has(center, ledger.Dark, g.id); dark {
+				t.Error("its confirmed retirement is undone")
+			}
+		})
 	}
-	if _, retired := p.has(center, ledger.Retired, g.id); !retired {
-		t.Fatal("it was never retired")
-	}
-	p.settle()
-	var shown error
-	if _, dark := p.has(center, ledger.Dark, g.id); dark {
-		shown = errors.New("its confirmed retirement is undone")
-	}
-	knownbug.Always(t, "n-old-power-cut-doubts-a-retirement", shown)
 }

@@ -145,18 +145,24 @@ func (p *play) earliest(d decided) time.Duration {
 
 func (p *play) undated(d decided) bool { return d.inDoubt && p.startedAt[d.by] > d.at }
 
+func (p *play) centerBeside(a *recorded.Agent) *recorded.Agent {
+	return p.centers[slices.IndexFunc(p.centers, func(center *recorded.Agent) bool { return !p.apart(center, a) })]
+}
+
 // excuseListing is for a retirement that was the last decision in a cut.
 func (p *play) excuseListing(g *target, cut cutHistory) {
 	before, after := p.lostClock(cut.retirement)
-	// Its timeline has begun and ended in the cut, so the other side cannot date a late sighting against it.
-	if before && after && p.apart(cut.retirement.by, g.agent) && !cut.retiredBeside {
-		g.mayBeUnordered = g.mayBeUnordered || g.endedAt >= p.earliest(cut.retirement)
+	// A loss of either clock before the retirement or the run's end puts them on two timelines, and one after takes an age.
+	if p.apart(cut.retirement.by, g.agent) && !cut.retiredBeside {
+		sideBefore, sideAfter := p.lostClock(decided{by: p.centerBeside(g.agent), at: g.endedAt})
+		if crossed := (before || sideBefore) && (after || sideAfter); crossed && (!before || g.endedAt >= p.earliest(cut.retirement)) {
+			g.mayBeUnordered = true
+		}
 	}
 	for _, undoing := range cut.undoings {
 		if undoing.by == cut.retirement.by {
 			continue
 		}
-		// A loss before either puts them on two timelines, and one after either takes its age.
 		otherBefore, otherAfter := p.lostClock(undoing)
 		crossed := (before || otherBefore) && (after || otherAfter)
 		g.mayBeUnordered = g.mayBeUnordered || crossed || p.undated(undoing) || p.undated(cut.retirement)
@@ -183,6 +189,5 @@ func (p *play) excuse(g *target) {
 	gone := func(a *recorded.Agent) bool { return isTarget(a) && !a.Running() }
 	forgot := func(a *recorded.Agent) bool { return p.lostPower[a] >= g.endedAt || gone(a) }
 	couldNotSave := func(a *recorded.Agent) bool { return gone(a) || forgot(a) && p.ableBeforeLoss[a] <= cut.retirement.at }
-	noSharedClock := len(p.blackouts) > 0 && p.blackouts[0] < g.endedAt && p.allBeside(g.agent, forgot)
-	g.mayBeHidden = g.mayBeHidden || noSharedClock || p.allBeside(g.agent, couldNotSave)
+	g.mayBeHidden = g.mayBeHidden || p.allBeside(g.agent, couldNotSave)
 }

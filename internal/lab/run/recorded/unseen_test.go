@@ -2,6 +2,7 @@ package recorded_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -266,5 +267,113 @@ func TestARunBeyondACutIsListedThoughTheCenterHasMissedItsStart(t *testing.T) {
 				t.Error("it has run after its retirement, and stays retired")
 			}
 		})
+	}
+}
+
+// The center is cut off, with the gateway on its own side. A neighbor stops in the same moment, and so misses the goodbye that others hear.
+func TestARetirementJustAfterAGoodbyeOutlastsTheReturnOfAWitnessThatMissedIt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		p := newPlay(t, seed)
+		center, g, witness := p.centers[1], p.targets[2], p.Agents[10]
+		p.cutOff(5)
+		p.RunFor(apart)
+		witness.Stop()
+		g.agent.Stop()
+		p.RunFor(6 * time.Second)
+		q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+		if !p.RunUntil(apart, func() bool { return q.Done }) || q.Err != nil || q.Count != 1 {
+			t.Fatalf("seed %d: %d are retired, with %v", seed, q.Count, q.Err)
+		}
+		p.settle()
+		if _, dark := p.has(center, ledger.Dark, g.id); dark {
+			t.Errorf("seed %d: its confirmed retirement is undone", seed)
+		}
+	}
+}
+
+// The gateway dies on the center's side. A witness beyond the cut loses power while it still tries to reach it.
+func TestARetirementOutlastsAWitnessThatHadLostItsGatewayToTheCut(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		p := newPlay(t, seed)
+		p.RunFor(10 * time.Minute)
+		center, g := p.centers[0], p.targets[1]
+		p.cutOff(5)
+		p.RunFor(3 * time.Second)
+		g.agent.PowerCut()
+		p.Agents[5].PowerCut()
+		p.RunFor(time.Duration(seed%6) * time.Second)
+		p.Agents[7].PowerCut()
+		p.RunFor(15 * time.Second)
+		q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+		if !p.RunUntil(apart, func() bool { return q.Done }) || q.Err != nil || q.Count != 1 {
+			t.Fatalf("seed %d: %d are retired, with %v", seed, q.Count, q.Err)
+		}
+		p.settle()
+		if _, dark := p.has(center, ledger.Dark, g.id); dark {
+			t.Errorf("seed %d: its confirmed retirement is undone", seed)
+		}
+	}
+}
+
+// cutAfterSaves has all save their sightings shortly before a cut, as the restart of a neighbor does.
+func (p *play) cutAfterSaves(site int) {
+	p.RunFor(10 * time.Minute)
+	for _, a := range p.witness {
+		p.restart(a)
+	}
+	p.RunFor(10 * time.Second)
+	p.cutOff(site)
+}
+
+// The gateway and a witness die together on the side of a center that is being cut off, before the witness has saved anything of the cut.
+func TestARetirementOutlastsAWitnessThatDiedWithItsGatewayAsACutBegan(t *testing.T) {
+	t.Parallel()
+	const runs = 8
+	var shown []error
+	for seed := range uint64(runs) {
+		p := newPlay(t, seed)
+		center, g := p.centers[1], p.targets[2]
+		p.cutAfterSaves(5)
+		p.RunFor(time.Duration(seed) * instant)
+		g.agent.PowerCut()
+		p.Agents[10].PowerCut()
+		p.RunFor(30 * time.Second)
+		q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+		if !p.RunUntil(apart, func() bool { return q.Done }) || q.Err != nil || q.Count != 1 {
+			t.Fatalf("seed %d: %d are retired, with %v", seed, q.Count, q.Err)
+		}
+		p.settle()
+		if _, dark := p.has(center, ledger.Dark, g.id); dark {
+			shown = append(shown, fmt.Errorf("seed %d: its confirmed retirement is undone", seed))
+		}
+	}
+	knownbug.AtMost(t, "n-witness-dies-as-a-cut-begins", knownbug.Rate{Most: 1, Of: runs}, shown)
+}
+
+// The other side of that: the gateway runs beyond the cut until just after its retirement. A site of two raises no alarm there.
+func TestARunBeyondACutIsListedThoughNeighborsInTheSiteSawItEnd(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(24) {
+		p := newPlay(t, seed)
+		center, g := p.centers[1], p.targets[seed%2]
+		p.cutAfterSaves(2 + int(seed%3))
+		p.RunFor(time.Duration(seed) * 2 * time.Second)
+		p.RunUntil(time.Minute, func() bool { _, dark := p.has(center, ledger.Dark, g.id); return dark })
+		q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+		if !p.RunUntil(apart, func() bool { return q.Done }) || q.Count != 1 {
+			t.Fatalf("seed %d: %d are retired, with %v", seed, q.Count, q.Err)
+		}
+		for _, a := range p.Agents {
+			if p.apart(a, center) {
+				a.PowerCut()
+			}
+		}
+		p.RunFor(apart)
+		p.settle()
+		if _, dark := p.has(center, ledger.Dark, g.id); !dark {
+			t.Errorf("seed %d: it has run after its retirement, and stays retired", seed)
+		}
 	}
 }

@@ -35,10 +35,9 @@ func TestAChannelCarriesItsRateInAll(t *testing.T) {
 	}
 }
 
-// Each gateway has 25 kbit/s if all use the channel, which the alarm alone overflows many times.
-func TestAStormOnSharedChannelsEvictsNobodyWhoLives(t *testing.T) {
-	const channels, members = 4, 40
-	t.Parallel()
+// fleetOnChannels returns a repaired fleet in which so many members in a row share each channel.
+func fleetOnChannels(t *testing.T, channels, members int) (fleet, []*Node) {
+	t.Helper()
 	f := fleet{NewWorld(Settings{Seed: 1}), t}
 	for c := range channels {
 		channel := new(Channel)
@@ -48,6 +47,14 @@ func TestAStormOnSharedChannelsEvictsNobodyWhoLives(t *testing.T) {
 	}
 	nodes := slices.Clone(f.Nodes())
 	f.must(f.Converge(nodes))
+	return f, nodes
+}
+
+// Each gateway has 25 kbit/s if all use the channel, which the alarm alone overflows many times.
+func TestAStormOnSharedChannelsEvictsNobodyWhoLives(t *testing.T) {
+	const channels, members = 4, 40
+	t.Parallel()
+	f, nodes := fleetOnChannels(t, channels, members)
 	for _, n := range nodes[members : 2*members] {
 		n.PowerCut()
 	}

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -99,7 +101,7 @@ func TestAGatewayThatMissedItsEnrollmentTroublesNoOther(t *testing.T) {
 
 func TestAMemberThatMissedItsEnrollmentHoldsUpNoRangeForTenSeconds(t *testing.T) {
 	t.Parallel()
-	for _, apart := range []time.Duration{0, 100 * time.Millisecond} {
+	for _, apart := range []time.Duration{0, 100 * time.Millisecond, 2 * time.Second} {
 		for seed := uint64(1); seed <= 2; seed++ {
 			t.Run(fmt.Sprint(apart, " apart, seed ", seed), func(t *testing.T) {
 				f, missed, next := afterStepFour(t, seed, 24)
@@ -120,6 +122,35 @@ func TestAMemberThatMissedItsEnrollmentHoldsUpNoRangeForTenSeconds(t *testing.T)
 					}
 				}
 			})
+		}
+	}
+}
+
+// A third of the fleet has dropped the old authority. The rest still reach the member, so the first may neither list nor deny it.
+func TestAMemberThatOnlySomeTrustIsNeitherFoundNorDeniedByTheOthers(t *testing.T) {
+	t.Parallel()
+	f, missed, next := afterStepFour(t, 1, 24)
+	others := except(f.Nodes(), missed)
+	dropped, trusting := others[:len(others)/3], others[len(others)/3:]
+	for _, n := range dropped {
+		n.SetCredentials(next.Enroll(n.ID()))
+		f.RunFor(2 * time.Second)
+	}
+	f.RunFor(time.Minute)
+	feeder := skipplus.Range{From: missed.ID() - 1, To: missed.ID() + 1}
+	var refusals []error
+	for _, n := range dropped {
+		lookup, members := n.Lookup(missed.ID()).Outcome, n.Range(feeder).Outcome
+		if lookup != search.Retry || members != search.Retry {
+			t.Errorf("%v has dropped its authority, and answers %v and %v", n.ID(), lookup, members)
+		} else {
+			refusals = append(refusals, fmt.Errorf("%v refuses its feeder", n.ID()))
+		}
+	}
+	knownbug.Always(t, "n-member-that-only-some-trust", errors.Join(refusals...))
+	for _, n := range trusting {
+		if answer := n.Range(feeder); answer.Outcome != search.Complete || len(answer.Members) != 1 {
+			t.Errorf("%v trusts it, and answers %v with %v", n.ID(), answer.Outcome, answer.Members)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leafkey"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -109,6 +110,29 @@ func TestARevokedLeafIsDeniedWithinSecondsAndItsSpareFound(t *testing.T) {
 	n.Config.Credentials = f.Authority.Enroll(n.ID())
 	f.start(n)
 	f.RunFor(2 * time.Second)
+	f.mustList(allLeaves, false, f.leaves)
+}
+
+func TestALeafLearnsThatACertificateIsRevokedBeforeItTakesIt(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 12)
+	n := f.leaves[1]
+	try := func(next *credential.Credentials) (fit leafkey.Fit) {
+		f.RunUntil(leafkey.TrialLasts, func() bool {
+			n.control(func() { fit = n.core.(leafCore).TryCredentials(n.clock(), next) })
+			return fit >= leafkey.Fits
+		})
+		return fit
+	}
+	cutOff := f.Authority.Enroll(n.ID())
+	f.members[0].Revoke(f.Authority.Cutoff(n.ID())...)
+	n.SetCredentials(f.Authority.Enroll(n.ID()))
+	revoked := f.Authority.Enroll(n.ID())
+	f.members[0].Revoke(f.Authority.Revocation(revoked.Number))
+	f.RunFor(time.Minute)
+	fits := []leafkey.Fit{try(cutOff), try(revoked), try(f.Authority.Enroll(n.ID()))}
+	if want := []leafkey.Fit{leafkey.Revoked, leafkey.Revoked, leafkey.Fits}; !slices.Equal(fits, want) {
+		t.Errorf("got %v, want %v", fits, want)
+	}
 	f.mustList(allLeaves, false, f.leaves)
 }
 

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -36,6 +38,24 @@ func TestAGatewayIsMarkedRelayedJustWhileItNeedsARelay(t *testing.T) {
 	unblock()
 	f.RunFor(time.Minute)
 	mustMark(false)
+}
+
+// Only one gateway of the site can be reached from outside. Those that have no neighbor outside need no relay.
+func TestFewGatewaysOfAnUnreachableSiteLackTheMark(t *testing.T) {
+	f, nodes := convergedFleet(t, 40)
+	site, others := nodes[1:20], nodes[20:]
+	f.Block(others, site)
+	f.RunFor(time.Minute)
+	var unmarked []error
+	for _, n := range site {
+		answer := others[0].Lookup(n.ID())
+		if answer.Outcome != search.Found {
+			t.Errorf("%v is %v", n.ID(), answer.Outcome)
+		} else if !slices.Contains(answer.Relayed, n.ID()) {
+			unmarked = append(unmarked, fmt.Errorf("%v has no mark", n.ID()))
+		}
+	}
+	knownbug.AtMost(t, "r083-address-that-works-only-at-its-site", knownbug.Rate{Most: 4, Of: len(site)}, unmarked)
 }
 
 func TestOnlyAGatewayAtAnAddressThatItsMachineLacksIsMarkedTranslated(t *testing.T) {

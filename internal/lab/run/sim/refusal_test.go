@@ -61,15 +61,7 @@ func pauseBesideAStorm(f fleet, nodes []*Node) {
 func TestADeadFeederIsListedBesideJammedChannels(t *testing.T) {
 	const channels, members = 4, 40
 	t.Parallel()
-	f := fleet{NewWorld(Settings{Seed: 1}), t}
-	for c := range channels {
-		channel := new(Channel)
-		for i := range members {
-			f.AddOn(channel, skipplus.ID((c*members+i+1)*idSpacing), FieldLink)
-		}
-	}
-	nodes := slices.Clone(f.Nodes())
-	f.must(f.Converge(nodes))
+	f, nodes := fleetOnChannels(t, channels, members)
 	dead := nodes[members : 2*members]
 	for _, n := range dead {
 		n.PowerCut()

@@ -1,0 +1,24 @@
+# A witness from a forgotten timeline undoes a retirement
+
+Status: open. It came with [the fix for a blackout behind a cut](n-blackout-just-after-a-heal.md). Before that, the same rule hid outages instead.
+
+## Found by
+
+[The search](../recorder.md#the-searches-of-the-keeper), on plain seeds 7600474 and 7600897. That was 2 of 2,000 runs.
+
+## How it showed
+
+In simulation. A gateway is retired in or just before a partition, and that is confirmed. A neighbor that has been off for long returns, and the gateway is listed again with `order_unknown`. No outage is hidden.
+
+## Cause
+
+The neighbor's sighting is on a timeline that the live one's past lacks: one of a side that a heal has replaced, or one from over four blackouts ago.
+So no other witness can compare its own sighting with that one. To the neighbor it looks like a run behind the retirement's own partition.
+
+## What might fix it
+
+The witnesses that ran through that heal knew both timelines. They could save which one they gave up, and when, and answer for sightings on it.
+
+## Test
+
+`TestAWitnessFromAForgottenTimelineCastsNoDoubt` in lab/run/recorded is marked.
