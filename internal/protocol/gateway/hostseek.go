@@ -10,12 +10,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-const (
-	// seekTag is that of the lookups that seek a host.
-	seekTag = 1 << 60
-	// fewUpgraded neighbors may not lead to a host by themselves.
-	fewUpgraded = 3
-)
+// fewUpgraded neighbors may not lead to a host by themselves.
+const fewUpgraded = 3
 
 // seekHosts finds the hosts for a gateway that has nearly only older neighbors, which pass no list on.
 // Their rosters do have the hosts' ids.
@@ -35,7 +31,7 @@ func (g *Gateway) seekHosts() {
 	ids = slices.DeleteFunc(ids, func(id skipplus.ID) bool { return !hostid.Valid(id) || id == g.self.ID })
 	if len(ids) > 0 {
 		id := ids[g.self.Random.IntN(len(ids))]
-		g.searches.Lookup(search.LookupRequest{Tag: seekTag, ID: id, Timeout: DefaultTimeout})
+		g.searches.Lookup(search.LookupRequest{Tag: search.ByHostSeek.Tag(0), ID: id, Timeout: DefaultTimeout})
 	}
 }
 

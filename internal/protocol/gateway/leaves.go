@@ -20,9 +20,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// ownTags are the bits that no client's tag has, besides that of the watches.
-const ownTags = leafsearch.TagBit | host.TagBit | host.MemberTagBit | seekTag
-
 // maxToSelf caps the messages that a host sends itself in one turn.
 const maxToSelf = 4096
 
@@ -178,12 +175,8 @@ func (g *Gateway) concernsLeaves(ids skipplus.Range) bool {
 
 // finish hands an answer to the client or the leaf that has asked.
 func (g *Gateway) finish(answer search.Answer) {
-	if answer.Tag&host.TagBit != 0 {
+	if search.OwnerOf(answer.Tag) == search.ByErrand {
 		g.leaves.host.OnAnswer(&answer)
-		return
-	}
-	if answer.Tag&host.MemberTagBit != 0 {
-		g.leaves.host.OnMember(&answer)
 		return
 	}
 	answer.CountIn(&g.self.Counters)
@@ -288,15 +281,10 @@ func (l *leaves) hearMember(from wire.Pointer, message wire.Message) bool {
 	return true
 }
 
-// takes is shown each answer of the search among members, and reports whether it was made for a
-// request that may concern leaves.
-func (l *leaves) takes(answer *search.Answer) bool {
+// withholdBlindDenial turns a denial into Retry if its request began too early to ask about leaves.
+func (l *leaves) withholdBlindDenial(answer *search.Answer) {
 	if l == nil {
-		return false
-	}
-	if answer.Tag&leafsearch.TagBit != 0 {
-		l.searches.OnAnswer(*answer)
-		return true
+		return
 	}
 	denies := answer.Outcome == search.NotFound || answer.Outcome == search.Complete
 	blind := l.blindUntil.Held() && answer.Began <= l.blindUntil.Get()
@@ -308,7 +296,6 @@ func (l *leaves) takes(answer *search.Answer) bool {
 			Tag: answer.Tag, Reason: search.ReasonRepairing, Members: answer.Members, Details: answer.Details,
 		}
 	}
-	return false
 }
 
 // answerAll moves on the requests about leaves and the searches among members, each of which may wait for the other.
@@ -370,7 +357,7 @@ func (l *leaves) wokeLate(late base.Time) {
 
 func (l *leaves) cancel(chosen func(tag uint64) bool) {
 	if l != nil {
-		l.searches.Cancel(func(tag uint64) bool { return tag&ownTags == 0 && chosen(tag) })
+		l.searches.Cancel(search.ByClient, chosen)
 	}
 }
 

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// TagBit is set in the tags of the requests that a host makes for its leaves, and in no client's.
-	TagBit = 1 << 61
 	// errandLimit is the longest page that a leaf gets, which is a client's usual one.
 	errandLimit = 256
 	// outcomeRoom is what an Outcome has for its gateways and its reason.
@@ -78,7 +76,7 @@ func (h *Host) OnErrand(from *session.Sender, m *wire.Errand) {
 		return
 	}
 	all.serial++
-	tag := TagBit | all.serial
+	tag := search.ByErrand.Tag(all.serial)
 	e := &errand{errandName: name, began: h.Self.Now, reportAt: base.Never}
 	all.byTag[tag], all.byName[name] = e, e
 	all.reportBy(h.Self.Now+wire.PartialWithin, e)
@@ -112,7 +110,7 @@ func (h *Host) shed(name errandName) {
 	}
 }
 
-// OnAnswer takes in an answer whose tag has TagBit. It starts no search.
+// OnAnswer takes in the answer to a request for a leaf. It starts no search.
 func (h *Host) OnAnswer(answer *search.Answer) {
 	all := &h.errands
 	e, m := all.byTag[answer.Tag], answer.ForLeaf()

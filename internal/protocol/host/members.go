@@ -13,10 +13,8 @@ import (
 // One that is listed already stays, as that member's twin.
 
 const (
-	// MemberTagBit is set in the tags of the lookups for such a member, and in no client's.
-	MemberTagBit = 1 << 59
-	// Each takes up to memberTimeout. One for a leaf that has a lease is repeated after memberGap, or if it has found a
-	// member, after foundGap.
+	// A lookup for such a member takes up to memberTimeout. One for a leaf that has a lease is repeated after memberGap,
+	// or if it has found a member, after foundGap.
 	memberTimeout, memberGap, foundGap = 3 * time.Second, time.Minute, 4 * time.Second
 	// One lookup may be under way for each datagramsPerLookup of the budget.
 	datagramsPerLookup = 16
@@ -94,12 +92,12 @@ func (h *Host) seekMember(id skipplus.ID) {
 	e.member.askedAt, e.member.answered = now, false
 	e.seal()
 	all.serial++
-	tag := MemberTagBit | all.serial%MemberTagBit
+	tag := search.ByHost.Tag(all.serial)
 	all.open[tag] = id
 	h.LookupMember(search.LookupRequest{Tag: tag, ID: id, Timeout: memberTimeout})
 }
 
-// OnMember takes in an answer whose tag has MemberTagBit.
+// OnMember takes in the answer to such a lookup.
 func (h *Host) OnMember(answer *search.Answer) {
 	id, open := h.members.open[answer.Tag]
 	delete(h.members.open, answer.Tag)

@@ -40,9 +40,8 @@ type Finding struct {
 // It asks no member, and has no leaf called that keeps its lease on time.
 // Each leaf is reported once, from a later Advance. Report must not start another check.
 func (ss *Searches) Check(doubts []Doubt, report func(Finding)) {
-	r := &request{
-		asked: search.RangeRequest{Tag: TagBit, Timeout: checkTimeout, Detailed: true}, isRange: true, report: report,
-	}
+	asked := search.RangeRequest{Tag: search.ByWatch.Tag(0), Timeout: checkTimeout, Detailed: true}
+	r := &request{asked: asked, isRange: true, report: report}
 	r.fixed, r.questions = true, make([]question, len(doubts))
 	for i, d := range doubts {
 		r.questions[i] = question{id: d.ID, tellers: d.Tellers, began: base.Never}

@@ -72,7 +72,7 @@ func (ss *Searches) askMembers(r *request) {
 		r.members.told = map[skipplus.ID]bool{}
 	}
 	asked := r.asked
-	asked.Tag, asked.Range = TagBit|uint64(r.number), r.page
+	asked.Tag, asked.Range = search.ByLeafSearch.Tag(uint64(r.number)), r.page
 	// Its Retry must come in time to give the reason, and the members that were found.
 	asked.Timeout = max(r.deadline-ss.Self.Now-time.Millisecond, 0)
 	if r.isRange {
@@ -92,7 +92,7 @@ func (ss *Searches) expectsLeaf(q *question) bool {
 	return q.verdict == open && !heard && ss.Self.Now < q.began+ss.patience()
 }
 
-// OnAnswer takes in an answer whose tag has TagBit. It starts no search.
+// OnAnswer takes in the answer to such a search. It starts no search.
 func (ss *Searches) OnAnswer(answer search.Answer) {
 	r := ss.requests.byNumber[uint32(answer.Tag)]
 	switch {

@@ -17,12 +17,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-const (
-	// TagBit is set in the tags of the searches among members that this package makes, and in no client's.
-	TagBit = 1 << 62
-	// perDatagram caps the open requests by the budget, and questionsPerDatagram the leaves that they ask about.
-	perDatagram, questionsPerDatagram = 32, 1024
-)
+// perDatagram caps the open requests by the budget, and questionsPerDatagram the leaves that they ask about.
+const perDatagram, questionsPerDatagram = 32, 1024
 
 // Parts are the layers below.
 type Parts struct {
@@ -172,14 +168,14 @@ func (ss *Searches) end(r *request) {
 	ss.requests.questions -= len(r.questions)
 }
 
-// Cancel ends the requests with the chosen tags, with no answer.
-func (ss *Searches) Cancel(chosen func(tag uint64) bool) {
+// Cancel ends an owner's requests with the chosen tags, with no answer.
+func (ss *Searches) Cancel(owner search.Owner, chosen func(tag uint64) bool) {
 	for _, r := range ss.requests.byNumber {
-		if chosen(r.asked.Tag) {
+		if search.OwnerOf(r.asked.Tag) == owner && chosen(r.asked.Tag) {
 			ss.end(r)
 		}
 	}
-	ss.Members.Cancel(func(tag uint64) bool { return tag&TagBit != 0 && ss.requests.byNumber[uint32(tag)] == nil })
+	ss.Members.Cancel(search.ByLeafSearch, func(tag uint64) bool { return ss.requests.byNumber[uint32(tag)] == nil })
 }
 
 // Stop ends all requests.

@@ -59,7 +59,7 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 
 func (ss *Searches) classOf(t topic, tag uint64) class {
 	switch {
-	case tag&WatchTag != 0:
+	case OwnerOf(tag) == ByWatch:
 		return watches
 	case t.purpose != wire.List:
 		return lookups

@@ -5,16 +5,17 @@ import (
 	"slices"
 )
 
-// Cancel ends the requests with the chosen tags, with no answer, and the searches that nobody else waits for.
-func (ss *Searches) Cancel(chosen func(tag uint64) bool) {
-	ss.lobby.guests.dismiss(func(w waiter) bool { return chosen(w.tag) })
+// Cancel ends an owner's requests with the chosen tags, with no answer, and the searches that nobody else waits for.
+func (ss *Searches) Cancel(owner Owner, chosen func(tag uint64) bool) {
+	canceled := func(w waiter) bool { return OwnerOf(w.tag) == owner && chosen(w.tag) }
+	ss.lobby.guests.dismiss(canceled)
 	var unwanted []*search
 	for _, s := range ss.table.byTime {
 		if s.role != origin {
 			continue
 		}
 		waiting := len(s.waiters)
-		if s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool { return chosen(w.tag) }); len(s.waiters) == 0 {
+		if s.waiters = slices.DeleteFunc(s.waiters, canceled); len(s.waiters) == 0 {
 			unwanted = append(unwanted, s)
 		}
 		ss.table.riders -= max(waiting, 1) - max(len(s.waiters), 1)

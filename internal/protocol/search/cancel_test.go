@@ -14,11 +14,11 @@ func TestCanceledRequestsGetNoAnswerAndFreeTheirPlaces(t *testing.T) {
 	// Together these are far more than may be under way.
 	for range 100 {
 		g.lookUpMany(id, burst, canceled)
-		g.searches.Cancel(func(tag uint64) bool { return tag == canceled })
+		g.searches.Cancel(search.ByClient, func(tag uint64) bool { return tag == canceled })
 	}
 	g.lookUpMany(id, burst, canceled)
 	g.lookUpMany(id, burst, kept)
-	g.searches.Cancel(func(tag uint64) bool { return tag == canceled })
+	g.searches.Cancel(search.ByClient, func(tag uint64) bool { return tag == canceled })
 	f.run(timeout + time.Second)
 	if found := g.count(kept, search.Found); found != burst || len(g.answers) != burst {
 		t.Errorf("%d of the %d that were kept were found, among %d answers", found, burst, len(g.answers))

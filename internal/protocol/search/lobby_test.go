@@ -113,7 +113,7 @@ func TestRequestsThatAreHeldCanBeCanceledAndStopped(t *testing.T) {
 	f := newFleet(t)
 	g := f.gateways[20]
 	g.askAbsent(crowd, timeout)
-	g.searches.Cancel(func(tag uint64) bool { return tag%2 == 0 })
+	g.searches.Cancel(search.ByClient, func(tag uint64) bool { return tag%2 == 0 })
 	g.searches.Stop()
 	if f.run(time.Second); len(g.answers) != crowd/2 || g.searches.Advance() != base.Never {
 		t.Fatalf("%d have ended", len(g.answers))
@@ -130,7 +130,7 @@ func TestAWatchsSearchesHoldUpNoClient(t *testing.T) {
 	g := f.gateways[20]
 	f.strain()
 	for i := range uint64(crowd) {
-		g.searches.Lookup(search.LookupRequest{Tag: search.WatchTag | i, ID: skipplus.ID(1000 + i), Timeout: timeout})
+		g.searches.Lookup(search.LookupRequest{Tag: search.ByWatch.Tag(i), ID: skipplus.ID(1000 + i), Timeout: timeout})
 	}
 	g.searches.Lookup(search.LookupRequest{Tag: 1, ID: 330, Timeout: timeout})
 	if f.run(10 * hop); g.ended(search.Found) != 1 || len(g.answers) > crowd/2 {

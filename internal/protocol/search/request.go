@@ -8,12 +8,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// WatchTag is set in the tags of the searches that watches make, and in no client's.
-const WatchTag = 1 << 63
-
 // LookupRequest asks where one gateway is.
 type LookupRequest struct {
-	// Tag is the caller's own, and comes back in the Answer. A driver leaves WatchTag clear.
+	// Tag is the caller's own, and comes back in the Answer. It names its [Owner], so a driver counts up from zero.
 	Tag     uint64
 	ID      skipplus.ID
 	Timeout time.Duration

@@ -131,7 +131,7 @@ func (r *rig) Lookup(request search.LookupRequest) {
 
 func (r *rig) Range(request search.RangeRequest) { r.asked = append(r.asked, request) }
 
-func (r *rig) Cancel(chosen func(tag uint64) bool) {
+func (r *rig) Cancel(_ search.Owner, chosen func(tag uint64) bool) {
 	r.asked = slices.DeleteFunc(r.asked, func(request search.RangeRequest) bool { return chosen(request.Tag) })
 }
 

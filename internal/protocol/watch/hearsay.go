@@ -40,7 +40,7 @@ func (h *hearsay) holds(w *Watcher) bool {
 	now, timeout := w.Self.Now, timeoutOf(w.Parts)
 	h.held = h.held && w.partitioned && h.ids.From <= h.ids.To && w.covered.overlaps(h.ids)
 	if h.held && (now >= h.dueAt || h.dueAt > now+2*timeout) {
-		h.tag, h.dueAt = w.Self.Random.Uint64()|TagBit, now+2*timeout
+		h.tag, h.dueAt = search.ByWatch.Tag(w.Self.Random.Uint64()), now+2*timeout
 		w.Searcher.Range(search.RangeRequest{Tag: h.tag, Range: h.ids, Limit: pageSize, Timeout: timeout})
 	}
 	return h.held

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// TagBit is set in the tag of each search that a watcher starts, and in no other.
-	TagBit = search.WatchTag
-
 	// searchTimeout grows with this gateway's round trip, from a second up.
 	searchTimeout = 8 * time.Second
 	// A range that has failed rests for a second, and twice as long each time, or the watchers of an overloaded gateway would keep it so.
@@ -75,7 +72,7 @@ func (s *searches) keepTo(covered idSet, searcher Searcher) {
 		return !covered.overlaps(open.ids)
 	})
 	if len(needless) > 0 {
-		searcher.Cancel(func(tag uint64) bool { return tag&TagBit != 0 && slices.Contains(needless, tag) })
+		searcher.Cancel(search.ByWatch, func(tag uint64) bool { return slices.Contains(needless, tag) })
 	}
 }
 
@@ -197,7 +194,7 @@ func pageTakes(self *base.Self) base.Time {
 
 // start may be answered before it returns.
 func (w *Watcher) start(s openSearch) {
-	s.tag, s.began = w.Self.Random.Uint64()|TagBit, w.Self.Now
+	s.tag, s.began = search.ByWatch.Tag(w.Self.Random.Uint64()), w.Self.Now
 	w.searches.open = append(w.searches.open, s)
 	timeout := timeoutOf(w.Parts)
 	if s.lookup {
