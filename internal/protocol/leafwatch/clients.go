@@ -6,6 +6,7 @@
 package leafwatch
 
 import (
+	"cmp"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -24,6 +25,9 @@ type client struct {
 	tag    uint64
 	ranges watch.Ranges
 	emit   func(watch.Event)
+	// tellDoubt may be nil. leavesLost: it has had the leaves since the watch was last synced.
+	tellDoubt  func(watch.Doubt)
+	leavesLost bool
 	// since is when it was opened. It hears of a leaf once a later check has found that.
 	since base.Time
 	// members is their last Synced or Stale, and told the last that the client has had.
@@ -46,7 +50,7 @@ type namesake struct {
 
 // Open adds a watch, and returns the request for the members' watcher. If that refuses it, the caller must Close it.
 func (cs *Clients) Open(now base.Time, request watch.Request) watch.Request {
-	c := &client{tag: request.Tag, emit: request.Emit, since: now, whole: cs.follower == nil}
+	c := &client{tag: request.Tag, emit: request.Emit, tellDoubt: request.Doubt, since: now, whole: cs.follower == nil}
 	c.ranges.Add(request.Ranges...)
 	cs.all = append(cs.all, c)
 	cs.follower.noteClients()
@@ -107,6 +111,9 @@ func (c *client) review(f *Follower) {
 	if f != nil && c.members.Kind == watch.Synced {
 		c.members.Leases = new(f.leaves.listed)
 	}
+	if c.doubt != "" {
+		c.loseLeaves(&f.leaves.listed)
+	}
 	switch {
 	case c.members.Kind == watch.Stale:
 		c.tellState(c.members, 0)
@@ -117,6 +124,14 @@ func (c *client) review(f *Follower) {
 		c.tellMarked(f.leaves.listed)
 	default:
 		c.tellState(c.members, 0)
+	}
+}
+
+// loseLeaves comes before a Stale that is about the leaves. The members stay in sight.
+func (c *client) loseLeaves(leaves watch.IDSet) {
+	if c.tellDoubt != nil && !c.leavesLost {
+		c.leavesLost = true
+		c.tellDoubt(watch.DoubtOf(leaves, c.ranges.All()))
 	}
 }
 
@@ -137,9 +152,11 @@ func (c *client) tellState(want watch.Event, listed uint32) {
 		return
 	}
 	if want.Kind == watch.Synced && c.told.Kind == watch.Synced {
+		c.loseLeaves(cmp.Or[watch.IDSet](want.Leaves, c.told.Leaves, &leaflist.Saved{}))
 		c.emit(watch.Event{Kind: watch.Stale, Reason: ReasonSure})
 	}
 	c.told, c.listed = want, listed
+	c.leavesLost = c.leavesLost && want.Kind != watch.Synced
 	c.emit(want)
 }
 

@@ -20,6 +20,9 @@ type client struct {
 	emit    func(Event)
 	recount func(id skipplus.ID, run, returns uint32)
 	silent  func(id skipplus.ID, lasted base.Time)
+	doubt   func(Doubt)
+	// doubted and lost are what doubt has been told since the list was synced.
+	doubted, lost idSet
 	// since is when it was opened. It hears of a member once that has answered a later question.
 	since base.Time
 	// doubtedAt is when its list came into doubt, or never.
@@ -33,7 +36,7 @@ type client struct {
 // Open starts a watch. Members that other watches know of are asked again, since they may have just died.
 func (w *Watcher) Open(request Request) error {
 	now := w.Self.Now
-	c := &client{tag: request.Tag, emit: request.Emit, recount: request.Recount, silent: request.Silent, since: now, doubtedAt: now}
+	c := &client{tag: request.Tag, emit: request.Emit, recount: request.Recount, silent: request.Silent, doubt: request.Doubt, since: now, doubtedAt: now}
 	covered := slices.Clone(w.covered)
 	for _, r := range request.Ranges {
 		c.ranges.add(r)
@@ -80,7 +83,7 @@ func (w *Watcher) cover() {
 	w.prune()
 	w.searches.keepTo(w.covered, w.Searcher)
 	if len(w.clients) == 0 {
-		w.searches, w.delegations = searches{}, delegations{}
+		w.searches, w.delegations, w.doubts = searches{}, delegations{}, nil
 	}
 }
 
@@ -113,10 +116,11 @@ func (w *Watcher) tellUp(m *member, askedAt base.Time, changed, senior bool) {
 	}
 }
 
-// goStale tells the watches that touch a range that it cannot be vouched for.
+// goStale tells the watches that touch a range that it cannot be vouched for. It stays in sight if that is soon settled.
 func (w *Watcher) goStale(r skipplus.Range, reason string) {
 	for _, c := range w.clients {
 		if c.ranges.overlaps(r) {
+			c.name(idSet{r}, false)
 			c.goStale(reason)
 		}
 	}
@@ -125,6 +129,7 @@ func (w *Watcher) goStale(r skipplus.Range, reason string) {
 func (c *client) goStale(reason string) {
 	if !c.stale {
 		c.synced, c.stale = false, true
+		c.tell(Doubt{}) // The ids follow in this pass, if they have not been named.
 		c.emit(Event{Kind: Stale, Reason: reason})
 	}
 }
@@ -137,10 +142,14 @@ func (w *Watcher) awaitsMerge(c *client) bool {
 		verdict = max(verdict, w.Merge.Judge(r, func(id skipplus.ID) bool { return w.members.find(id) != nil }))
 	}
 	if verdict == merge.Withheld {
+		if c.stale {
+			c.name(c.ranges, true)
+		}
 		return !c.apart
 	}
 	if apart := verdict == merge.Marked; apart != c.apart {
-		if c.apart = apart; c.synced {
+		if c.apart = apart; c.synced || c.stale {
+			c.name(c.ranges, true)
 			c.goStale(ReasonApart)
 		}
 		for i := 0; i < len(c.ranges) && !apart; i++ {
@@ -162,6 +171,7 @@ func (w *Watcher) vouch(c *client, unsettled memberList, lapsed idSet) {
 		// A list made while a cut heals is about to be made again.
 		if !c.synced && !w.Healing() && !has(func(m *member) bool { return m.provedAt < c.since }) && c.last.done(w, c.ranges) {
 			c.synced, c.stale, c.last = true, false, lastCall{}
+			c.doubted, c.lost = nil, nil
 			c.emit(Event{Kind: Synced, Partitioned: w.partitioned || c.apart, Apart: c.apart && !w.partitioned})
 		}
 		return

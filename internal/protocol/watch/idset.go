@@ -41,6 +41,15 @@ func (s idSet) shared(other idSet) (both idSet) {
 	return both
 }
 
+// with returns the ids that are in either set.
+func (s idSet) with(other idSet) idSet {
+	both := slices.Clone(s)
+	for _, r := range other {
+		both.add(r)
+	}
+	return both
+}
+
 // without returns the ids that another set lacks.
 func (s idSet) without(other idSet) idSet {
 	rest := slices.Clone(s)

@@ -193,6 +193,7 @@ func (w *Watcher) add(gateway wire.Pointer, spread base.Time) {
 	switch i, found := w.members.search(gateway.ID); {
 	case found || !w.wants(gateway.ID):
 	case len(w.members) >= MaxMembers:
+		w.loseSight(skipplus.Only(gateway.ID), ReasonTooWide)
 		w.listLater(skipplus.Only(gateway.ID), ReasonTooWide)
 	default:
 		m := newMember(listing{Pointer: gateway, provedAt: base.LongAgo})

@@ -34,6 +34,7 @@ type Watcher struct {
 	marks       map[skipplus.ID]wire.AddressMarks
 	searches    searches
 	delegations delegations
+	doubts      doubts
 	// turn is where the pages that have no caller are next called from.
 	turn skipplus.ID
 
@@ -103,7 +104,7 @@ func (w *Watcher) Advance() {
 	}
 	w.passedAt, w.dueAt = now, now+sampleEvery
 	if reason := w.link.whyCutOff(); reason != "" {
-		w.goStale(skipplus.WholeLine, reason)
+		w.loseSight(skipplus.WholeLine, reason)
 		w.cutOff = true
 		return
 	}
@@ -141,13 +142,14 @@ func (w *Watcher) Advance() {
 		}
 		w.vouch(c, unsettled, lapsed)
 	}
+	w.reviewDoubts(unsettled, lapsed)
 }
 
 // catchUp starts afresh after this gateway's own outage or move, and follows a change in how much of the fleet it reaches.
 func (w *Watcher) catchUp() {
 	moved := w.address != w.Port.Address()
 	if moved && len(w.members) > 0 {
-		w.goStale(skipplus.WholeLine, ReasonMoved)
+		w.loseSight(skipplus.WholeLine, ReasonMoved)
 	}
 	if moved || w.cutOff {
 		w.address, w.cutOff = w.Port.Address(), false
@@ -155,7 +157,7 @@ func (w *Watcher) catchUp() {
 	}
 	if marked := w.Partitioned() || w.hearsay.holds(w); marked != w.partitioned {
 		w.partitioned = !w.partitioned
-		w.goStale(skipplus.WholeLine, ReasonReach)
+		w.loseSight(skipplus.WholeLine, ReasonReach)
 		if !w.partitioned {
 			w.list(skipplus.WholeLine)
 		}

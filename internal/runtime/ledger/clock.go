@@ -124,10 +124,7 @@ func (l *Ledger) allowForStandstill(before clock, now instant) {
 		for len(s.gaps) > 1 && s.gaps[len(s.gaps)-2].to > now.add(-setWithin) {
 			s.gaps = s.gaps[:len(s.gaps)-1]
 		}
-		if s.vouching > 0 {
-			l.resume(r, s, now)
-			l.sleep.wokeAt = now
-		}
+		l.wake(r, s, now)
 	}
 }
 

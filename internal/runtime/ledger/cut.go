@@ -13,6 +13,8 @@ const (
 	maxHeals = 64
 	// unsettledFor is how long after a heal a gateway that still runs may be dark. It has some to spare, so that a slow heal does not move it each second.
 	unsettledFor = NoticeWithin + 10*time.Second
+	// Gateways that one fault takes are missed within togetherWithin of one another, unless they lie behind others in id order.
+	togetherWithin = 5 * time.Second
 	// A gateway that loses nearly all its neighbors takes itself for cut off until it has new ones. So a mark that ends within briefMark was a cut only if a survivor shows that.
 	briefMark = NoticeWithin / 2
 )
@@ -29,13 +31,24 @@ func (h heal) concerns(m *member) bool {
 	if h.from == 0 {
 		return m.at <= h.to || m.cause == silent && !m.witnessed
 	}
-	return m.cause == silent && h.from <= m.at && m.at <= h.to
+	return m.cause == silent && h.from <= m.at && m.missedAt() <= h.to
+}
+
+// missedAt is about when a dark gateway was first found silent, which its verdict followed. If nobody saw that, it is the earliest that can be.
+func (m *member) missedAt() instant {
+	if !m.witnessed {
+		return max(m.aliveAt, m.at.lessNotice())
+	}
+	return min(m.aliveAt.add(NoticeWithin), m.at)
 }
 
 func (l *Ledger) noteCut(now instant) {
 	if l.cutAt == 0 {
 		l.cutAt = now
 		l.file.tidy()
+		for _, s := range l.spans {
+			s.sight.loseAll()
+		}
 	}
 }
 
@@ -56,7 +69,7 @@ func (l *Ledger) noteReach(brief bool, now instant) {
 
 // noteSurvivor takes in a silent gateway that turns out never to have stopped. On the large side of a cut, nothing else shows that there was one.
 func (l *Ledger) noteSurvivor(m *member, now instant) {
-	l.noteHeal(m.at.add(-NoticeWithin), min(m.at.add(NoticeWithin), now), now)
+	l.noteHeal(m.missedAt().add(-togetherWithin), min(m.at.add(togetherWithin), now), now)
 	if now < l.alarmEndedAt.add(unsettledFor) {
 		l.noteHeal(0, l.alarmEndedAt, now)
 		l.alarmEndedAt = 0
@@ -99,13 +112,13 @@ func (l *Ledger) widenAcrossHeals(now instant) {
 		for len(cuts) > 0 && cuts[0].ids.To < m.ID {
 			cuts = cuts[1:]
 		}
-		var cut gap
+		var cut cutOff
 		if len(cuts) > 0 && cuts[0].ids.Contains(m.ID) {
-			cut = cuts[0].gap
+			cut = cuts[0]
 		}
 		if !m.living() && m.at < now && vouched.has(m.ID) {
 			l.widen(m, cut, &unseen, now)
-		} else if m.living() && cut != (gap{}) && cut.to >= l.cutsToldAt && l.survivors[m.ID] == (gap{}) {
+		} else if m.living() && cut.shown && cut.to >= l.cutsToldAt && l.survivors[m.ID] == (gap{}) {
 			l.noteUnseen(m, cut.from.lessNotice(), &unseen)
 		}
 	}
@@ -122,7 +135,7 @@ func (l *Ledger) widenReturns(cuts []cutOff, revived map[skipplus.ID]gap) {
 		e := &l.chronicle.unsaved[i]
 		id := e.IDs.From
 		cut, beyond := revived[id]
-		if at := slices.IndexFunc(cuts, func(c cutOff) bool { return c.ids.Contains(id) }); at >= 0 {
+		if at := slices.IndexFunc(cuts, func(c cutOff) bool { return c.shown && c.ids.Contains(id) }); at >= 0 {
 			cut, beyond = cuts[at].gap, true
 		}
 		if e.Kind == KindUp && e.Witnessed && beyond && l.survivors[id] == (gap{}) && e.Time.After(l.clock.time(cut.from)) {
@@ -131,12 +144,12 @@ func (l *Ledger) widenReturns(cuts []cutOff, revived map[skipplus.ID]gap) {
 	}
 }
 
-// widen is widenAcrossHeals for one member. The cut is one that it lay beyond, or zero.
-func (l *Ledger) widen(m *member, cut gap, unseen *hull, now instant) {
+// widen is widenAcrossHeals for one member. The cut is that of the survivors beside it, or zero.
+func (l *Ledger) widen(m *member, cut cutOff, unseen *hull, now instant) {
 	unsettle := func(h heal, spare time.Duration) {
 		// The watch has a gap of its own where this gateway was on the small side.
 		if h.from != 0 && (h.seenAt >= l.cutsToldAt || m.unsettledUntil < min(now, h.until)) {
-			l.noteUnseen(m, h.from, unseen)
+			l.noteUnseen(m, min(h.from, max(cut.from, m.at).lessNotice()), unseen)
 		}
 		if h.until > m.unsettledUntil {
 			m.unsettledUntil = h.until.add(spare)
@@ -148,8 +161,7 @@ func (l *Ledger) widen(m *member, cut gap, unseen *hull, now instant) {
 			unsettle(h, 0)
 		}
 	}
-	// One that was dark before may have returned there, and died again.
-	if cut != (gap{}) && m.at < cut.from {
+	if cut.concerns(m) {
 		unsettle(heal{from: cut.from.lessNotice(), seenAt: cut.to, until: cut.to.add(NoticeWithin)}, unsettledFor-NoticeWithin)
 	}
 	if by := min(now, m.unsettledUntil); by > m.darkBy() {

@@ -16,14 +16,14 @@ import (
 const maxSingleLapses = 256
 
 // enterGap follows the end of a break in the watching of a range.
-func (l *Ledger) enterGap(r skipplus.Range, from, now instant) {
-	for _, chronicled := range l.chronicle.ranges {
-		if chronicled == r {
-			l.chronicle.add(l.gapOf(Unwatched, r, from.lessNotice(), now), now)
-			l.chronicle.astray = true
-			return
-		}
+func (l *Ledger) enterGap(r skipplus.Range, s *span, now instant) {
+	if !slices.Contains(l.chronicle.ranges, r) {
+		return
 	}
+	for _, ids := range s.sight.missed(r) {
+		l.chronicle.add(l.gapOf(Unwatched, ids, s.until.lessNotice(), now), now)
+	}
+	l.chronicle.astray = true
 }
 
 // enterStepBack follows a correction of a clock that was ahead. Stored events keep its dates, so no length across the step is exact,

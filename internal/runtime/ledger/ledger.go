@@ -143,7 +143,8 @@ func (l *Ledger) touch(m *member) {
 
 // witnesses reports whether a change of a gateway is seen as it happens.
 func (w *Watch) witnesses(id skipplus.ID) bool {
-	return (w.synced || w.ledger.vouchedSince(skipplus.Only(id)) != nil) && !w.ledger.sleep.justWoke()
+	l := w.ledger
+	return (w.synced || l.vouchedSince(skipplus.Only(id)) != nil || l.staleWatchSees(id)) && !l.sleep.justWoke()
 }
 
 func (w *Watch) noteUp(event watch.Event, now instant) {
@@ -212,7 +213,9 @@ func (w *Watch) noteSuspect(id skipplus.ID, since instant) {
 // darken dates the death of a gateway that was living.
 func (l *Ledger) darken(m *member, why cause, witnessed bool, silentFor time.Duration, now instant) {
 	until := l.watchedUntil(m.ID)
-	if witnessed {
+	if witnessed && l.vouchedSince(skipplus.Only(m.ID)) == nil {
+		until = max(until, now.add(-watch.LostAfter)) // It may have been in doubt since.
+	} else if witnessed {
 		until = now // A gateway that is cut off still watches its own side.
 	}
 	if m.phase == suspect {

@@ -29,6 +29,7 @@ type span struct {
 	// It was vouched for without a break from since to until. Gaps are the breaks before that, oldest first.
 	since, until instant
 	gaps         []gap
+	sight        sight
 	// searched: in that time it was searched for those that were dark before.
 	searched bool
 	// keptUntil is for how long the gateway watches it with no reader, and savedKeptUntil what the file says of that.
@@ -76,7 +77,7 @@ func hasSome(set watch.IDSet, ids skipplus.Range) bool {
 
 // resume notes the end of a break.
 func (l *Ledger) resume(r skipplus.Range, s *span, now instant) {
-	l.enterGap(r, s.until, now)
+	l.enterGap(r, s, now)
 	s.since, s.savedAt = now, 0
 	if last := len(s.gaps) - 1; last >= 0 && l.clock.unixMilli(s.until) < l.clock.unixMilli(s.gaps[last].to) {
 		s.gaps[last].to = now
@@ -112,9 +113,8 @@ func (l *Ledger) advance(t time.Time) instant {
 	}
 	slept := now > c.now.add(minPause)
 	for r, s := range l.spans {
-		if slept && s.vouching > 0 {
-			c.wokeAt = now
-			l.resume(r, s, now)
+		if slept {
+			l.wake(r, s, now)
 		}
 	}
 	c.now = now
@@ -124,6 +124,15 @@ func (l *Ledger) advance(t time.Time) instant {
 		}
 	}
 	return now
+}
+
+// wake follows a time in which the watches of a span may have stood still.
+func (l *Ledger) wake(r skipplus.Range, s *span, now instant) {
+	s.sight.loseAll()
+	if s.vouching > 0 {
+		l.resume(r, s, now)
+		l.sleep.wokeAt = now
+	}
 }
 
 func (l *Ledger) watchedUntil(id skipplus.ID) (until instant) {

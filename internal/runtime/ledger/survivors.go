@@ -10,29 +10,38 @@ import (
 type cutOff struct {
 	ids skipplus.Range
 	gap
+	// shown: it has two or more survivors. One alone may have had no more than a fade.
+	shown bool
 }
 
-// cutsShown returns, in order, where survivors show that a cut has been. Each has two or more that fell silent together, with no other living gateway among them,
-// and the dark on either side that are no nearer to another. One alone shows no more than a fade.
+// concerns reports whether a dark gateway of the range may have run on there. One that was dark before may have returned there, and died again.
+func (c cutOff) concerns(m *member) bool {
+	wentWithIt := m.cause == silent && c.from.lessNotice() <= m.at && m.at <= min(c.from.add(NoticeWithin), c.to)
+	return c.gap != (gap{}) && (wentWithIt || c.shown && m.at < c.from)
+}
+
+// cutsShown returns, in order, where survivors show that a cut may have been. Each has those that fell silent together, with no other living gateway among them,
+// and the dark on either side that are no nearer to another.
 func (l *Ledger) cutsShown(now instant) (cuts []cutOff) {
-	if len(l.survivors) < 2 {
+	if len(l.survivors) == 0 {
 		return nil
 	}
 	living := slices.DeleteFunc(slices.Clone(l.members), func(m *member) bool {
 		_, survived := l.survivors[m.ID]
-		return !m.living() || !survived && m.phase == up && m.at > now.lessNotice() // It may have restarted there.
+		mayHaveRestartedThere := m.phase == up && m.at > now.lessNotice()
+		return !survived && (!m.living() || mayHaveRestartedThere)
 	})
 	for first := 0; first < len(living); first++ {
 		silence, survived := l.survivors[living[first].ID]
+		if !survived {
+			continue
+		}
 		last := first
 		for survived && last+1 < len(living) {
 			next, also := l.survivors[living[last+1].ID]
 			if survived = also && next.from < silence.to && silence.from < next.to; survived {
 				silence, last = gap{min(silence.from, next.from), max(silence.to, next.to)}, last+1
 			}
-		}
-		if last == first {
-			continue
 		}
 		ids := skipplus.WholeLine
 		if first > 0 {
@@ -41,7 +50,7 @@ func (l *Ledger) cutsShown(now instant) (cuts []cutOff) {
 		if last+1 < len(living) {
 			ids.To = border(living[last].ID, living[last+1].ID).To
 		}
-		cuts, first = append(cuts, cutOff{ids, silence}), last
+		cuts, first = append(cuts, cutOff{ids, silence, last > first}), last
 	}
 	return cuts
 }

@@ -17,6 +17,8 @@ type Watch struct {
 	opened uint64
 	// marked: its last list was of the small side of a cut. apart: it lacks a fleet that is heard, and has not merged.
 	synced, marked, apart bool
+	// doubting: it is stale, and has named the ids in doubt since it was synced.
+	doubting bool
 	// leaves, with apart, are all that it may lack.
 	leaves watch.IDSet
 	// cause is why it is stale. It is empty while the first list fills.
@@ -85,8 +87,10 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 			w.setSynced(false, now)
 			w.apart, w.leaves = event.Apart, event.Leaves
 		}
+		w.doubtWhatItLacks()
 		w.catchUp(event.Leases, now)
 		w.setSynced(true, now)
+		w.setDoubting(false)
 		l.widenAcrossHeals(now)
 	}
 	return time.Time{}
@@ -97,16 +101,16 @@ func (w *Watch) brieflyAlarmed(now instant) bool {
 }
 
 // catchUp takes in a complete list. Those that it lacks went while nobody watched,
-// and those that were dark before may have come and gone again, unless another watch has vouched for them.
+// and those that were dark before may have come and gone again, unless a watch has kept them in sight.
 func (w *Watch) catchUp(leases watch.Leases, now instant) {
 	l := w.ledger
-	vouched, listened := l.vouched(), w.brieflyAlarmed(now)
+	seen, listened := l.inSight(), w.brieflyAlarmed(now)
 	for _, r := range w.ids {
 		for _, m := range l.within(r) {
 			switch {
 			case m.living() && m.listed < w.opened:
 				l.darken(m, silent, false, l.mayBeSilentFor(m, leases, now), now)
-			case !m.living() && !vouched.has(m.ID) && !listened:
+			case !m.living() && !seen.has(m.ID) && !listened:
 				l.recheck(m, now)
 			}
 		}
@@ -153,6 +157,7 @@ func (w *Watch) Close(now time.Time) {
 	w.ledger.mu.Lock()
 	defer w.ledger.mu.Unlock()
 	w.setSynced(false, w.ledger.advance(now))
+	w.setDoubting(false)
 	for _, r := range w.spanned {
 		s := w.ledger.spans[r]
 		if s.watches--; s.watches == 0 {

@@ -97,6 +97,12 @@ func (f *Feed) add(event watch.Event) {
 	}
 }
 
+func (f *Feed) doubt(doubt watch.Doubt) {
+	if f.err == nil {
+		f.set.Post(func() { f.notes.Doubt(doubt) })
+	}
+}
+
 func (f *Feed) signal() {
 	select {
 	case f.Filled <- struct{}{}:
