@@ -53,7 +53,7 @@ A leaf fetches the badges of all its hosts ahead, so that a move needs no round 
 
 ## What is left
 
-1. **A leaf does not learn that a host is revoked,** and takes the list of hosts from any that is on it. A stolen one can so lead leaves away, but pass for only one site. A leaf that lacks a site asks its seeds each hour, which brings it back. That fails if both sites were robbed. A leaf could show each host the others' certificates, and be told of their revocations as it is of its own.
+1. A leaf did not learn that a host is revoked. [That is fixed](bugs/s-leaf-trusts-a-revoked-host.md), and so is the fourth of these.
 2. **A leaf's certificate is a member's too.** Its thief can run it as a member, and get the group key until it is revoked. A mark in the certificate would help only once no member runs 0.6.1.
 3. **Entries of hosts and leaves are not signed.** A false host that a thief has declared keeps its site unsure until it is retired.
 4. A host does not ask whether a certificate may be among over 90,000 revocations that were left to lapse, as a member does.

@@ -18,7 +18,7 @@ func (l *leaves) wireKeys() {
 	}
 	l.keys = leafkey.NewLeaves(leafkey.HostParts{
 		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Own: g.config.Credentials, Revocations: g.Keyring,
-		Leased: l.host.Leased, Expel: l.host.Expel,
+		MayHaveLapsed: g.identity.keyring.MayHaveLapsed, Leased: l.host.Leased, Expel: l.host.Expel,
 	})
 	g.identity.guard.Hosted = l.keys.Location
 }
@@ -120,6 +120,9 @@ func (l *leaves) hearLeaf(from *session.Sender, message wire.Message) {
 	}
 	switch m := message.(type) {
 	case *wire.Hold:
+		if l.keys != nil {
+			l.keys.NoteMet(from, m.Met)
+		}
 		l.host.OnHold(from, m)
 	case *wire.Rung:
 		l.host.OnRung(from, m)

@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/keyring"
+	"fernmoor.example/fernmoor/internal/protocol/leafsearch"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -185,6 +186,25 @@ func (id *identity) admit(from *session.Sender, message wire.Message, unread []b
 		id.awaitChain(from.Pointer, m.Echo)
 	}
 	return admitted
+}
+
+func (id *identity) followLeaves(searches *leafsearch.Searches) {
+	if id != nil {
+		id.guard.ForWatch = searches.ForWatch
+	}
+}
+
+// challenge is shown each message for a host.
+func (id *identity) challenge(message wire.Message) {
+	if m, asks := message.(*wire.Ask); asks && id != nil {
+		id.guard.ChallengeHost(m)
+	}
+}
+
+func (id *identity) signTell(m *wire.Tell, challenge wire.Token) {
+	if id != nil {
+		id.guard.SignTell(m, challenge)
+	}
 }
 
 func (id *identity) describe(c *wire.Condition) {

@@ -106,7 +106,11 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 	l := &leaves{g: g}
 	g.leaves = l
 	l.list = leaflist.New(register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, saved)
-	ask := func(to wire.Pointer, m wire.Message) bool { return l.send(pacer.Queries, to, m) }
+	g.identity.followLeaves(&l.searches)
+	ask := func(to wire.Pointer, m wire.Message) bool {
+		g.identity.challenge(m)
+		return l.send(pacer.Queries, to, m)
+	}
 	l.searches = leafsearch.New(leafsearch.Parts{
 		Self: &g.self, Pacer: &g.pacer, List: &l.list, Members: &g.searches, Deliver: g.finish, Send: ask,
 	})
@@ -122,6 +126,7 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 			SealerFor:   l.sealerFor,
 			Locates:     l.locates,
 			Prompt:      l.prompt,
+			Sign:        g.identity.signTell,
 			Retirements: &g.retirements, MayBeMember: g.mayBeMember, LookupMember: g.searches.Lookup,
 			Reply: func(to wire.Pointer, m wire.Message) { l.send(pacer.Notices, to, m) },
 		}, *g.config.Host)

@@ -56,6 +56,7 @@ type call struct {
 type asker struct {
 	to                wire.Pointer
 	ticket            wire.Ticket
+	challenge         wire.Token
 	detailed, watched bool
 	// A leaf is found if it has run since then. The asker is forgotten at until, which its first Tell sets.
 	since, until base.Time
@@ -86,7 +87,7 @@ func (h *Host) OnAsk(from wire.Pointer, m *wire.Ask) {
 	}
 	a := &asker{
 		to: from, ticket: m.Ticket, detailed: m.Detailed, watched: m.Watched, open: slices.Clone(m.IDs),
-		since: now - base.Time(m.WithinMs)*time.Millisecond, until: base.Never,
+		since: now - base.Time(m.WithinMs)*time.Millisecond, until: base.Never, challenge: m.Challenge,
 	}
 	for _, id := range a.open {
 		if h.stateOf(h.leases.find(id), a) == wire.Calling {

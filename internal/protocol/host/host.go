@@ -51,6 +51,8 @@ type Parts struct {
 	Locates func(leaf wire.Pointer, boot uint64, signature []byte) bool
 	// Prompt asks a run that may have a certificate for its badge. It reports whether that is all that could wake it.
 	Prompt func(leaf wire.Pointer, boot uint64) bool
+	// Sign signs the answer to a question with a challenge, if the host has a certificate.
+	Sign func(*wire.Tell, wire.Token)
 	// Retirements is that register.
 	Retirements *register.Retirements
 	// MayBeMember reports whether the roster has an id, or may lack some. LookupMember asks only the members.

@@ -1,11 +1,13 @@
 package host
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -15,6 +17,8 @@ import (
 const (
 	// listedRoom is what a Listed has for its ids.
 	listedRoom = session.MaxMessageBytes - 48
+	// signedBytes is the most that a signature and its certificate's number add to a Tell.
+	signedBytes = credential.MaxSignatureBytes + binary.MaxVarintLen64
 	// seniorAfter is how long a run must have been known for every watch to have seen it.
 	seniorAfter = time.Minute
 )
@@ -134,11 +138,17 @@ func (h *Host) tell(a *asker, words []wire.Lease) {
 		return
 	}
 	m := wire.Tell{Ticket: a.ticket, Hosts: h.List.Hosts().Digest(), Missing: h.missing()}
-	room := session.MaxMessageBytes - h.Port.SizeOf(&m)
+	room, signs := session.MaxMessageBytes-h.Port.SizeOf(&m), a.challenge != wire.Token{}
+	if signs {
+		room -= signedBytes
+	}
 	for len(words) > 0 {
 		part := m
 		part.Leases = wire.FittingLeases(words, room)
 		words = words[len(part.Leases):]
+		if signs {
+			h.Sign(&part, a.challenge)
+		}
 		h.Reply(a.to, &part)
 	}
 }

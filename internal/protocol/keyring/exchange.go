@@ -143,7 +143,10 @@ func (k *Keyring) post(to netip.AddrPort, chain []wire.Message, m *wire.Keying, 
 
 // handOut answers a greeting, with the keys or without.
 func (k *Keyring) handOut(to netip.AddrPort, greeting *wire.Keying, withKeys bool) {
-	if withKeys = withKeys && !k.mayHaveLapsed(greeting); withKeys {
+	if holder, known := k.Certificates.Holder(credential.Number(greeting.Number)); known && k.MayHaveLapsed(holder) {
+		withKeys = false
+	}
+	if withKeys {
 		k.desk.noteServed(k.Self.Now, to)
 	}
 	m := k.step(wire.Handout, k.sealKeys(greeting.Content, withKeys, k.mustFetch(greeting)))

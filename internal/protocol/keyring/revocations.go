@@ -150,10 +150,10 @@ func (k *Keyring) beginLastStep(successor credential.Signer) {
 	}
 }
 
-// mayHaveLapsed reports whether a caller's certificate could be among revocations that were not renewed, and that this gateway has not fetched.
-func (k *Keyring) mayHaveLapsed(caller *wire.Keying) bool {
+// MayHaveLapsed reports whether a certificate could be among revocations that were not renewed, and that this gateway has not fetched.
+func (k *Keyring) MayHaveLapsed(holder credential.Holder) bool {
 	signers, handedOver := k.Own.Trust.InCharge(k.revocations.Table().Get)
-	if !handedOver || len(signers) > 1 || !k.Certificates.Superseded(credential.Number(caller.Number)) {
+	if !handedOver || len(signers) > 1 || !k.Own.Trust.Superseded(holder) {
 		return false
 	}
 	return credential.LeftToLapse(k.revocations.Table().Get(skipplus.ID(signers[0].Lapse()))) > max(int(k.set.count), k.asideSummary.Len)

@@ -135,17 +135,23 @@ func (l *Leaf) knockAt(seed wire.Pointer) {
 func (l *Leaf) checkSeeds() base.Time {
 	now := l.self.Now
 	if !slices.ContainsFunc(l.sites[:], func(s site) bool { return s.state == empty || s.state == lost }) {
-		return base.Never
+		return l.askSeedsAboutHosts()
 	}
 	if now >= l.checkAt {
 		l.checkAt = now + checkSeedsEvery
-		for _, seed := range l.config.Seeds {
-			if seed.IsValid() && !l.isTried(seed) {
-				l.knockAt(wire.Pointer{Address: seed})
-			}
-		}
+		l.knockAtUntried()
 	}
 	return l.checkAt
+}
+
+func (l *Leaf) knockAtUntried() {
+	for _, seed := range l.untriedSeeds() {
+		l.knockAt(wire.Pointer{Address: seed})
+	}
+}
+
+func (l *Leaf) untriedSeeds() []netip.AddrPort {
+	return slices.DeleteFunc(slices.Clone(l.config.Seeds), func(seed netip.AddrPort) bool { return !seed.IsValid() || l.isTried(seed) })
 }
 
 // isTried reports whether the host at an address gets keep-alives, or slow tries.

@@ -94,7 +94,10 @@ type memory struct {
 	seedTries uint8
 	// checkAt is when they are next tried though a host holds the leaf.
 	checkAt base.Time
-	pairing pairing
+	// askAt is when a seed is next asked whether its hosts are revoked. askedSeeds gives each its turn.
+	askAt      base.Time
+	askedSeeds uint8
+	pairing    pairing
 	// revoked: a host has shown that its certificate is. It then sends nothing more.
 	revoked bool
 	// located is its signature for an address.
@@ -119,7 +122,7 @@ func (l *Leaf) forget() {
 	now, random := l.self.Now, &l.self.Random
 	l.memory = memory{
 		phase: now + base.Time(random.Int64N(int64(l.config.Keepalive))), turn: uint8(random.Uint32()), seedAt: now,
-		checkAt: now,
+		checkAt: now, askAt: now + DefaultKeepalive,
 	}
 	l.pairing.servedAt = base.LongAgo
 	for i := range l.sites {

@@ -19,11 +19,13 @@ const maxWaiting = 64
 type port struct {
 	self *base.Self
 	// sealer is that of a key file, and keys go with a certificate. Either may be nil.
-	sealer   *wire.Sealer
-	keys     *leafkey.Hosts
-	header   wire.Header
-	transmit func(to netip.AddrPort, datagram []byte)
-	waiting  []letter
+	sealer *wire.Sealer
+	keys   *leafkey.Hosts
+	// keyFileEnded: a host has shown that the fleet has left its key file.
+	keyFileEnded bool
+	header       wire.Header
+	transmit     func(to netip.AddrPort, datagram []byte)
+	waiting      []letter
 	// ticks are the last that went to each site.
 	ticks [hostid.Sites]tick
 	// recent are the datagrams of the last round, the oldest first.
@@ -77,7 +79,7 @@ func (p *port) roundBytes() int { return base.DefaultRoundBytes * p.self.Budget 
 
 func (p *port) setKeys(keys []wire.Key) {
 	switch {
-	case len(keys) == 0:
+	case len(keys) == 0 || p.keyFileEnded:
 		p.sealer = nil
 	case p.sealer == nil:
 		p.sealer = wire.NewSealer(p.self.Network, keys)
@@ -85,6 +87,8 @@ func (p *port) setKeys(keys []wire.Key) {
 		p.sealer.SetKeys(keys)
 	}
 }
+
+func (p *port) endKeyFile() { p.sealer, p.keyFileEnded = nil, true }
 
 // sealerFor prefers a host's own key to the key file. It returns nil if there is neither.
 func (p *port) sealerFor(host wire.Pointer) *wire.Sealer {

@@ -70,7 +70,7 @@ type site struct {
 	member netip.AddrPort
 	// told are the terms that the holder has confirmed, and telling those of the renewal under way.
 	told, telling wire.Terms
-	// toldTraits and tellingTraits are the sums of the traits, likewise.
+	// toldTraits and tellingTraits are the sums of the traits and of whom the leaf has met, likewise.
 	toldTraits, tellingTraits uint32
 	// moves counts the keep-alives in a row that came from a new address.
 	// unsettled counts down those from the same one since then.
@@ -213,7 +213,7 @@ func (l *Leaf) try(s *site) {
 	case asBefore && ticks:
 		l.port.postTick(holder.reach(), s.turn, false)
 	case asBefore && s.tellingTraits != s.toldTraits:
-		l.port.post(holder.reach(), &wire.Hold{Turn: full.Turn, Alone: full.Alone, Traits: l.traits()}, false)
+		l.port.post(holder.reach(), &wire.Hold{Turn: full.Turn, Alone: full.Alone, Traits: l.traits(), Met: l.met()}, false)
 	case asBefore:
 		l.port.post(holder.reach(), &wire.Hold{Turn: full.Turn, Alone: full.Alone}, false)
 	case s.tries < wideTry:
@@ -270,7 +270,7 @@ func (l *Leaf) postInFull(to wire.Pointer, hold wire.Hold, eagerness leafkey.Eag
 		hold.Profile = l.config.Profile
 	}
 	if hold.Described && !hold.Slow {
-		hold.Traits = l.traits()
+		hold.Traits, hold.Met = l.traits(), l.met()
 	}
 	if l.port.keys != nil {
 		l.port.keys.Greet(to, eagerness)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // traits are what the hosts say when an operator asks how this leaf is doing, which so costs it no data.
@@ -16,4 +17,6 @@ func (l *Leaf) traits() []byte {
 	return l.config.Traits(warnings).Pack()
 }
 
-func (l *Leaf) traitsSum() uint32 { return crc32.ChecksumIEEE(l.traits()) }
+func (l *Leaf) traitsSum() uint32 {
+	return crc32.ChecksumIEEE(new(wire.Encoder).Append(l.traits(), &wire.Hold{Met: l.met()}))
+}

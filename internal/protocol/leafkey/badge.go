@@ -2,7 +2,7 @@
 // A leaf never has the group key, so a change of that costs it nothing, and it can speak only in its own name.
 //
 // Each side shows a badge: its certificate, and an X25519 key that it has signed. Their agreement is the key.
-// A leaf makes a badge for each run. A host's follows from its private key, so after a restart it needs only
+// A leaf makes a badge for each run. A host's follows from its private key and certificate, so after a restart it needs only
 // the leaf's again, and signs nothing.
 //
 // Badges travel in greetings, which are sealed with a secret that follows from the authority's certificate.
@@ -14,6 +14,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -31,6 +32,8 @@ type own struct {
 	network     string
 	private     *ecdh.PrivateKey
 	badge       wire.Badge
+	// tag names that.
+	tag uint32
 	// greeter seals and opens greetings.
 	greeter *wire.Sealer
 }
@@ -41,6 +44,7 @@ func newOwn(credentials *credential.Credentials, boot uint64, seed [32]byte) *ow
 	o.private, _ = ecdh.X25519().NewPrivateKey(seed[:]) // Any 32 bytes are one.
 	o.badge = wire.Badge{Boot: boot, Public: o.private.PublicKey().Bytes()}
 	o.badge.Signature = credentials.Sign(o.statement(credentials.ID, &o.badge))
+	o.tag = tagOf(o.badge.Public)
 	o.greeter = wire.NewSealer(o.network, credentials.Secrets)
 	return o
 }
@@ -60,7 +64,8 @@ func tagOf(public []byte) uint32 {
 	return binary.BigEndian.Uint32(sum[:]) | 1
 }
 
-func (o *own) tag() uint32 { return tagOf(o.badge.Public) }
+// allPieces says that no chain need be shown.
+const allPieces = math.MaxUint16
 
 // show returns the payloads of a greeting: the pieces of the chain that the other lacks, and the badge with what a question says.
 func (o *own) show(question wire.Badge, otherHolds uint16) [][]byte {

@@ -60,7 +60,11 @@ func (l *Leaves) attend(source netip.AddrPort, header wire.Header, datagram []by
 		}
 		return
 	}
-	if badge := greeting(&l.desk.chains, from, payload); badge != nil && badge.Boot != 0 {
+	switch badge := greeting(&l.desk.chains, from, payload); {
+	case badge == nil || badge.Boot == 0:
+	case len(badge.Met) > 0:
+		l.reply(&l.desk.greetings, source, l.endingsOf(badge.Met))
+	default:
 		l.onBadge(from, badge)
 	}
 }
@@ -81,7 +85,7 @@ func (l *Leaves) onBadge(from wire.Pointer, m *wire.Badge) {
 		}
 		known = l.find(from.ID, m.Boot)
 	}
-	if known != nil {
+	if known != nil && known.with == l.own.tag { // Any other is to speak again, under its new key.
 		answer.Has = known.tag
 	}
 	if m.Tried != 0 {
@@ -89,8 +93,12 @@ func (l *Leaves) onBadge(from wire.Pointer, m *wire.Badge) {
 		answer.Ending = l.Revocations().Ending(tried)
 	}
 	answer.Holds = l.desk.chains.Held(from)
+	if len(m.Public) > 0 && !isNew {
+		l.desk.chains.Forget(from) // They would pass for pieces of the leaf's next certificate.
+		answer.Holds = allPieces
+	}
 	switch {
-	case m.Has != l.own.tag():
+	case m.Has != l.own.tag:
 		l.reply(share, from.Address, l.own.show(answer, m.Holds))
 	case isNew && chain == nil:
 		l.reply(share, from.Address, pack(&answer))
@@ -111,8 +119,13 @@ func (l *Leaves) admit(from wire.Pointer, chain []byte, m *wire.Badge) bool {
 		l.reply(share, from.Address, pack(&wire.Badge{Boot: m.Boot, Ending: ending}))
 		return false
 	}
+	if l.MayHaveLapsed(holder) {
+		return false
+	}
 	l.Self.NoteClaim(from, wire.SignGreeting)
-	l.add(certified{boot: m.Boot, holder: holder, key: key, tag: tagOf(m.Public), chain: string(chain)})
+	l.add(certified{
+		boot: m.Boot, holder: holder, agreed: agreed{key, l.own.tag}, public: string(m.Public), tag: tagOf(m.Public), chain: string(chain),
+	})
 	return true
 }
 

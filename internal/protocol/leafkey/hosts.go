@@ -38,6 +38,7 @@ type Hosts struct {
 	chains  proof.Chains
 	all     []host
 	sealers sealers
+	met     acquaintances
 	// trial is nil unless other credentials have lately been tried.
 	trial *trial
 	// post queues a greeting.
@@ -50,7 +51,9 @@ type host struct {
 	// tag is that of its badge, or zero if there is no key.
 	tag uint32
 	key wire.Key
-	// former, unless zero, is the key of this run's last badge.
+	// certificate is the one that has signed that badge.
+	certificate wire.Acquaintance
+	// former, unless zero, is the key before the last change of either side's badge.
 	former wire.Key
 	// knows: it has this run's badge, as far as can be told. prompts: it has asked for that.
 	knows, prompts bool
@@ -81,6 +84,10 @@ func (h *Hosts) Succeed(last *Hosts) {
 	for _, known := range last.all {
 		h.enter(known.Pointer).former = cmp.Or(known.key, known.former)
 	}
+	// A revocation may lapse with its signer.
+	if slices.Equal(h.own.credentials.Trust.Tags(), last.own.credentials.Trust.Tags()) {
+		h.met = last.met
+	}
 }
 
 func (h *Hosts) isUnderFormerKey(from wire.Pointer, datagram []byte) bool {
@@ -99,10 +106,12 @@ func (h *Hosts) Boot() uint64 { return h.own.badge.Boot }
 func (h *Hosts) Reset() {
 	h.all, h.sealers = nil, make(sealers, 4*maxHosts)
 	h.chains, h.trial = proof.Chains{}, nil
+	h.met = acquaintances{}
 }
 
 // Sum covers all that has been.
-func (h *Hosts) Sum() (sum base.Check) {
+func (h *Hosts) Sum() base.Check {
+	sum := base.CheckOf(h.met)
 	for _, known := range h.all {
 		sum = 31*sum + base.CheckOf(known)
 	}
@@ -237,6 +246,11 @@ type Opened struct {
 	Forgotten bool
 	// Revoked: the leaf's certificate is.
 	Revoked bool
+	// Shunned are the hosts with a certificate that is. KeyFileEnded: the fleet's key file is.
+	Shunned      []skipplus.ID
+	KeyFileEnded bool
+	// Met: the sender has shown a certificate that is new to this run.
+	Met bool
 }
 
 // Open takes a datagram in full. Its error is [wire.ErrForeign] for one that is not of a host with a certificate.
@@ -264,11 +278,14 @@ func (h *Hosts) Open(source netip.AddrPort, datagram []byte) (Opened, error) {
 	h.hearInTrial(from, payload)
 	opened := Opened{Header: header}
 	badge := greeting(&h.chains, chainAt(source), payload)
-	// The boot number keeps out a badge that was recorded for another run, and may be a revoked host's.
-	if badge != nil && badge.Boot == h.own.badge.Boot {
-		if opened.Revoked = h.ends(badge.Ending, h.own.credentials.Holder); !opened.Revoked {
-			h.onBadge(from, badge, &opened)
-		}
+	switch {
+	case badge == nil:
+	case len(badge.Ending) > 0:
+		ends := h.ends(badge.Ending)
+		opened.Revoked = badge.Boot == h.Boot() && ends(h.own.credentials.Holder)
+		opened.Shunned, opened.KeyFileEnded = h.shun(ends), ends(keyFile)
+	case badge.Boot == h.Boot(): // That keeps out a badge that was recorded for another run, and may be a revoked host's.
+		h.onBadge(from, badge, &opened)
 	}
 	return opened, nil
 }
@@ -278,23 +295,29 @@ func (h *Hosts) onBadge(from wire.Pointer, m *wire.Badge, opened *Opened) {
 		// While pieces of the host's chain are lacking, the leaf's own can be on its way.
 		if chain := h.chains.Whole(chainAt(from.Address)); chain != nil {
 			h.chains.Forget(chainAt(from.Address))
-			_, key, ok := h.own.agree(h.self, from, chain, m)
-			if !ok {
+			holder, key, ok := h.own.agree(h.self, from, chain, m)
+			certificate := acquaintanceOf(holder)
+			if !ok || h.met.revoked.has(certificate) {
 				return
 			}
 			known = h.enter(from)
+			known.former, known.certificate = cmp.Or(known.key, known.former), certificate
 			known.Address, known.tag, known.key = from.Address, tagOf(m.Public), key
-			opened.Again = true
+			opened.Again, opened.Met = true, !h.met.accepted.has(certificate)
+			h.met.accepted.add(certificate)
 		}
 	}
 	known := h.find(from)
 	if known == nil {
 		return
 	}
+	if len(m.Public) > 0 && known.tag == tagOf(m.Public) {
+		h.chains.Forget(chainAt(from.Address)) // They would pass for pieces of the host's next certificate.
+	}
 	if taken := bits.OnesCount16(h.chains.Held(chainAt(from.Address))); taken > known.taken {
 		known.taken, known.askedAt, opened.Again = taken, base.LongAgo, true
 	}
-	if known.knows, known.holds = m.Has == h.own.tag(), m.Holds; known.knows {
+	if known.knows, known.holds = m.Has == h.own.tag, m.Holds; known.knows {
 		known.prompts = false
 		return
 	}
@@ -312,8 +335,9 @@ func (h *Hosts) Answered(id skipplus.ID) {
 	}
 }
 
-func (h *Hosts) ends(revocations []wire.Entry, holder credential.Holder) bool {
+// ends returns the test of whether the genuine among some revocations end a certificate.
+func (h *Hosts) ends(revocations []wire.Entry) func(credential.Holder) bool {
 	signed := slices.DeleteFunc(revocations, func(e wire.Entry) bool { return !h.own.credentials.Trust.Admits(e) })
 	table, _ := register.Table{}.With(slices.Values(signed))
-	return len(keyring.Saved{Revocations: table}.Ending(holder)) > 0
+	return func(holder credential.Holder) bool { return len(keyring.Saved{Revocations: table}.Ending(holder)) > 0 }
 }

@@ -1,9 +1,9 @@
 package leafkey
 
 import (
-	"crypto/sha256"
 	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -34,6 +34,8 @@ type HostParts struct {
 	Own   *credential.Credentials
 	// Revocations returns those that the gateway holds.
 	Revocations func() keyring.Saved
+	// MayHaveLapsed is [keyring.Keyring.MayHaveLapsed].
+	MayHaveLapsed func(credential.Holder) bool
 	// Leased reports whether a leaf has a lease, and Expel ends that of a run.
 	Leased func(leaf skipplus.ID) bool
 	Expel  func(leaf skipplus.ID, boot uint64, revoked bool)
@@ -61,14 +63,26 @@ type run struct {
 	// last is its last datagram, which came from source.
 	last   wire.Header
 	source netip.AddrPort
+	// met is what it has last said of that.
+	met              []wire.Acquaintance
+	warnings, offers reminders
+}
+
+// agreed is a run's key with the host's badge that has a tag.
+type agreed struct {
+	key  wire.Key
+	with uint32
 }
 
 type certified struct {
 	boot   uint64
 	holder credential.Holder
-	key    wire.Key
-	// tag is that of its badge.
-	tag uint32
+	agreed
+	// next is for after the host's reload.
+	next agreed
+	// public is that of its badge, and tag names that.
+	public string
+	tag    uint32
 	// chain is kept to be passed on with located, which is its signature for an address.
 	chain, located string
 	address        netip.AddrPort
@@ -79,10 +93,8 @@ func (r *run) sound() bool { return r.check == base.CheckOf(r.certified) }
 
 // NewLeaves returns a host's keys, of which it has none yet.
 func NewLeaves(parts HostParts) *Leaves {
-	// Signing draws no random number, so each run has the same seed.
-	secret := credential.Statement{Purpose: "host's secret", Network: parts.Self.Network}
 	return &Leaves{
-		HostParts: parts, own: newOwn(parts.Own, 0, sha256.Sum256(parts.Own.Sign(secret))),
+		HostParts: parts, own: hostsOwn(parts.Own),
 		byID: map[skipplus.ID]*[2]run{}, bySource: map[netip.AddrPort]skipplus.ID{}, sealers: make(sealers, hostSealers),
 	}
 }
@@ -119,21 +131,27 @@ func (l *Leaves) Open(source netip.AddrPort, datagram []byte) (header wire.Heade
 			return header, nil, false
 		}
 		last := wire.Header{Sender: r.holder.ID, Boot: r.boot, Counter: r.last.Counter}
-		header, payload, err := l.sealerOf(r).OpenBrief(nil, datagram, last)
-		if err == nil {
+		ours = l.opens(r, func(sealer *wire.Sealer) bool {
+			var err error
+			header, payload, err = sealer.OpenBrief(nil, datagram, last)
+			return err == nil
+		})
+		if ours {
 			l.hear(r, source, header)
 		}
-		return header, payload, err == nil
+		return header, payload, ours
 	}
 	header, err := l.own.greeter.Peek(datagram)
 	if err != nil || hostid.Reserved.Contains(header.Sender) {
 		return header, nil, false
 	}
-	if r := l.find(header.Sender, header.Boot); r != nil {
-		if _, payload, err := l.sealerOf(r).Open(nil, datagram); err == nil {
-			l.hear(r, source, header)
-			return header, payload, true
-		}
+	open := func(sealer *wire.Sealer) bool {
+		_, payload, err = sealer.Open(nil, datagram)
+		return err == nil
+	}
+	if r := l.find(header.Sender, header.Boot); r != nil && l.opens(r, open) {
+		l.hear(r, source, header)
+		return header, payload, true
 	}
 	l.attend(source, header, datagram)
 	return header, nil, true
@@ -141,15 +159,16 @@ func (l *Leaves) Open(source netip.AddrPort, datagram []byte) (header wire.Heade
 
 // OpenTick returns a tick that is later than a run's last datagram, and that run's sealer, or nil.
 func (l *Leaves) OpenTick(source netip.AddrPort, datagram []byte, last wire.Header) (wire.Tick, *wire.Sealer) {
+	var tick wire.Tick
+	open := func(sealer *wire.Sealer) (ok bool) {
+		tick, ok = sealer.OpenTick(datagram, last)
+		return ok
+	}
 	r := l.find(last.Sender, last.Boot)
-	if r == nil {
+	if r == nil || !l.opens(r, open) {
 		return wire.Tick{}, nil
 	}
 	sealer := l.sealerOf(r)
-	tick, ok := sealer.OpenTick(datagram, last)
-	if !ok {
-		return wire.Tick{}, nil
-	}
 	l.hear(r, source, tick.Header)
 	return tick, sealer
 }
@@ -166,6 +185,8 @@ func (l *Leaves) hear(r *run, source netip.AddrPort, header wire.Header) {
 		delete(l.bySource, r.source)
 	}
 	r.last, r.source, l.bySource[source] = header, source, id
+	l.warn(r)
+	l.offerBadge(r)
 	if runs := l.byID[id]; r != &runs[0] {
 		runs[0], runs[1] = runs[1], runs[0]
 	}
@@ -201,7 +222,7 @@ func (l *Leaves) SealerFor(to netip.AddrPort) *wire.Sealer {
 // Forget takes in that the leaf at an address speaks under a key file.
 func (l *Leaves) Forget(source netip.AddrPort) { delete(l.bySource, source) }
 
-// follow expels the leaves that have been revoked. That costs little if the revocations are as before.
+// follow expels the leaves that have been revoked, and warns those whose hosts have. That costs little if the revocations are as before.
 func (l *Leaves) follow() {
 	held := l.Revocations()
 	sum := [...]wire.Copy{keyring.CopyOf(held.Revocations), keyring.CopyOf(held.Aside)}
@@ -211,6 +232,11 @@ func (l *Leaves) follow() {
 	l.followedAt = l.Self.Now
 	l.followed.Set(sum)
 	l.expel(l.revoked)
+	for _, id := range slices.Sorted(maps.Keys(l.byID)) {
+		if runs := l.byID[id]; runs != nil && runs[0].sound() && l.Leased(id) {
+			l.warn(&runs[0])
+		}
+	}
 }
 
 func (l *Leaves) revoked(r *run) bool { return len(l.Revocations().Ending(r.holder)) > 0 }
@@ -261,17 +287,4 @@ func (l *Leaves) Location(leaf wire.Pointer) (located *wire.Proof, chain []byte)
 		}
 	}
 	return nil, nil
-}
-
-// SetCredentials replaces the host's own. Its leaves keep their keys, or it could call none until that had spoken.
-// Those that it no longer trusts are expelled.
-func (l *Leaves) SetCredentials(own *credential.Credentials) {
-	l.Own, l.own = own, newOwn(own, 0, [32]byte(l.own.private.Bytes()))
-	l.expel(func(r *run) bool {
-		if own.Trust.Has(r.holder.Root) {
-			return false
-		}
-		_, err := own.Trust.Check(r.holder.ID, []byte(r.chain)) // It may go back to two roots.
-		return err != nil
-	})
 }

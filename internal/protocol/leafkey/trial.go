@@ -1,7 +1,6 @@
 package leafkey
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// A leaf is not told of revocations, nor when a host reloads, so it must ask whether other credentials would do. It asks for
+// A leaf holds no revocations, and is not told when a host reloads, so it must ask whether other credentials would do. It asks for
 // the host's badge as a run with those would, which changes nothing there. A host that does not trust their issuer can only prompt.
 
 const (
@@ -64,7 +63,7 @@ func (h *Hosts) Try(next *credential.Credentials, hosts []wire.Pointer) Fit {
 				Boot: h.trialBoot(), Holds: t.chains.Held(chainAt(host.Address)), Tried: uint64(next.Number), TriedIssued: uint32(next.Issued),
 			}
 			if h.hasAuthoritiesOf(next) {
-				question.Holds = math.MaxUint16 // The host's chain is not in question.
+				question.Holds = allPieces // The host's chain is not in question.
 			}
 			h.post(host.Address, t.greeter, pack(&question)[0])
 		}
@@ -88,7 +87,7 @@ func (h *Hosts) hearInTrial(from wire.Pointer, payload []byte) {
 	t, at := h.trial, chainAt(from.Address)
 	switch badge := greeting(&t.chains, at, payload); {
 	case badge == nil:
-	case badge.Boot == h.trialBoot() && h.ends(badge.Ending, t.credentials.Holder):
+	case badge.Boot == h.trialBoot() && h.ends(badge.Ending)(t.credentials.Holder):
 		t.fit = Revoked
 	case h.hasAuthoritiesOf(t.credentials):
 		if badge.Boot == h.trialBoot() {

@@ -30,7 +30,10 @@ func (g *Guard) Admit(from *session.Sender, message wire.Message, unread, rest [
 	case *wire.Update:
 		g.needUpdate(&h, m)
 	case *wire.Tell:
-		g.needLeases(&h, m)
+		if !g.needLeases(&h, m) {
+			g.Self.Counters.Unproved++
+			return false
+		}
 	case *wire.Twin:
 		if m.Witnessed {
 			g.need(&h, answer{Pointer: wire.Pointer{ID: g.Self.ID, Address: m.Address}})

@@ -102,12 +102,6 @@ func (c *Certificates) SeenAt(holder wire.Pointer, number credential.Number) {
 	}
 }
 
-// Superseded is [credential.Trust.Superseded] for one that has just been checked.
-func (c *Certificates) Superseded(number credential.Number) bool {
-	h, found := c.Holder(number)
-	return found && c.own.Trust.Superseded(h)
-}
-
 // shown returns the chain that has come from an address, or nil if it is not whole.
 func (c *Certificates) shown(id skipplus.ID, from netip.AddrPort) []byte {
 	return c.partial.Whole(wire.Pointer{ID: id, Address: from})

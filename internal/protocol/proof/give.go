@@ -143,7 +143,7 @@ func (g *Guard) knownAt(address netip.AddrPort) uint64 {
 
 func (g *Guard) addAnswer(d *datagram, nonce uint32) {
 	nonce &^= base.TryMask
-	if c, _ := g.challenges.Get(nonce, aPage); c.owed && nonce != 0 && g.Port.Holds(c.at) {
+	if c, _ := g.challenges.Get(nonce, aPage); c.owed && nonce != 0 && g.Port.Holds(c.at) && !isForUnsigning(c.token) {
 		if g.challenges.Put(nonce, challenge{}, aPage); c.known == g.Own.Number {
 			d.shown = c.known
 		}
@@ -176,7 +176,7 @@ func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
 	}
 	var proof *wire.Proof
 	switch own := g.isOwn(m.Pointer); {
-	case g.declines(from):
+	case isForUnsigning(m.Token), g.declines(from):
 	case own && m.Nonce != 0:
 		proof = g.answer(m.Nonce, challenge{at: m.Address, token: m.Token})
 	case m.ID == g.Self.ID && m.Nonce != 0:

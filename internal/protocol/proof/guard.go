@@ -55,6 +55,8 @@ type Parts struct {
 	Watched iter.Seq[wire.Pointer]
 	// Hosted returns the proof of a leaf's address and its chain, if this gateway is a host that has them.
 	Hosted func(leaf wire.Pointer) (*wire.Proof, []byte)
+	// ForWatch reports whether a host's answer would go to a watch. It is nil in a fleet with no host.
+	ForWatch func(wire.Ticket) bool
 	// Read takes in the messages that the port has been reopened with.
 	Read func(*session.Sender)
 	// Checker, if set, takes the checking of signatures off the core.
@@ -81,6 +83,8 @@ type Guard struct {
 	callers Cache[netip.AddrPort, base.Time]
 	// untrusted has when each run answered with a certificate that is not trusted. It may have the key from a gateway that still trusts its authority.
 	untrusted Cache[answer, base.Time]
+	// vouched are the leaves of which a host has signed that they run, with that host's certificate.
+	vouched Cache[skipplus.ID, credential.Number]
 	// secrets make the tokens. The first is the newer.
 	secrets   [2][4]uint64
 	renewedAt base.Time
@@ -198,6 +202,7 @@ func (g *Guard) Audit() {
 		g.agedAt = now
 		g.places.Age()
 		g.located.Age()
+		g.vouched.Age()
 		g.Certificates.chains.Age()
 		g.Certificates.lastAt.Age()
 		g.farewells.Age()

@@ -111,12 +111,20 @@ func (g *Guard) takeSigned(from netip.AddrPort, m *wire.Proof, covers func(wire.
 
 // token needs no memory of whom it was sent to. It stands for a nonce, which is too short to be signed by itself, and may be foreseen.
 func (g *Guard) token(secret int, nonce uint32) wire.Token {
+	token := g.tokenFor(secret, binary.BigEndian.AppendUint32(nil, nonce))
+	if nonce&base.TryMask == unsigningTry {
+		copy(token[:], unsigningMark)
+	}
+	return token
+}
+
+func (g *Guard) tokenFor(secret int, subject []byte) wire.Token {
 	var key []byte
 	for _, word := range g.secrets[secret] {
 		key = binary.BigEndian.AppendUint64(key, word)
 	}
 	mac := hmac.New(sha256.New, key)
-	mac.Write(binary.BigEndian.AppendUint32(nil, nonce))
+	mac.Write(subject)
 	return wire.Token(mac.Sum(nil))
 }
 

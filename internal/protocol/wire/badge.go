@@ -1,5 +1,7 @@
 package wire
 
+import "fernmoor.example/fernmoor/internal/protocol/skipplus"
+
 // Badge is what a leaf and a host with certificates show each other, after their chains, to have a key of their own.
 type Badge struct {
 	// Boot is the leaf's run, whichever of the two sends it.
@@ -13,8 +15,26 @@ type Badge struct {
 	// Tried, unless zero, is the number of a certificate that the leaf does not use yet. That was issued at TriedIssued.
 	Tried       uint64
 	TriedIssued uint32
-	// Ending are the revocations for which a host refuses the leaf, or would with that certificate.
+	// Ending are the revocations for which a host refuses the leaf, or would with that certificate. Or they end one that the leaf has met.
 	Ending []Entry
+	// Met, if there are any, are as in a Hold. The message then asks only whether those are revoked.
+	Met []Acquaintance
+}
+
+// Acquaintance is as much of a certificate as shows whether it is revoked.
+type Acquaintance struct {
+	ID     skipplus.ID
+	Number uint64
+	Issued uint32
+}
+
+func (c *codec) acquaintances(all *[]Acquaintance) {
+	for i := range count(c, all) {
+		a := &(*all)[i]
+		c.id(&a.ID)
+		integer(c, &a.Number, 8)
+		integer(c, &a.Issued, 4)
+	}
 }
 
 func (m *Badge) fields(c *codec) {
@@ -34,4 +54,5 @@ func (m *Badge) fields(c *codec) {
 		c.blob(&note, MaxNoteBytes)
 		e.Note = Note(note)
 	}
+	c.acquaintances(&m.Met)
 }

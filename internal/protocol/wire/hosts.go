@@ -88,6 +88,8 @@ type Ask struct {
 	// Watched: a leaf whose keep-alive is not overdue is found with no call, and its boot is given.
 	Watched bool
 	IDs     []skipplus.ID
+	// Challenge, unless zero, asks a host with a certificate to sign its Tells.
+	Challenge Token
 }
 
 func (m *Ask) fields(c *codec) {
@@ -95,6 +97,7 @@ func (m *Ask) fields(c *codec) {
 	integer(c, &m.WithinMs, 4)
 	c.flags(&m.Detailed, &m.Watched)
 	c.ascending(&m.IDs, 0)
+	c.raw(m.Challenge[:])
 }
 
 // Tell answers an Ask for some of its leaves. One that is Calling is told of again if that ends within its AgainMs.
@@ -105,6 +108,9 @@ type Tell struct {
 	Leases []Lease
 	// Missing are the hosts that it has not heard lately.
 	Missing []skipplus.ID
+	// Signature, if any, covers the Leases and the Ask's Challenge. Number names the host's certificate.
+	Signature []byte
+	Number    uint64
 }
 
 func (m *Tell) fields(c *codec) {
@@ -116,6 +122,8 @@ func (m *Tell) fields(c *codec) {
 		before = m.Leases[i].ID
 	}
 	c.ascending(&m.Missing, 0)
+	c.blob(&m.Signature, maxSignatureBytes)
+	c.varying(&m.Number)
 }
 
 // LeaseState is what a host knows of a leaf.

@@ -34,6 +34,8 @@ type Hold struct {
 	Located []byte
 	// Traits are packed. They are empty if they are as before.
 	Traits []byte
+	// Met are the hosts' certificates that the leaf has accepted. They are empty if they are as before.
+	Met []Acquaintance
 }
 
 // Terms are what a host must know of a leaf's run.
@@ -59,6 +61,7 @@ func (m *Hold) fields(c *codec) {
 	integer(c, &m.Terms.CallEveryMs, 4)
 	c.blob(&m.Located, maxSignatureBytes)
 	c.blob(&m.Traits, MaxTraitsBytes)
+	c.acquaintances(&m.Met)
 }
 
 // Held answers a Hold.

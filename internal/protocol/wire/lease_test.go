@@ -6,6 +6,7 @@ func leafSamples() []Message {
 	return []Message{
 		&Hold{Turn: 1},
 		&Hold{Turn: 1, Slow: true, Power: true, Terms: Terms{25, 2, six.Address, true, 3}, Described: true, Profile: []byte("name"), Traits: Traits{Version: "1"}.Pack()},
+		&Hold{Turn: 1, Met: []Acquaintance{{1, 2, 3}, {4, 5, 6}}},
 		&Held{Turn: 1, Moved: true, Stamp: 2, Hosts: []Pointer{four, six}},
 		&Errand{Number: 1, IsRange: true, Range: skipplus.WholeLine, Limit: 2, LeftMs: 3, MaxAgeMs: 4},
 		&Outcome{Number: 1, Definite: true, More: true, Continued: true, From: 1, Next: 2, Reason: []byte("why"), Gateways: []Gateway{
@@ -15,7 +16,7 @@ func leafSamples() []Message {
 		&Follow{Range: skipplus.WholeLine, Feed: 1, Number: 2, Asks: true},
 		&News{Feed: 1, Number: 2, List: 3, Listening: true, Range: skipplus.WholeLine, IDs: []skipplus.ID{4, 5}},
 		&Badge{Boot: 1, Has: 2, Holds: 8, Public: []byte{3}, Signature: []byte{4}, Tried: 9, TriedIssued: 10,
-			Ending: []Entry{{Key: 5, Version: 6, Note: "7"}}},
+			Ending: []Entry{{Key: 5, Version: 6, Note: "7"}}, Met: []Acquaintance{{1, 2, 3}}},
 		&Renewed{Leaves: []skipplus.ID{1, 2}, Counters: []uint16{3, 4}},
 		&Ring{Stamp: 1},
 		&Rung{Stamp: 1},
@@ -23,8 +24,8 @@ func leafSamples() []Message {
 		&Fellow{List: 1, Quiet: 2, WaitedOut: 5, Range: skipplus.WholeLine, Alone: []skipplus.ID{3, 4}},
 		&Browse{Ticket: Ticket{1, 2}, Range: skipplus.Range{From: 3, To: 4}},
 		&Listed{Ticket: Ticket{1, 2}, List: 3, Range: skipplus.WholeLine, IDs: []skipplus.ID{4, 5}},
-		&Ask{Ticket: Ticket{1, 2}, WithinMs: 3, Detailed: true, IDs: []skipplus.ID{4, skipplus.MaxID}},
-		&Tell{Ticket: Ticket{1, 2}, Hosts: 3, Missing: []skipplus.ID{4}, Leases: []Lease{
+		&Ask{Ticket: Ticket{1, 2}, WithinMs: 3, Detailed: true, IDs: []skipplus.ID{4, skipplus.MaxID}, Challenge: Token{5}},
+		&Tell{Ticket: Ticket{1, 2}, Hosts: 3, Signature: []byte{1}, Number: 2, Missing: []skipplus.ID{4}, Leases: []Lease{
 			{ID: 5, State: Running, HeardMs: 6, Address: four.Address, Twin: six.Address, Profile: []byte("name")},
 			{ID: 7, State: GaveUp, Sure: true, Power: true, Boot: 8},
 			{ID: 9},

@@ -55,8 +55,10 @@ func (f *Folder) recallKeyring() recalledKeyring {
 	saved := keyring.Recall(trust, f.recallRevokers(trust), stored, keysEnded)
 	s.authorities = folder.LoadAuthorities()
 	saved.Key, saved.Exposed = s.key, trust.Drops(s.authorities)
-	_ = s.saveAuthorities(folder, trust, saved)     // It is tried again with the revocations.
-	_ = s.saveEnded(folder, saved, f.k.config.Keys) // It is tried again with the revocations.
+	_ = s.saveAuthorities(folder, trust, saved) // It is tried again with the revocations.
+	if saved.Revocations.Summary().Len > 0 {
+		_ = s.saveEnded(folder, f.k.config.Keys) // It is tried again with the revocations.
+	}
 	if _, handedOver := trust.InCharge(saved.Revocations.Get); handedOver {
 		stored = saved.All() // What has lapsed would take up the room of new ones.
 		s.revocations.KeepOnly(stored)
@@ -123,11 +125,20 @@ func (s *storedKeyring) hasEnded(key wire.Key) bool {
 	return slices.Contains(s.endedKeys, fingerprint(key))
 }
 
-// saveEnded notes the keys of a file once there is a revocation. That names no key, and a bench's must not end the fleet's.
-func (s *storedKeyring) saveEnded(folder *store.Folder, held gateway.Keyring, keys []wire.Key) (err error) {
+// endedKeys returns those of the key file once there is a revocation.
+func (k *Keeper) endedKeys() []wire.Key {
+	leaf, isLeaf := k.driver.Role().(*gateway.Leaf)
+	if isLeaf && leaf.KeyFileEnded() || k.driver.Core().Keyring().Revocations.Summary().Len > 0 {
+		return k.keys
+	}
+	return nil
+}
+
+// saveEnded notes which keys a revocation has ended. That names none, and a bench's must not end the fleet's.
+func (s *storedKeyring) saveEnded(folder *store.Folder, keys []wire.Key) (err error) {
 	all := slices.Clone(s.endedKeys)
 	for _, key := range keys {
-		if held.Revocations.Summary().Len > 0 && !s.hasEnded(key) {
+		if !s.hasEnded(key) {
 			all = append(all, fingerprint(key))
 		}
 	}
@@ -193,11 +204,11 @@ func (k *Keeper) saveKeyringBy(latest base.Time) {
 func (f *Folder) saveKeyring() (err error) {
 	k := f.k
 	var held gateway.Keyring
-	var fileKeys []wire.Key
+	var endedKeys []wire.Key
 	var own *credential.Credentials
 	var unread bool
 	k.driver.Hold(func() {
-		held, fileKeys, own, unread = k.driver.Core().Keyring(), k.keys, k.config.Credentials, k.opening.loading
+		held, endedKeys, own, unread = k.driver.Core().Keyring(), k.endedKeys(), k.config.Credentials, k.opening.loading
 		k.saves.keyring = false
 	})
 	var lost []register.Entry
@@ -209,7 +220,7 @@ func (f *Folder) saveKeyring() (err error) {
 		f.rereadKeyring()
 		return f.saveKeyring()
 	default:
-		err = k.Health.Note(store.KeyringFile, f.keyring.save(f.store, own, held, fileKeys))
+		err = k.Health.Note(store.KeyringFile, f.keyring.save(f.store, own, held, endedKeys))
 		lost = f.keyring.beyond(held.All())
 	}
 	k.driver.Turn(func() {
@@ -230,10 +241,10 @@ func (f *Folder) saveKeyring() (err error) {
 }
 
 // save writes the group key last, and only once all else is stored.
-func (s *storedKeyring) save(folder *store.Folder, own *credential.Credentials, held gateway.Keyring, fileKeys []wire.Key) error {
+func (s *storedKeyring) save(folder *store.Folder, own *credential.Credentials, held gateway.Keyring, endedKeys []wire.Key) error {
 	err := errors.Join(
 		s.saveRevokers(folder), s.saveAuthorities(folder, own.Trust, held),
-		s.saveEnded(folder, held, fileKeys), s.revocations.Save(held.All()),
+		s.saveEnded(folder, endedKeys), s.revocations.Save(held.All()),
 	)
 	if err != nil || held.Key == s.key {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
@@ -86,4 +87,25 @@ func TestADroppedAuthorityIsRememberedWhileTheKeyStays(t *testing.T) {
 			t.Fatalf("it remembers %d authorities", remembered())
 		}
 	}
+}
+
+func TestALeafLearnsThatItsKeyFileIsEndedAndRemembersThat(t *testing.T) {
+	t.Parallel()
+	authority, hostID := issuer.New("fleet"), hostid.Reserved.From
+	member := nodetest.Start(t, node.Config{ID: 2, Credentials: authority.Enroll(2)})
+	_ = member.Revoke(authority.Revocation(credential.FleetKey)) // It has nobody to confirm that.
+	host := nodetest.Start(t, node.Config{
+		ID: hostID, Credentials: authority.Enroll(hostID), Seeds: nodetest.Seeds(member), Leaves: node.Leaves{Host: true},
+	})
+	config := node.Config{
+		ID: 1, Credentials: authority.Enroll(1), Seeds: nodetest.Seeds(host), DataDir: t.TempDir(), Leaves: node.Leaves{Leaf: true},
+	}
+	leaf := nodetest.Start(t, config)
+	nodetest.Eventually(t, "it has noted the end of its key", func() bool {
+		_, err := os.Stat(filepath.Join(config.DataDir, "ended-keys"))
+		return err == nil
+	})
+	must(t, leaf.Close())
+	leaf = nodetest.Start(t, config)
+	nodetest.Eventually(t, "it has no key", func() bool { return len(leaf.KeyFingerprints()) == 0 })
 }
