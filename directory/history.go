@@ -20,6 +20,9 @@ const (
 	EventGap EventKind = "gap"
 )
 
+// NoOutage is the outage id of a stored up that ends none.
+const NoOutage = "none"
+
 // HistoryRequest asks for a part of the history.
 type HistoryRequest struct {
 	// Ranges, if there are any, narrow it.
@@ -41,13 +44,13 @@ type StoredEvent struct {
 	Noted time.Time `json:"noted"`
 	// Gateway has what was last known of it.
 	Gateway Member `json:"gateway,omitzero"`
-	// Outage is the id of the outage that the event begins, ends or restates, as in [Event]. Release 0.6.1 stored none.
+	// Outage is the id of the outage that the event begins, ends or restates, as in [Event], or [NoOutage]. Release 0.6.1 stored none.
 	Outage string `json:"outage,omitempty"`
 	// Ranges are those of a gap. With synced, they are all that the history records.
 	Ranges []Span `json:"ranges,omitempty"`
 	// Reason is why the gateway went dark, or why there is a gap.
 	Reason string `json:"reason,omitempty"`
-	// Date is when it came up, or else when it went dark.
+	// Date is when it came up, or else when it went dark. Of a silent gateway only the verdict is witnessed, so that down has After too.
 	Date
 	// Partitioned is as in [Caveats].
 	Partitioned bool `json:"partitioned,omitempty"`

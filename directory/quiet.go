@@ -2,7 +2,6 @@ package directory
 
 import (
 	"cmp"
-	"container/list"
 	"context"
 	"iter"
 	"strconv"
@@ -11,47 +10,61 @@ import (
 )
 
 const (
-	// heldFromMark joins the two halves of a cursor that was given while downs were held.
-	heldFromMark = "~"
+	// cursorMark joins the parts of a cursor that was given while downs were held: how far the history has been read,
+	// where the oldest of them lies, and the rank up to which downs have been released, if any have.
+	cursorMark = "~"
 	// beforeAll is the cursor that comes before a history's first event.
 	beforeAll = "0-00000000"
+	// unrecorded is a gap's reason.
+	unrecorded = "unrecorded"
 	// clockStep is the least step of an agent's clock that its history shows.
 	clockStep = 5 * time.Second
+	// diskPatience is how long a down that is due waits for an agent that cannot save, and so cannot tell of a return.
+	diskPatience = 10 * time.Second
 )
 
 // QuietHistory is a history without its short outages, which is to a history what [DownAfter] is to a watch.
 //
-// A down comes once the agent has recorded its gateway as dark for longer than DownAfter. Other events are not held up by it.
-// If the gateway returns sooner, the down is dropped, and so is an up that tells nothing new.
+// A down comes once its gateway may have been dark for longer than DownAfter, counted from the earliest that its date allows.
+// Other events are not held up by it. If the gateway returns sooner, the down is dropped, and so is an up that tells nothing new.
 //
-// Which events come, and in what order, depends only on what the agent has stored. A cursor also says which downs are
-// still held. So a reader that goes on from one misses and repeats nothing, and needs to keep nothing else.
+// Which events come, and in what order, depends only on what the agent has stored, unless its disk has failed while a down was due.
+// A cursor also says which downs are still held. So a reader that goes on from one misses and repeats nothing, and needs to keep nothing else.
 type QuietHistory struct {
 	// Read is the History method of a gateway or a client.
 	Read func(context.Context, HistoryRequest) iter.Seq2[StoredEvent, error]
 	// DownAfter lies from 0 to [MaxDownAfter]. With 0, only the downs that a cursor still held are added.
 	DownAfter time.Duration
-	// Room, if set, is asked whenever a down is held, with how many are. Its error ends the history.
+	// Room, if set, is asked after each stored event, with how many downs are held. Its error ends the history.
 	Room func(held int) error
 }
 
 // PlainCursor returns the cursor of the last event that a [QuietHistory] had read when it gave a cursor.
 func PlainCursor(cursor string) string {
-	plain, _, _ := strings.Cut(cursor, heldFromMark)
+	plain, _, _ := strings.Cut(cursor, cursorMark)
 	return plain
+}
+
+// SplitCursor returns the start of a cursor that release 0.7.0 can read, and the rest.
+func SplitCursor(cursor string) (start, rest string) {
+	if strings.Count(cursor, cursorMark) < 2 {
+		return cursor, ""
+	}
+	at := strings.LastIndex(cursor, cursorMark)
+	return cursor[:at], cursor[at:]
 }
 
 // History is as Read, whose errors it passes on.
 func (q QuietHistory) History(ctx context.Context, request HistoryRequest) iter.Seq2[StoredEvent, error] {
-	at, heldFrom, holds := strings.Cut(request.After, heldFromMark)
+	at, held, holds := strings.Cut(request.After, cursorMark)
 	if q.DownAfter == 0 && !holds {
 		return q.Read(ctx, request)
 	}
 	return func(yield func(StoredEvent, error) bool) {
-		r := &quietRead{QuietHistory: q, request: request, yield: yield, at: at, byID: map[ID][]*list.Element{}}
+		r := &quietRead{QuietHistory: q, request: request, yield: yield, at: at}
 		err := CheckDownAfter(q.DownAfter)
 		if err == nil && holds {
-			err = r.holdAgain(ctx, cmp.Or(heldFrom, beforeAll))
+			err = r.holdAgain(ctx, held)
 		}
 		for err == nil && !r.ended {
 			err = r.readOn(ctx)
@@ -68,40 +81,49 @@ type quietRead struct {
 	request HistoryRequest
 	yield   func(StoredEvent, error) bool
 	// at is the cursor up to which the history has been read.
-	at string
-	// held has a *heldEvent for each down, in the history's order. They are released in that order too.
-	held list.List
-	byID map[ID][]*list.Element
+	at   string
+	held heldEvents
 	// synced: the reader has been told so. ended: it wants no more, or has had all.
 	synced, ended bool
-}
-
-type heldEvent struct {
-	StoredEvent
-	// from is the cursor that comes before it.
-	from string
 }
 
 func (r *quietRead) read(ctx context.Context, after string, follow bool) iter.Seq2[StoredEvent, error] {
 	return r.Read(ctx, HistoryRequest{Ranges: r.request.Ranges, After: after, Follow: follow, Heartbeats: true})
 }
 
-// holdAgain reads the events among which some downs were still held. Any before those had been released or dropped.
-func (r *quietRead) holdAgain(ctx context.Context, from string) error {
+// holdAgain takes the rest of a cursor, and reads the events among which some downs were still held. Any before those had been released or dropped.
+func (r *quietRead) holdAgain(ctx context.Context, held string) error {
+	from, rank, _ := strings.Cut(held, cursorMark)
+	released, err := parseDownRank(rank)
+	if err != nil {
+		return err
+	}
 	until := r.at
-	defer func() { r.at = until }()
-	r.at = from
-	for event, err := range r.read(ctx, from, false) {
+	defer func() { r.at, r.held.released = until, released }()
+	r.at = cmp.Or(from, beforeAll)
+	for event, err := range r.read(ctx, r.at, false) {
 		if err != nil || numberOf(event.Cursor) > numberOf(until) {
 			return err
 		}
-		if event.Stored() {
-			if _, _, err = r.sift(event); err != nil {
-				return err
-			}
+		if !event.Stored() {
+			continue
+		}
+		r.sift(event)
+		for r.held.count() > 0 && released.covers(r.held.next().rank) {
+			r.held.release()
+		}
+		if err = r.askForRoom(); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (r *quietRead) askForRoom() error {
+	if r.Room == nil {
+		return nil
+	}
+	return r.Room(r.held.count())
 }
 
 // numberOf is zero for what is no cursor. The agent refuses that when it is asked to go on from there.
@@ -134,11 +156,25 @@ func (r *quietRead) readOn(ctx context.Context) error {
 
 func (r *quietRead) take(event StoredEvent) error {
 	r.release(event.Noted)
-	event, passes, err := r.sift(event)
-	if passes {
+	for r.breaksTheClock(event) && !r.ended && r.held.count() > 0 {
+		r.tell(r.held.release())
+	}
+	if r.ended {
+		return nil
+	}
+	if r.sift(event) {
 		r.tell(event)
 	}
-	return err
+	r.release(event.Noted) // A down may be due as it comes.
+	return r.askForRoom()
+}
+
+// breaksTheClock reports whether the next event may say that the agent's clock was set back, so that no length across it is known.
+// Such a gap differs from that of a restart only in that its cursor has the last one's tag.
+func (r *quietRead) breaksTheClock(event StoredEvent) bool {
+	_, lastTag, _ := strings.Cut(r.at, "-")
+	_, tag, _ := strings.Cut(event.Cursor, "-")
+	return event.Kind == EventGap && event.Reason == unrecorded && tag == lastTag
 }
 
 // takeSign takes a synced event or a heartbeat.
@@ -156,74 +192,67 @@ func (r *quietRead) takeSign(sign StoredEvent) {
 	}
 }
 
-// storedUntil allows for an agent of release 0.6.1, which does not say.
+// storedUntil returns the time up to which downs may be released.
 func storedUntil(synced StoredEvent) time.Time {
-	if synced.StoredUntil.IsZero() && synced.Complete {
+	switch {
+	case !synced.StoredUntil.IsZero() || synced.Noted.IsZero():
+		return synced.StoredUntil
+	case synced.Complete: // Release 0.6.1 does not say.
 		return synced.Noted.Add(-HeartbeatEvery)
 	}
-	return synced.StoredUntil
+	return synced.Noted.Add(-diskPatience)
 }
 
-// sift holds an event, or drops the downs that it ends. It returns what the reader is to get, if anything.
+// sift holds an event, or drops the downs that it ends. It reports whether the reader is to get it now.
 // What it holds must not depend on events before the oldest that is held, which holdAgain does not read.
-func (r *quietRead) sift(event StoredEvent) (_ StoredEvent, passes bool, err error) {
-	from, id := cmp.Or(r.at, beforeAll), event.Gateway.ID
+func (r *quietRead) sift(event StoredEvent) (passes bool) {
+	from := cmp.Or(r.at, beforeAll)
 	r.at = event.Cursor
-	darkens := event.Kind == EventDown || event.Kind == EventUnretired
-	switch {
-	case event.Kind == EventGap:
-		return event, true, nil
-	case darkens && !event.Restated:
-		r.byID[id] = append(r.byID[id], r.held.PushBack(&heldEvent{event, from}))
-		if r.Room != nil {
-			err = r.Room(r.held.Len())
-		}
-		return event, false, err
+	switch event.Kind {
+	case EventGap:
+		return true
+	case EventDown, EventUnretired:
+		r.held.add(event, from)
+		return false
+	default:
+		first := r.held.drop(event.Gateway.ID)
+		return first == nil || !isBlink(first, event)
 	}
-	passes = true
-	for i, element := range r.byID[id] {
-		down := r.held.Remove(element).(*heldEvent)
-		// After any other down, the reader may have the gateway as dark from an earlier one.
-		if i == 0 && down.Kind == EventDown && down.Witnessed && event.Kind == EventUp {
-			passes = event.Gateway.Boot != down.Gateway.Boot || event.Gateway.Address != down.Gateway.Address ||
-				!SameProfile(event.Gateway.Profile, down.Gateway.Profile)
-			event.Outage = ""
-		}
-	}
-	delete(r.byID, id)
-	return event, passes, nil
 }
 
-// isDue reports whether the oldest down that is held has lasted long enough, at a time of the agent's clock.
+// isBlink reports whether a reader that gets neither of two events misses nothing but a short outage.
+// After any but a fresh, witnessed down, it may have the gateway as dark from an earlier one.
+func isBlink(down *StoredEvent, end StoredEvent) bool {
+	fresh := down.Kind == EventDown && down.Witnessed && !down.Restated
+	was, is := down.Gateway, end.Gateway
+	same := is.Boot == was.Boot && is.Address == was.Address && SameProfile(is.Profile, was.Profile)
+	return fresh && end.Kind == EventUp && same
+}
+
+// isDue reports whether the next down may have lasted long enough, at a time of the agent's clock.
 // If that has been set back, nobody can tell, and an alarm too many is better than one too few.
 func (r *quietRead) isDue(now time.Time) bool {
-	if r.held.Len() == 0 {
+	if r.held.count() == 0 {
 		return false
 	}
-	if r.DownAfter == 0 || now.IsZero() {
-		return r.DownAfter == 0
+	next := r.held.next().rank
+	if r.DownAfter == 0 || r.held.released.covers(next) {
+		return true
 	}
-	lasted := now.Sub(r.held.Front().Value.(*heldEvent).Noted)
-	return lasted > r.DownAfter || lasted <= -clockStep
+	if now.IsZero() {
+		return false
+	}
+	return now.Sub(time.UnixMilli(next.startMs)) > r.DownAfter || now.Sub(r.held.lastNoted) <= -clockStep
 }
 
 func (r *quietRead) release(now time.Time) {
 	for !r.ended && r.isDue(now) {
-		down := r.held.Remove(r.held.Front()).(*heldEvent)
-		id := down.Gateway.ID
-		r.byID[id] = r.byID[id][1:]
-		if len(r.byID[id]) == 0 {
-			delete(r.byID, id)
-		}
-		r.tell(down.StoredEvent)
+		r.tell(r.held.release())
 	}
 }
 
 // tell gives an event the cursor from which to go on after it.
 func (r *quietRead) tell(event StoredEvent) {
-	event.Cursor = r.at
-	if oldest := r.held.Front(); oldest != nil {
-		event.Cursor += heldFromMark + oldest.Value.(*heldEvent).from
-	}
+	event.Cursor = r.at + r.held.cursor()
 	r.ended = r.ended || !r.yield(event, nil)
 }

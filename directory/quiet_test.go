@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -98,13 +99,39 @@ func TestAQuietHistoryHasOnlyTheLongOutages(t *testing.T) {
 			func(d *diary) { d.add(EventUp, 2, 1); d.add(EventGap, 0, 0); d.wait(11) }, "up2 gap0 down1",
 		},
 		"a return may be on its way to the disk": {func(d *diary) { d.wait(11); d.unsaved = true }, ""},
-		"the clock is set back":                  {func(d *diary) { d.wait(-3600); d.add(EventGap, 0, 0) }, "down1 gap0"},
+		"the disk stays full":                    {func(d *diary) { d.wait(21); d.unsaved = true }, "down1"},
+		"it may have begun long before its verdict": {func(d *diary) {
+			d.add(EventDown, 2, 1).Date = Date{After: d.now.Add(-7 * time.Second), Time: d.now}
+			d.wait(4)
+			d.add(EventUp, 1, 1)
+			d.add(EventUp, 2, 1)
+		}, "down2 up2"},
+		"nothing bounds its start": {func(d *diary) { d.add(EventDown, 2, 1).Witnessed = false }, "down2"},
+		"a fresh outage is restated": {func(d *diary) {
+			d.add(EventDown, 2, 1).Restated = true
+			d.add(EventUp, 2, 1)
+		}, "up2"},
+		"the clock is set back by less than it has waited": {func(d *diary) {
+			d.wait(8 - 6)
+			d.add(EventGap, 0, 0).Reason = "unrecorded"
+			d.wait(4)
+			d.add(EventUp, 1, 1)
+		}, "down1 gap0 up1"},
+		"the agent restarts": {func(d *diary) {
+			gap := d.add(EventGap, 0, 0)
+			gap.Reason, gap.Cursor = "unrecorded", "2-0000000b"
+		}, "gap0"},
+		"the clock is set back": {func(d *diary) { d.wait(-3600); d.add(EventGap, 0, 0) }, "down1 gap0"},
 		"an old outage is restated": {
-			func(d *diary) { d.add(EventDown, 2, 1).Restated = true; d.add(EventUp, 2, 1) }, "down2 up2",
+			func(d *diary) {
+				e := d.add(EventDown, 2, 1)
+				e.Restated, e.Time = true, d.now.Add(-time.Hour)
+				d.add(EventUp, 2, 1)
+			}, "down2 up2",
 		},
 		"a crash has the down told twice": {func(d *diary) {
 			d.wait(11)
-			d.add(EventDown, 1, 1).Witnessed = false
+			d.add(EventDown, 1, 1).Date = Date{After: d.now.Add(-time.Second), Time: d.now}
 			d.add(EventUp, 1, 1)
 		}, "down1 up1"},
 	} {
@@ -117,11 +144,25 @@ func TestAQuietHistoryHasOnlyTheLongOutages(t *testing.T) {
 	}
 }
 
+func (d *diary) addAtRandom(random *rand.Rand, delay int) {
+	const gateways = 5
+	kinds := []EventKind{EventDown, EventDown, EventDown, EventUp, EventUp, EventRetired, EventUnretired, EventGap}
+	dark := darkAfter(d.events)
+	e := d.add(kinds[random.IntN(len(kinds))], ID(random.IntN(gateways)), uint32(random.IntN(2)))
+	e.Restated, e.Witnessed = random.IntN(10) == 0, random.IntN(5) > 0
+	e.Restated = e.Restated || e.Witnessed && dark[e.Gateway.ID]
+	if e.Kind == EventGap && random.IntN(3) == 0 {
+		e.Reason = "unrecorded"
+	}
+	if random.IntN(2) == 0 {
+		e.After = d.now.Add(-time.Duration(random.IntN(delay+2)) * time.Second)
+	}
+}
+
 // A reader follows while the history grows. Another must get the same from each of its cursors, at any later time.
 func TestAQuietHistoryGoesOnFromEachOfItsCursors(t *testing.T) {
-	const delay, gateways = 6, 5
-	kinds := []EventKind{EventDown, EventDown, EventDown, EventUp, EventUp, EventRetired, EventUnretired, EventGap}
-	for seed := range uint64(100) {
+	const delay = 6
+	for seed := range uint64(300) {
 		random, d := rand.New(rand.NewPCG(seed, 0)), &diary{now: dawn}
 		d.onFollow = func() bool {
 			if len(d.events) >= 60 {
@@ -130,12 +171,14 @@ func TestAQuietHistoryGoesOnFromEachOfItsCursors(t *testing.T) {
 			}
 			d.wait(random.IntN(3))
 			for range random.IntN(3) {
-				e := d.add(kinds[random.IntN(len(kinds))], ID(random.IntN(gateways)), uint32(random.IntN(2)))
-				e.Restated, e.Witnessed = random.IntN(10) == 0, random.IntN(5) > 0
+				d.addAtRandom(random, delay)
 			}
 			return true
 		}
 		live := d.quiet(t, delay, HistoryRequest{Follow: true, Heartbeats: true})
+		if got, want := darkAfter(live), darkAfter(d.events); !maps.Equal(got, want) {
+			t.Fatalf("seed %d: the reader has %v as dark, and the history %v", seed, got, want)
+		}
 		isSign := func(e StoredEvent) bool { return !e.Stored() }
 		for i, from := range live {
 			want := slices.DeleteFunc(slices.Clone(live[i+1:]), isSign)
@@ -146,6 +189,18 @@ func TestAQuietHistoryGoesOnFromEachOfItsCursors(t *testing.T) {
 			}
 		}
 	}
+}
+
+func darkAfter(events []StoredEvent) map[ID]bool {
+	dark := map[ID]bool{}
+	for _, e := range events {
+		if e.Kind == EventDown || e.Kind == EventUnretired {
+			dark[e.Gateway.ID] = true
+		} else if e.Stored() && e.Kind != EventGap {
+			delete(dark, e.Gateway.ID)
+		}
+	}
+	return dark
 }
 
 func TestAReaderThatDropsItsDelayGetsTheDownsThatWereHeld(t *testing.T) {
@@ -169,6 +224,7 @@ func TestAQuietHistoryEndsWithTheCause(t *testing.T) {
 	}{
 		{QuietHistory{DownAfter: -time.Second}, "", ErrInvalid},
 		{QuietHistory{DownAfter: time.Second}, "9-0000000a~0-00000000", ErrCursorGone},
+		{QuietHistory{DownAfter: time.Second}, "1-0000000a~0-00000000~x", ErrInvalid},
 		{QuietHistory{DownAfter: time.Second, Room: func(int) error { return errFull }}, "", errFull},
 	} {
 		var got error

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -91,6 +92,12 @@ func TestTwoCentersSendOnlyTheLongOutagesAndUnderTheSameIDs(t *testing.T) {
 	}
 
 	// Only one center sees a blink. Both see the outages that follow in the same run, as a watch does.
+	var long []string
+	noteLong := func() {
+		id := centers[0].outage(t).Dark[0].Outage
+		long = append(long, id)
+		nodetest.Eventually(t, "the down comes while it lasts", func() bool { return slices.Contains(system.has("down/0"), id) })
+	}
 	freeze(centers[1], func() {
 		freeze(victim, func() { awaitDark(1, centers[0]) })
 		awaitDark(0, centers[0])
@@ -104,7 +111,7 @@ func TestTwoCentersSendOnlyTheLongOutagesAndUnderTheSameIDs(t *testing.T) {
 		freeze(victim, func() {
 			awaitDark(1, centers...)
 			forwarders[0].crash(t, func() {})
-			nodetest.Eventually(t, "the down comes while it lasts", func() bool { return len(system.has("down/0")) == 1 })
+			noteLong()
 			time.Sleep(time.Second + time.Until(centers[1].outage(t).Dark[0].Time.Add(delay)))
 		})
 		awaitDark(0, centers...)
@@ -116,11 +123,41 @@ func TestTwoCentersSendOnlyTheLongOutagesAndUnderTheSameIDs(t *testing.T) {
 	awaitDark(0, centers...)
 
 	must(t, victim.Process.Kill())
-	nodetest.Eventually(t, "both have sent both", func() bool { return len(system.has("down/0", "down/1")) == 2 })
-	all, ended := system.has(), system.has("up/0", "up/1")
-	if len(all) != 2 || !slices.Equal(ended, all[:1]) || len(watched.has("down", "up")) != 2 || !slices.Contains(watched.has("down", "up"), all[0]) {
-		t.Errorf("the feeds have %v, of which %v have ended. The watch has %v", all, ended, watched.has("down", "up"))
+	awaitDark(1, centers...)
+	noteLong()
+	nodetest.Eventually(t, "both have sent both", func() bool {
+		sent := system.has("down/0", "down/1")
+		return slices.Contains(sent, long[0]) && slices.Contains(sent, long[1])
+	})
+	ended := system.has("up/0", "up/1")
+	if !slices.Contains(ended, long[0]) || slices.Contains(ended, long[1]) || !slices.Contains(watched.has("down", "up"), long[0]) {
+		t.Errorf("of %v, the feeds have ended %v. The watch has %v", long, ended, watched.has("down", "up"))
 	}
+	for i, center := range centers {
+		sent := system.has(fmt.Sprint("down/", i))
+		for _, id := range shortOutages(t, center, delay) {
+			if slices.Contains(sent, id) {
+				t.Errorf("center %d has sent the short outage %s", i, id)
+			}
+		}
+	}
+}
+
+// shortOutages returns the ids of those that a center has stored as surely no longer than a delay. A busy machine may make any long.
+func shortOutages(t *testing.T, center *process, delay time.Duration) (ids []string) {
+	agent, err := client.New(client.Config{Address: center.API})
+	must(t, err)
+	defer agent.Close()
+	began := map[string]time.Time{}
+	for event, err := range agent.History(t.Context(), fernmoor.HistoryRequest{}) {
+		must(t, err)
+		if event.Kind == fernmoor.EventDown {
+			began[event.Outage] = cmp.Or(event.After, event.Time)
+		} else if event.Kind == fernmoor.EventUp && event.Noted.Sub(began[event.Outage]) <= delay {
+			ids = append(ids, event.Outage)
+		}
+	}
+	return ids
 }
 
 // watchOutages returns once the watch has its list.

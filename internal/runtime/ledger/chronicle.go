@@ -5,23 +5,31 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
-	// maxUnsaved entries wait for the disk, which is more than the largest storm brings. Beyond that there is a gap.
-	maxUnsaved = 1 << 14
-	// maxRestated are taken at a time.
-	maxRestated = 1 << 12
+	// maxUnpacked entries wait for the disk as they are, and those before them in up to maxPackedBytes. Beyond that there is a gap.
+	maxUnpacked, maxPackedBytes = 1 << 13, 8 << 20
+	// entriesAtOnce are packed or restated at a time.
+	entriesAtOnce = 1 << 12
 )
 
 // chronicle holds the entries of the history until they are stored.
 type chronicle struct {
-	ranges  []skipplus.Range
-	ids     rangeSet
-	unsaved []Entry
+	ranges []skipplus.Range
+	ids    rangeSet
+	// unsaved come after those that are packed.
+	packed      []packedEntries
+	packedBytes int
+	unsaved     []Entry
+	// marking says that new downs are marked: all of them, or those of markedLeaves if that is set.
+	marking      bool
+	markedLeaves watch.IDSet
 	// droppedAt is when the first entry was dropped for want of room, or zero.
 	droppedAt instant
 	// astray: members may have changed with no entry to say so, as by a merge, or have only now been vouched for.
@@ -45,20 +53,47 @@ func (l *Ledger) Chronicled() bool { return len(l.ChronicledRanges()) > 0 }
 func (l *Ledger) chronicles(id skipplus.ID) bool { return l.chronicle.ids.has(id) && l.inventoried(id) }
 
 func (c *chronicle) add(e Entry, now instant) {
-	if len(c.unsaved) < maxUnsaved && c.droppedAt == 0 {
-		c.unsaved = append(c.unsaved, e)
-	} else if c.droppedAt == 0 {
-		c.droppedAt = now
+	if c.droppedAt != 0 {
+		return
 	}
+	if c.packedBytes >= maxPackedBytes {
+		c.droppedAt = now
+		return
+	}
+	if len(c.unsaved) >= maxUnpacked {
+		oldest := pack(c.unsaved[:entriesAtOnce])
+		c.packed, c.packedBytes = append(c.packed, oldest), c.packedBytes+len(oldest)
+		c.unsaved = slices.Delete(c.unsaved, 0, entriesAtOnce)
+	}
+	if c.marking && e.Kind == KindDown && (c.markedLeaves == nil || hasSome(c.markedLeaves, e.IDs)) {
+		e.Partitioned = true
+	}
+	c.unsaved = append(c.unsaved, e)
 }
 
-// markDowns gives the outages from an index on the mark of the event that has brought them, which other watches may not have yet.
-func (c *chronicle) markDowns(from int, leaves watch.IDSet) {
-	for i := from; i < len(c.unsaved); i++ {
-		if e := &c.unsaved[i]; e.Kind == KindDown && (leaves == nil || hasSome(leaves, e.IDs)) {
-			e.Partitioned = true
-		}
+func (c *chronicle) unpackOldest() []Entry {
+	oldest := c.packed[0]
+	c.packed, c.packedBytes = slices.Delete(c.packed, 0, 1), c.packedBytes-len(oldest)
+	return oldest.unpack()
+}
+
+// markDowns gives the outages that are added until the end the mark of the event that has brought them, which other watches may not have yet.
+func (c *chronicle) markDowns(leaves watch.IDSet) (end func()) {
+	c.marking, c.markedLeaves = true, leaves
+	return func() { c.marking, c.markedLeaves = false, nil }
+}
+
+// enterDown is for a gateway that has just been darkened. MissedAt is when it was first tried in vain, or zero if it was no suspect.
+// The verdict on a silent one is witnessed, but not its death. That followed the last probe that it answered.
+func (l *Ledger) enterDown(m *member, missedAt, now instant) {
+	if !l.chronicles(m.ID) {
+		return
 	}
+	e := l.entryOf(KindDown, m, now)
+	if m.witnessed && m.cause == silent {
+		e.After = l.clock.between(max(m.aliveAt, missedAt.add(-base.AdjacentEvery)), now).After
+	}
+	l.chronicle.add(e, now)
 }
 
 func (l *Ledger) enter(kind Kind, m *member, now instant) {
@@ -108,6 +143,26 @@ func (t Told) Add(e *Entry) {
 	}
 }
 
+// addNew takes in entries that are yet to be stored, and has each name the outage that the history has open.
+func (t Told) addNew(entries []Entry) {
+	for i := range entries {
+		e := &entries[i]
+		was, has := t[e.IDs.From]
+		ends := e.Kind == KindUp || e.Kind == KindUnlisted || e.Kind == KindRetired
+		// A ledger that has lost its file knows the gateway only by its id.
+		goesOn := e.Kind == KindDown && e.Run == 0 && !was.retired
+		switch {
+		case was.outage.Known && (ends || goesOn):
+			e.Outage = was.outage
+		case e.Kind == KindUp && !has && !e.Outage.Known:
+			e.Outage = noOutage
+		}
+		// A reader takes a witnessed down for that of a gateway which it has as running. After a restore, that may not be so.
+		e.Restated = e.Restated || e.Kind == KindDown && e.Witnessed && has
+		t.Add(e)
+	}
+}
+
 // where returns, in order, the ids that pass a test.
 func (t Told) where(test func(skipplus.ID) bool) (ids []skipplus.ID) {
 	for id := range t {
@@ -126,39 +181,56 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c, now := &l.chronicle, instantOf(t)
+	if len(c.packed) > 0 {
+		entries = c.unpackOldest()
+		told.addNew(entries)
+		return entries, true
+	}
 	l.enterUndecided(now)
 	check = check || c.astray || c.droppedAt != 0
 	if check {
 		l.recall(told, now)
-		l.recallReturns(told)
 		l.enterPassedOver(now)
+	}
+	if len(c.packed) > 0 { // Those have just made as many.
+		return nil, true
 	}
 	if entries = c.unsaved; c.droppedAt != 0 {
 		entries = append(entries, l.gapOf(Unrecorded, skipplus.WholeLine, c.droppedAt, now))
 	}
 	c.unsaved, c.droppedAt, c.astray = nil, 0, false
-	for i := range entries {
-		told.Add(&entries[i])
-	}
+	told.addNew(entries)
 	if !check {
 		return entries, false
 	}
+	l.recallReturns(told)
 	for kind, m := range l.corrections(told, now) {
-		if len(entries) >= maxRestated {
+		if len(entries) >= entriesAtOnce {
 			return entries, true
 		}
-		e := l.entryOf(kind, m, now)
-		e.Restated = true
-		if kind == KindUp || kind == KindUnlisted {
-			e.Outage = told[m.ID].outage
-		}
-		if kind == KindUp {
-			l.endOutage(m, e.Outage)
-		}
-		told.Add(&e)
-		entries = append(entries, e)
+		entries = append(entries, l.restate(kind, m, told[m.ID], now))
+		told.addNew(entries[len(entries)-1:])
 	}
 	return entries, false
+}
+
+// restate returns the entry that corrects what was told of a member, and sees to it that its next outage has another id.
+func (l *Ledger) restate(kind Kind, m *member, was toldState, now instant) Entry {
+	if kind == KindDown && was.retired && was.outage == m.nextOutage() {
+		l.renameOutage(m, register.DateOf(l.register.Get(m.ID)))
+	}
+	e := l.entryOf(kind, m, now)
+	e.Restated = true
+	if kind == KindUp || kind == KindUnlisted {
+		e.Outage = was.outage
+	}
+	if kind == KindUp {
+		l.endOutage(m, e.Outage)
+	}
+	if kind == KindUnlisted && m.phase == dark {
+		l.renameOutage(m, 0)
+	}
+	return e
 }
 
 // recall enters as dark those of which only the history knows, as after the loss of the outage file. Otherwise nothing could end their outages.

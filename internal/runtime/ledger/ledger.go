@@ -218,8 +218,9 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, silentFor time.Dur
 	} else if witnessed {
 		until = now // A gateway that is cut off still watches its own side.
 	}
+	var missedAt instant
 	if m.phase == suspect {
-		until = min(until, m.at)
+		until, missedAt = min(until, m.at), m.at
 	}
 	ranAt := until.add(-NoticeWithin)
 	if silentFor > 0 { // Nobody sees a leaf fall silent between its keep-alives.
@@ -229,7 +230,7 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, silentFor time.Dur
 	m.phase, m.cause, m.at, m.witnessed = dark, why, now, witnessed && silentFor == 0
 	m.twin, m.listed = nil, 0
 	l.touch(m)
-	l.enter(KindDown, m, now)
+	l.enterDown(m, missedAt, now)
 	l.passOver(m.ID, m.aliveAt)
 	l.applyVersion(m, now)
 	// The file learns that the range was still watched, or after a crash this death would seem to lie in a gap.

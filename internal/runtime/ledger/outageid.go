@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
@@ -12,15 +14,21 @@ const runBits = 32
 
 // OutageID tells one gateway's outages apart, by what the gateway itself has said. The zero value is none.
 type OutageID struct {
-	// Run is the one that went dark, and Returns how often it had returned before.
+	// Run is the one that went dark, and Returns how often it had returned before: but see [Ledger.renameOutage].
 	Run, Returns uint32
 	Known        bool
 }
 
-// Of returns the text that clients get, which is empty for none.
+// noOutage is for a stored up that ends none. Readers take an up with no id at all for one of release 0.6.1, which may end any.
+var noOutage = OutageID{Returns: math.MaxUint32, Known: true}
+
+// Of returns the text that clients get, which is empty for the zero value.
 func (o OutageID) Of(gateway skipplus.ID) string {
 	if !o.Known {
 		return ""
+	}
+	if o == noOutage {
+		return directory.NoOutage
 	}
 	return fmt.Sprintf("%s-%08x-%d", gateway, o.Run, o.Returns)
 }
@@ -52,6 +60,15 @@ func (m *member) countReturn(up watch.Event) {
 		m.returns = 0
 	}
 	m.returns = watch.LaterCount(m.returns, up.Returns)
+}
+
+// renameOutage gives a dark gateway's outage a new id, since a retirement or an inventory has ended the one that it had.
+// The count leaps by the date of the undoing, if there is one. So agents that have seen the same agree,
+// and one that has missed some does not come to an id that another has used.
+func (l *Ledger) renameOutage(m *member, undoneAtMs int64) {
+	const leastLeap, leaps = 1000, 60_000
+	m.returns += uint32(leastLeap + max(undoneAtMs, 0)%leaps)
+	l.touch(m)
 }
 
 // endOutage is for one that only the history has, as after a crash.

@@ -39,14 +39,14 @@ func TestEachOutageHasItsOwnIDOnItsDownAndItsUp(t *testing.T) {
 	tell(watch.Up, 7, 0)
 	tell(watch.Down, 7, 0) // It has yet to hear of its return.
 	tell(watch.Up, 7, 0)
-	expect(false, "up down7-0 up7-0 down7-1 up7-1")
+	expect(false, "upnone down7-0 up7-0 down7-1 up7-1")
 
 	l.Recount(1, 7, 5) // Another agent has seen more.
 	l.Recount(1, 6, 9)
 	tell(watch.Down, 7, 5)
 	tell(watch.Up, 8, 0)
 	tell(watch.Up, 9, 3)
-	expect(false, "down7-5 up7-5 up")
+	expect(false, "down7-5 up7-5 upnone")
 
 	// After a crash, the history may have a down that the ledger lacks.
 	told.Add(&Entry{Kind: KindDown, IDs: skipplus.Only(1), Run: 9, Outage: OutageID{9, 3, true}})

@@ -121,6 +121,9 @@ func (l *Ledger) reverse(m *member, e register.Entry, now instant) {
 
 // setVersion takes in a decision. One that lives is retired only when it is seen to go, unless it undoes that first.
 func (l *Ledger) setVersion(m *member, version uint64, date, now instant) {
+	if m.phase == retired && !register.IsRetired(version) {
+		l.renameOutage(m, l.clock.unixMilli(date))
+	}
 	if m.version, m.retiredAt = version, 0; register.IsRetired(version) {
 		m.retiredAt = date
 	}

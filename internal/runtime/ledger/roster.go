@@ -175,13 +175,18 @@ func (l *Ledger) expect(ids []skipplus.ID, now instant) {
 		m := &member{Pointer: wire.Pointer{ID: id}, phase: dark, cause: silent, at: now}
 		l.touch(m)
 		l.members = append(l.members, m)
-		if register.IsRetired(l.register.Get(id).Version) {
+		decided := l.register.Get(id)
+		switch {
+		case register.IsRetired(decided.Version):
 			// Its outage is over. The history restates it.
 			m.phase, l.chronicle.astray = retired, true
-		} else {
+		case decided.Version != 0:
+			l.renameOutage(m, register.DateOf(decided))
+			fallthrough
+		default:
 			l.enter(KindDown, m, now)
 		}
-		l.follow(m, l.register.Get(id), now)
+		l.follow(m, decided, now)
 	}
 	if len(ids) > 0 {
 		slices.SortFunc(l.members, byID)

@@ -53,7 +53,7 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if event.Partitioned {
-		defer l.chronicle.markDowns(len(l.chronicle.unsaved), event.Leaves)
+		defer l.chronicle.markDowns(event.Leaves)()
 	}
 	switch id, now := event.Gateway.ID, l.advance(t); event.Kind {
 	case watch.Up:

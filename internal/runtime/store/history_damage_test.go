@@ -125,7 +125,7 @@ func TestABadBlockCostsOnlyItsOwnEvents(t *testing.T) {
 		}
 	}
 	events := c.tell(watch.Up, 999).store().events(Cursor{})
-	if got := told(events); !regexp.MustCompile(`up 0, .*up 2\d, unrecorded, up 6\d, .*up 199, .*up 999`).MatchString(got) {
+	if got := told(events); !regexp.MustCompile(`up 0, .*up 2\d, unrecorded, up 5\d, .*up 199, .*up 999`).MatchString(got) {
 		t.Errorf("got %s", got)
 	}
 }

@@ -35,7 +35,7 @@ func withKeys(stored []byte) (keyed []byte) {
 		e, _ := parseEvent(soundFields(text))
 		key := keyOf(e.Profile)
 		if had[key] && len(e.Profile) > shortProfile {
-			e.Profile = nil
+			e.Profile, e.Outage = nil, ledger.OutageID{}
 			whole := e.line(nil)
 			text = endLine(fmt.Appendf(whole[:len(whole)-sumBytes], " %x", key))
 		}

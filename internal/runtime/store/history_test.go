@@ -264,13 +264,26 @@ func TestDamageAnywhereLeavesAGapAndNoSilentSkip(t *testing.T) {
 	}
 }
 
+// flood makes more events than memory has room for.
+func (c *chronicler) flood() {
+	const events = 50_000
+	random, noise := rand.NewChaCha8([32]byte{}), make([]byte, wire.MaxProfileBytes)
+	for run := range uint32(events) {
+		_, _ = random.Read(noise)
+		c.watch.Note(watch.Event{Kind: watch.Up, Run: run, Profile: alike.Of(noise)}, c.now)
+	}
+}
+
 func TestWhatADiskHasRefusedIsStoredLaterOrElseToldAsAGap(t *testing.T) {
-	for count, wantGap := range map[skipplus.ID]bool{100: false, 20000: true} {
+	for count, wantGap := range map[skipplus.ID]bool{100: false, 20000: false, 200: true} {
 		dir := filepath.Join(t.TempDir(), "data")
 		c := startChronicler(t, dir, noon).store()
 		before := c.Last()
 		// A file in the folder's place stops even root.
 		must(t, errors.Join(os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600)))
+		if wantGap {
+			c.flood()
+		}
 		for _, kind := range []watch.Kind{watch.Up, watch.Down} {
 			if c.tell(kind, firstIDs(count)...).Save(c.now, false) == nil {
 				t.Fatal("the save has worked")

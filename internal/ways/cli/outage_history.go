@@ -123,7 +123,7 @@ func printOutages(w io.Writer, report *outages.Report) error {
 		}
 		fmt.Fprintf(lines, row, localTime(o.Start.Time), end, length, printable(o.Reason), recordLine(o.Gateway.Record)+outageRemarks(o))
 	}
-	fmt.Fprintf(lines, "Outages: %d. Still dark: %d. A length with ~ was not watched throughout.\n", len(report.Outages), lasting)
+	fmt.Fprintf(lines, "Outages: %d. Still dark: %d. A length with ~ is not exact.\n", len(report.Outages), lasting)
 	printGaps(lines, report.Gaps)
 	return lines.Flush()
 }
@@ -135,8 +135,8 @@ func outageRemarks(o *outages.Outage) string {
 			remarks = append(remarks, remark)
 		}
 	}
-	if !o.Start.Witnessed {
-		add(true, "began "+dateWords(o.Start))
+	if !o.Start.Witnessed || !o.Start.After.IsZero() {
+		add(true, "began "+dateWords(fernmoor.Date{After: o.Start.After, Time: o.Start.Time}))
 	}
 	add(o.Gateway.NeverSeen, "never seen")
 	add(o.EndedBy == fernmoor.EventRetired, "retired")

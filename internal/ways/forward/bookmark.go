@@ -24,6 +24,8 @@ const (
 	saveEvery = 200 * time.Millisecond
 	// lastSaveWithin is how long a stop waits for the disk.
 	lastSaveWithin = 10 * time.Second
+	// unrepeatableAtOnce spares a storm a write for each message.
+	unrepeatableAtOnce = 256
 )
 
 // bookmark keeps, in a file, the last place up to which the target surely has everything.
@@ -68,22 +70,24 @@ func openBookmark(config Config) (*bookmark, error) {
 }
 
 func (b *bookmark) load(ranges []fernmoor.Span) error {
+	var stored storedPlace
 	switch text, err := os.ReadFile(b.path); {
 	case errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0:
 		b.safe = place{Ranges: ranges}
 		return b.write(b.safe)
 	case err != nil:
 		return err
-	case json.Unmarshal(text, &b.safe) != nil || len(b.safe.Ranges) == 0:
+	case json.Unmarshal(text, &stored) != nil || len(stored.Ranges) == 0:
 		return invalid.Errorf("it is damaged, or no forwarder's. Name another to start afresh")
-	case !slices.Equal(b.safe.Ranges, ranges):
+	case !slices.Equal(stored.Ranges, ranges):
 		return invalid.Errorf("it is for other ranges. Name another to start afresh")
 	}
+	b.safe = stored.whole()
 	return nil
 }
 
 func (b *bookmark) write(p place) error {
-	text, _ := json.Marshal(p) // It always encodes.
+	text, _ := json.Marshal(p.stored()) // It always encodes.
 	text = append(text, '\n')
 	err := maybe.WriteFile(b.path, padded(text, len(text)+roomToGrow), 0o600)
 	if err == nil {
@@ -139,8 +143,19 @@ func (b *bookmark) hasten() {
 
 // keep makes a place the safe one.
 func (b *bookmark) keep(p place) {
+	p.Unrepeatable = b.safe.Unrepeatable
 	b.safe = p
 	b.ask(save{place: p})
+}
+
+// markUnrepeatable comes before such a message is sent.
+func (b *bookmark) markUnrepeatable(ctx context.Context, number uint64) error {
+	if number <= b.safe.Unrepeatable {
+		return nil
+	}
+	marked := b.safe
+	marked.Unrepeatable = number + unrepeatableAtOnce
+	return b.commit(ctx, marked)
 }
 
 // commit makes a place the safe one only once it is on disk.
@@ -153,7 +168,7 @@ func (b *bookmark) commit(ctx context.Context, p place) error {
 		return ctx.Err()
 	case err := <-result:
 		if err != nil {
-			return fmt.Errorf("a new epoch must be saved before it is sent: %w", err)
+			return fmt.Errorf("the place must be saved before more is sent: %w", err)
 		}
 	}
 	b.safe = p

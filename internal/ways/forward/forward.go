@@ -28,6 +28,9 @@ var errReopened = fmt.Errorf("%w for sure, since the agent was restarted or rest
 // errOtherDelay has one sent too. The numbers that were sent beyond the saved place would go to other events.
 var errOtherDelay = fmt.Errorf("%w in the same epoch, since --down-after has changed", fernmoor.ErrCursorGone)
 
+// errUnrepeatable is the same for downs that were sent though a return might have been waiting for the agent's disk.
+var errUnrepeatable = fmt.Errorf("%w in the same epoch, since messages were sent while the agent could not save", fernmoor.ErrCursorGone)
+
 // Message is what a consumer gets. Its epoch and number are the same only when it is sent again.
 type Message struct {
 	// Epoch is drawn at each reset.
@@ -70,6 +73,8 @@ type forwarder struct {
 	unsure *survey
 	// answered: the agent has served this run, so its settings are right. A refused token is waited out after any earlier run too, since an agent locks its API while it lacks its callers.
 	answered bool
+	// unsaved: the agent has not said, at the end of its history, up to when that is whole.
+	unsaved bool
 }
 
 // Run forwards until the context ends. It outwaits any failure of either side, and fails only for bad settings.
@@ -133,7 +138,13 @@ func (f *forwarder) follow(ctx context.Context) error {
 		if atEnd = atEnd || event.Kind == fernmoor.EventSynced; atEnd && f.unsure == nil {
 			f.at.Run = cursorOf(event.Cursor).Tag
 		}
-		return f.send(ctx, f.at.pass(event))
+		next := f.at.pass(event)
+		if f.unsaved && f.DownAfter > 0 && event.Stored() {
+			if err := f.bookmark.markUnrepeatable(ctx, next.after.Number); err != nil {
+				return err
+			}
+		}
+		return f.send(ctx, next)
 	})
 }
 
@@ -141,7 +152,7 @@ func (f *forwarder) read(ctx context.Context, after string, follow bool, take fu
 	if after == beforeAll {
 		after = ""
 	}
-	source := fernmoor.QuietHistory{Read: f.Source.History, DownAfter: f.DownAfter}
+	source := fernmoor.QuietHistory{Read: f.history, DownAfter: f.DownAfter}
 	for event, err := range source.History(ctx, fernmoor.HistoryRequest{Ranges: f.Ranges, After: after, Follow: follow, Heartbeats: true}) {
 		if err != nil {
 			return err
@@ -153,6 +164,18 @@ func (f *forwarder) read(ctx context.Context, after string, follow bool, take fu
 		}
 	}
 	return ctx.Err()
+}
+
+// history is the agent's own. It notes whether that can save.
+func (f *forwarder) history(ctx context.Context, request fernmoor.HistoryRequest) iter.Seq2[fernmoor.StoredEvent, error] {
+	return func(yield func(fernmoor.StoredEvent, error) bool) {
+		for event, err := range f.Source.History(ctx, request) {
+			f.unsaved = event.Kind == fernmoor.EventSynced && event.StoredUntil.IsZero() && !event.Complete
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
 }
 
 // begin finishes a survey, and then the reset if one is due or was broken off.
@@ -167,6 +190,8 @@ func (f *forwarder) begin(ctx context.Context, s *survey) (err error) {
 		f.unsure, err = nil, f.newEpoch(ctx, s)
 	case s.from.DownAfter != f.DownAfter:
 		err = errOtherDelay
+	case s.from.Unrepeatable > s.from.Number:
+		err = errUnrepeatable
 	case s.unchanged():
 		f.unsure = s
 	default:

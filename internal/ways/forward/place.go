@@ -31,10 +31,29 @@ type place struct {
 	Run   uint32    `json:"run,omitempty"`
 	Began time.Time `json:"began,omitzero"`
 	Reset progress  `json:"reset,omitzero"`
-	// DownAfter is the epoch's.
-	DownAfter time.Duration `json:"down_after_ns,omitempty"`
+	// DownAfter is the epoch's. Release 0.7.0 sent downs in another order, and has another name for it, so each begins an epoch after the other.
+	DownAfter time.Duration `json:"held_ns,omitempty"`
+	// Unrepeatable is the number up to which messages may have been chosen while the agent could not save. Those would not be chosen again.
+	Unrepeatable uint64 `json:"unrepeatable,omitempty"`
 	// Last is the last message.
 	Last json.RawMessage `json:"last,omitempty"`
+}
+
+// storedPlace keeps the last part of a cursor apart, which release 0.7.0 cannot read.
+type storedPlace struct {
+	place
+	Released string `json:"released,omitempty"`
+}
+
+func (p place) stored() storedPlace {
+	s := storedPlace{place: p}
+	s.Cursor, s.Released = directory.SplitCursor(p.Cursor)
+	return s
+}
+
+func (s storedPlace) whole() place {
+	s.Cursor += s.Released
+	return s.place
 }
 
 // progress is how far a reset has got.

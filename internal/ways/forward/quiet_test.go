@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"iter"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,16 +27,21 @@ type datedAgent struct {
 
 	turn sync.Mutex
 	now  time.Time
+	// full says that its disk is.
+	full bool
 }
 
 func (a *datedAgent) History(ctx context.Context, request fernmoor.HistoryRequest) iter.Seq2[fernmoor.StoredEvent, error] {
 	a.turn.Lock()
 	defer a.turn.Unlock()
-	events, now := a.agent.History(ctx, request), a.now
+	events, now, full := a.agent.History(ctx, request), a.now, a.full
 	return func(yield func(fernmoor.StoredEvent, error) bool) {
 		for event, err := range events {
 			if event.Kind == fernmoor.EventSynced {
 				event.Noted, event.StoredUntil = now, now
+			}
+			if full {
+				event.StoredUntil, event.Complete = time.Time{}, false
 			}
 			if !yield(event, err) {
 				return
@@ -138,4 +147,32 @@ func TestADownThatIsHeldComesThoughTheDelayIsDropped(t *testing.T) {
 	config.DownAfter = 0
 	start(t, config)
 	awaitStory(t, consumer, "resetgap0 gap0 up2 resetgap0 =down1")
+}
+
+// The forwarder crashes just after it has sent the down. By then the agent has stored a return that had come in time.
+func TestADownThatAFullDiskHasLetOutIsTakenBack(t *testing.T) {
+	source, consumer := &datedAgent{now: time.Unix(1000, 0)}, new(forwardtest.Consumer)
+	var atDelivery atomic.Pointer[[]byte]
+	config := configFor(t, &source.agent, "")
+	stateFile := config.StateFile
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		saved, _ := os.ReadFile(stateFile)
+		atDelivery.Store(&saved)
+		consumer.Take(body)
+	}))
+	t.Cleanup(hook.Close)
+	config.Source, config.DownAfter, config.Target.URL = source, time.Minute, hook.URL
+	source.step(func() string { source.add(fernmoor.EventDown, 1); return "" })
+	diedAt := source.now
+	source.now, source.full = diedAt.Add(time.Hour), true
+	stop := start(t, config)
+	awaitStory(t, consumer, "resetgap0 gap0 down1")
+	stop()
+
+	source.now, source.full = diedAt, false
+	source.step(func() string { source.add(fernmoor.EventUp, 1); return "" })
+	config.StateFile = file(t, string(*atDelivery.Load()))
+	start(t, config)
+	nodetest.Eventually(t, "the consumer has it as running", func() bool { return consumer.Lacks(nil) == nil })
 }

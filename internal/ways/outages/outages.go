@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/directory"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
@@ -20,14 +21,14 @@ type Outage struct {
 	Gateway fernmoor.Member `json:"gateway"`
 	Reason  string          `json:"reason"`
 	Start   fernmoor.Date   `json:"start"`
-	// ID is that of its events, if they have one.
+	// ID is that of its last events, if they have one.
 	ID string `json:"outage,omitempty"`
 	// End and EndedBy are zero while it lasts. EndedBy is up, retired, unlisted or unseen.
 	End     fernmoor.Date      `json:"end,omitzero"`
 	EndedBy fernmoor.EventKind `json:"ended_by,omitempty"`
 	// Seconds lie between the times of Start and End, or the present.
 	Seconds float64 `json:"seconds"`
-	// Exact says that both were witnessed, with no gap between them.
+	// Exact says that both were witnessed, with no gap between them. A silence is not: it began some seconds before its verdict.
 	Exact bool `json:"exact"`
 	// Partitioned says that the agent was cut off when it began. KeptRunning says that the gateway returned in the same run, so it was only out of reach.
 	Partitioned bool `json:"partitioned,omitempty"`
@@ -97,6 +98,7 @@ func (r *Report) Add(e fernmoor.StoredEvent) {
 	case e.Kind == fernmoor.EventDown || e.Kind == fernmoor.EventUnretired:
 		o = r.darken(o, e)
 		o.End, o.EndedBy, o.undated = fernmoor.Date{}, "", false
+		o.ID = cmp.Or(e.Outage, o.ID)
 	case e.Kind == fernmoor.EventRetired:
 		r.retire(r.darken(o, e), e)
 	case o != nil && e.Kind == fernmoor.EventUp:
@@ -202,7 +204,8 @@ func (r *Report) Finish(synced fernmoor.StoredEvent, since time.Time) {
 		}
 		length := end.Time.Sub(o.Start.Time) // It is negative if the agent's clock was set back.
 		o.Seconds = float64(max(length, 0).Milliseconds()) / float64(time.Second.Milliseconds())
-		o.Exact = o.Start.Witnessed && end.Witnessed && length >= 0 && !slices.ContainsFunc(r.Gaps[o.firstGap:o.endGap], o.liesIn)
+		sawBoth := o.Start.Witnessed && o.Reason != watch.ReasonSilent && end.Witnessed
+		o.Exact = sawBoth && length >= 0 && !slices.ContainsFunc(r.Gaps[o.firstGap:o.endGap], o.liesIn)
 	}
 	r.Outages = slices.DeleteFunc(r.Outages, func(o *Outage) bool {
 		return o.EndedBy != "" && o.End.Time.Before(since) || o.overBeforeItWasSeen() || o.wasOnlyAReturn()

@@ -45,6 +45,18 @@ func TestEventsArePaired(t *testing.T) {
 	}
 }
 
+func TestAnOutageThatIsDatedByItsVerdictIsNotExact(t *testing.T) {
+	verdict := time.Date(2027, 1, 8, 0, 0, 0, 0, time.UTC)
+	for reason, exact := range map[string]bool{"silent": false, "power": true, "left": true} {
+		r := NewReport(fernmoor.StoredEvent{Kind: fernmoor.EventGap, Noted: verdict})
+		r.Add(fernmoor.StoredEvent{Kind: fernmoor.EventDown, Reason: reason, Date: fernmoor.Date{Time: verdict, Witnessed: true}})
+		r.Finish(fernmoor.StoredEvent{Noted: verdict.Add(time.Minute), Complete: true}, time.Time{})
+		if r.Outages[0].Exact != exact {
+			t.Errorf("%s: got %+v", reason, r.Outages[0])
+		}
+	}
+}
+
 func TestNamesStayTextInCSV(t *testing.T) {
 	for name, want := range map[string]string{`Bay "3", Öster 北`: `Bay "3", Öster 北`, "=1+1": "'=1+1", "a;@b": "a;'@b"} {
 		var text strings.Builder

@@ -47,6 +47,9 @@ type Agent struct {
 	run *run
 }
 
+// TimeOfDay is by its own clock.
+func (a *Agent) TimeOfDay() time.Time { return epoch.Add(a.fleet.Now() + a.ClockError) }
+
 // Running reports whether its process does.
 func (a *Agent) Running() bool { return a.run != nil }
 

@@ -82,7 +82,6 @@ func (r *run) turn() {
 func (r *run) Clock() base.Time                             { return r.fleet.Now() + r.clockAhead }
 func (r *run) TurnBegan() base.Time                         { return r.Clock() }
 func (r *run) Steady(at base.Time) time.Time                { return time.Unix(0, 0).Add(r.origin + at) }
-func (r *run) TimeOfDay() time.Time                         { return epoch.Add(r.fleet.Now() + r.ClockError) }
 func (r *run) Go(work func())                               { r.tasks = append(r.tasks, work) }
 func (r *run) Wake(at base.Time)                            { r.wakeAt = at }
 func (r *run) Core() *gateway.Gateway                       { return r.core }

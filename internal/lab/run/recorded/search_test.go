@@ -63,6 +63,7 @@ type play struct {
 	far  []*recorded.Agent
 	heal func()
 	truth
+	feeds feeds
 	// faults are those that a step may draw.
 	faults []func(center *recorded.Agent)
 	// requestTakes is the longest that one may.
@@ -153,6 +154,7 @@ func (p *play) run() {
 	for step := range steps {
 		p.step()
 		p.RunFor(apart)
+		p.forward(step % 2)
 		if step%20 == 19 {
 			p.settle()
 			p.judge()
@@ -399,6 +401,7 @@ func (p *play) judge() {
 			p.fail("%d: %v", center.Node.ID(), err)
 		}
 	}
+	p.judgeFeeds()
 	for _, g := range p.targets {
 		p.judgeTarget(g)
 	}
