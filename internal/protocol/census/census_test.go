@@ -22,22 +22,28 @@ type noRoster struct{ Roster }
 
 func (noRoster) Most() int { return math.MaxInt32 }
 
-func TestTheMarkClearsAfterADayOfRunningHoweverOftenItRestarts(t *testing.T) {
+func TestOnlyTheMarkForSilentSeedsClearsAfterADayOfRunning(t *testing.T) {
+	const never = 100
 	for name, c := range map[string]struct {
-		seeds silentSeeds
-		saved Memory
-	}{"a fleet that shrank": {false, Memory{Size: 500}}, "retired seeds": {true, Memory{}}} {
+		seeds        silentSeeds
+		saved        Memory
+		peers, hours int
+	}{
+		"a fleet that shrank": {false, Memory{Size: 500}, 40, never},
+		"lost peers":          {true, Memory{}, 40, never},
+		"retired seeds":       {true, Memory{}, 0, 25},
+	} {
 		hours := 0
-		for marked := true; marked && hours < 100; {
+		for marked := true; marked && hours < never; {
 			self := &base.Self{Joined: true}
-			census := New(self, &overlay.Table{}, c.seeds, noRoster{}, Config{Saved: c.saved, SavedPeers: 40})
+			census := New(self, &overlay.Table{}, c.seeds, noRoster{}, Config{Saved: c.saved, SavedPeers: c.peers})
 			for hours += 5; self.Now < 5*time.Hour+time.Minute; self.Now += 10 * time.Second {
 				census.Audit()
 			}
 			marked, c.saved = census.Reach().Partitioned(), census.Memory()
 		}
-		after := New(&base.Self{Joined: true}, &overlay.Table{}, c.seeds, noRoster{}, Config{Saved: c.saved, SavedPeers: 40})
-		if hours != 25 || after.Reach().Partitioned() {
+		after := New(&base.Self{Joined: true}, &overlay.Table{}, c.seeds, noRoster{}, Config{Saved: c.saved, SavedPeers: c.peers})
+		if hours != c.hours || after.Reach().Partitioned() != (hours == never) {
 			t.Errorf("%s: cleared in the run that ended after %d hours, and the next has %+v", name, hours, after.Reach())
 		}
 	}

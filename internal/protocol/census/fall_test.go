@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 )
 
-func TestACutLateInTheDayOfAnEarlierFallGetsADayOfItsOwn(t *testing.T) {
+func TestACutLateInTheDayOfAnEarlierFallKeepsItsMark(t *testing.T) {
 	r := repairtest.NewRig(100, repairtest.Span(1, 18, 1)...)
 	c := New(&r.Self, &r.Table, silentSeeds(false), noRoster{}, Config{Saved: Memory{Size: count(&r.Self, &r.Table, presumed) * 3 / 2, Hours: 23}})
 	markedAfter := func(period time.Duration) bool {
@@ -26,15 +26,15 @@ func TestACutLateInTheDayOfAnEarlierFallGetsADayOfItsOwn(t *testing.T) {
 	if !markedAfter(forgetAfter - time.Hour) {
 		t.Error("the mark ends early")
 	}
-	if markedAfter(2 * time.Hour) {
-		t.Error("the mark outlasts its day")
+	if !markedAfter(2 * time.Hour) {
+		t.Error("the mark ends with its day")
 	}
 }
 
-func TestADailyFallDoesNotKeepTheMarkForEver(t *testing.T) {
+func TestADailyFallDoesNotKeepAnOldSizeForEver(t *testing.T) {
 	r := repairtest.NewRig(100, repairtest.Span(1, 18, 1)...)
 	day := r.Table.Neighbors
-	c := New(&r.Self, &r.Table, silentSeeds(false), noRoster{}, Config{Saved: Memory{Size: count(&r.Self, &r.Table, presumed) * 3}})
+	c := New(&r.Self, &r.Table, silentSeeds(false), noRoster{}, Config{Saved: Memory{Size: count(&r.Self, &r.Table, presumed) * 3 / 2}})
 	for range 3 {
 		for _, neighbors := range []overlay.Neighbors{day[:len(day)*3/5], day} {
 			r.Table.Neighbors = neighbors
@@ -43,7 +43,7 @@ func TestADailyFallDoesNotKeepTheMarkForEver(t *testing.T) {
 			}
 		}
 	}
-	if c.Reach().Partitioned() {
+	if c.Reach().fallen() {
 		t.Errorf("after three days, it has %+v", c.Reach())
 	}
 }

@@ -110,8 +110,8 @@ func TestCutOffControlCenterSaysSoEvenAfterARestart(t *testing.T) {
 		t.Errorf("the grid: got %+v, and %d warned", denial, warned(grid))
 	}
 	center[0].JumpClock(25 * time.Hour)
-	if world.RunFor(counted); warned(center[:1]) > 0 {
-		t.Error("the fall is never forgotten")
+	if world.RunFor(counted); warned(center[:1]) == 0 {
+		t.Error("a day has ended the mark")
 	}
 }
 

@@ -58,7 +58,7 @@ func (c *Census) Revote() (changed bool) {
 	if v.countedAt = now; !c.changing() {
 		return false
 	}
-	reach, voted := Reach{Before: c.knownSize()}, c.Vote() > 0
+	reach, earlier := Reach{Before: c.knownSize()}, c.Vote()
 	switch {
 	case c.missesSome():
 		// The quick among the lost are denied long before the slow are presumed dead.
@@ -78,7 +78,8 @@ func (c *Census) Revote() (changed bool) {
 	if (2*reach.Now < reach.Before || reach.nearly() && !handful) && (c.self.Joined || c.saidSize() > 0) {
 		v.steps.Set(uint8(min(math.Round(stepsToDouble*math.Log2(float64(reach.Before))), math.MaxUint8)))
 	}
-	return voted != (c.Vote() > 0) && (!handful || c.returning())
+	ofMore := middleSize([]uint8{earlier}) > safety.SiteSize // They were told of that vote, before the size was lowered.
+	return (earlier > 0) != (c.Vote() > 0) && (!handful || c.returning() || ofMore)
 }
 
 // knownSize is the fleet's, or zero. It leaves out the present count, which junk in the views may swell.
@@ -156,7 +157,7 @@ func (c *Census) heededSize() int {
 	steps, without := c.votes()
 	said := middleSize(steps)
 	believed := len(steps) > without || len(steps) >= fewVoters && !(Reach{Now: c.self.Listed, Before: said}).fallen()
-	if believed && !c.expected.resigned && (!c.counted || (Reach{Now: c.size, Before: said}).nearly()) {
+	if believed && (!c.counted || (Reach{Now: c.size, Before: said}).nearly()) {
 		return said
 	}
 	return 0

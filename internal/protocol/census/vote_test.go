@@ -104,22 +104,3 @@ func TestGatewaysThatWereOffWhileTheFleetGrewAreMarkedInACut(t *testing.T) {
 		})
 	}
 }
-
-func TestAFleetThatHasShrunkHandsItsOldSizeRoundForADayAtMost(t *testing.T) {
-	world, nodes := converged(t, 40)
-	world.RunFor(counted)
-	left := nodes[:8]
-	for _, n := range nodes[8:] {
-		n.PowerCut()
-	}
-	world.RunFor(counted)
-	for _, n := range left {
-		n.JumpClock(25 * time.Hour)
-		world.RunFor(counted)
-		n.Start(left[0].Address())
-		world.RunFor(counted)
-	}
-	if warned(left) > 0 {
-		t.Errorf("%d are still warned", warned(left))
-	}
-}

@@ -33,6 +33,9 @@ func (g *Gateway) audit() {
 		g.retirements.NeedTimeline()
 	}
 	g.retirements.Audit()
+	if g.roster.CaughtUp() && g.retirements.CaughtUp() {
+		g.census.FollowRetirements(g.retirements.Table())
+	}
 	g.identity.audit()
 	g.leaves.audit()
 	g.seekHosts()
