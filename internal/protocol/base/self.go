@@ -25,8 +25,8 @@ type Self struct {
 	// Listed is how many ids its roster had at the last repair.
 	Listed int
 
-	// Now is the time of the call under way.
-	Now Time
+	// Now is the time of the call under way, and BeganAt that of this run's start.
+	Now, BeganAt Time
 	// Lag is the longest that work has lately waited for the processor. It is zero on a machine that keeps up.
 	// lateAt is when some last did. lateAgain: that was soon after the time before. behind: it was for a second.
 	Lag, lateAt       Time
@@ -53,7 +53,7 @@ type Self struct {
 func NewSelf(now Time, id skipplus.ID, network string, round Time, budget int, chance rand.Source, notice func(Event)) Self {
 	return Self{
 		ID: id, Bits: skipplus.BitsOf(network, id), Network: network, Round: round, Budget: budget,
-		Now: now, lateAt: LongAgo, RepairAt: now, Random: *rand.New(chance), Notice: notice, warnings: map[WarningCode]raised{},
+		Now: now, BeganAt: now, lateAt: LongAgo, RepairAt: now, Random: *rand.New(chance), Notice: notice, warnings: map[WarningCode]raised{},
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 // Screen is shown each message first, and reports whether its sender is heard.
 func (c *Contacts) Screen(from *session.Sender, message wire.Message) bool {
 	c.port.Compare(from, message, func(to netip.AddrPort, m wire.Message) { c.pacer.Post(pacer.Chores, to, m) })
+	if m, calls := message.(*wire.Sync); calls && !m.Joined {
+		c.candidates.lastStart.Set(c.self.Now)
+	}
 	if !c.port.Confined(from) {
 		return true
 	}

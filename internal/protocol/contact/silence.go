@@ -5,8 +5,12 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
+
+// takenInWithin is how long after its first call a gateway that goes on running is a neighbor, whose loss is noticed.
+const takenInWithin = safety.LongestFade
 
 // noteSilence dates the silence of a neighbor that has had its verdict from its first missed try.
 func (c *candidate) noteSilence(n *overlay.Neighbor, why overlay.Removal) {
@@ -18,8 +22,12 @@ func (c *candidate) noteSilence(n *overlay.Neighbor, why overlay.Removal) {
 // SilentSince returns the latest time at which a gateway that would be a neighbor, and is none, can have fallen silent.
 // That is the last loss of any peer, unless it was lost with that one. After an earlier loss it may have run elsewhere, out of this gateway's range.
 // Nor is it before the last heal, since it may have run behind the same cut.
+// Nor before the last call of a gateway that was starting. That answers lookups, and may end before it is anybody's neighbor.
 func (ks *Knocks) SilentSince(id skipplus.ID) base.Time {
 	last, healedAt := ks.candidates.lastLoss.Get(), ks.candidates.lastHeal.Get()
+	if start := &ks.candidates.lastStart; start.Held() {
+		healedAt = max(healedAt, min(start.Get()+takenInWithin, ks.self.Now))
+	}
 	for _, k := range slices.Backward(ks.candidates.lost) {
 		if k.ID == id && !k.elsewhere && k.silentSince.Held() && (last-k.lostAt).Abs() < lostTogether {
 			return max(k.silentSince.Get(), healedAt)
