@@ -15,43 +15,45 @@ func TestTheMarkOutlastsAnyTimeAndEndsWhenTheMissingAreRetired(t *testing.T) {
 		"a_day":                   {25 * time.Hour},
 		"until_their_ids_expired": {25 * time.Hour, roster.GenerationLasts, 25 * time.Hour, roster.GenerationLasts},
 	} {
-		t.Run(name, func(t *testing.T) {
-			world, nodes := converged(t, 40)
-			world.RunFor(counted)
-			left, missing := nodes[:8], nodes[8:]
-			retire := func(ids ...skipplus.ID) {
-				for _, id := range ids {
-					left[0].WriteRetirements(register.Retirement(id, register.Reversed(0), 1))
-				}
-				world.RunFor(counted)
-			}
-			var strangers, missingIDs []skipplus.ID
-			for _, n := range missing {
-				strangers, missingIDs = append(strangers, n.ID()+1), append(missingIDs, n.ID())
-			}
-			retire(strangers...)
-			world.Partition(left)
-			world.RunFor(counted)
-			for _, wait := range waits {
-				for _, n := range left {
-					n.JumpClock(wait)
-				}
-				world.RunFor(2 * counted)
-			}
-			for _, n := range left {
-				n.Start(left[0].Address(), left[1].Address())
-				world.RunFor(counted)
-			}
-			retire(missingIDs[:4]...)
-			for _, n := range left {
-				if denial := n.Lookup(missing[20].ID()); denial.Outcome == search.NotFound && !denial.Partitioned {
-					t.Fatalf("%v denies a running gateway with no mark", n.ID())
-				}
-			}
-			retire(missingIDs[4:]...)
-			if denial := left[3].Lookup(missing[20].ID()); warned(left) > 0 || denial.Outcome != search.NotFound || denial.Partitioned {
-				t.Errorf("once all are retired, %d are still warned, and one answers %+v", warned(left), denial)
-			}
-		})
+		t.Run(name, func(t *testing.T) { playLongPartition(t, waits) })
+	}
+}
+
+func playLongPartition(t *testing.T, waits []time.Duration) {
+	world, nodes := converged(t, 40)
+	world.RunFor(counted)
+	left, missing := nodes[:8], nodes[8:]
+	retire := func(ids ...skipplus.ID) {
+		for _, id := range ids {
+			left[0].WriteRetirements(register.Retirement(id, register.Reversed(0), 1))
+		}
+		world.RunFor(counted)
+	}
+	var strangers, missingIDs []skipplus.ID
+	for _, n := range missing {
+		strangers, missingIDs = append(strangers, n.ID()+1), append(missingIDs, n.ID())
+	}
+	retire(strangers...)
+	world.Partition(left)
+	world.RunFor(counted)
+	for _, wait := range waits {
+		for _, n := range left {
+			n.JumpClock(wait)
+		}
+		world.RunFor(2 * counted)
+	}
+	for _, n := range left {
+		n.Start(left[0].Address(), left[1].Address())
+		world.RunFor(counted)
+	}
+	retire(missingIDs[:4]...)
+	for _, n := range left {
+		if denial := n.Lookup(missing[20].ID()); denial.Outcome == search.NotFound && !denial.Partitioned {
+			t.Fatalf("%v denies a running gateway with no mark", n.ID())
+		}
+	}
+	retire(missingIDs[4:]...)
+	if denial := left[3].Lookup(missing[20].ID()); warned(left) > 0 || denial.Outcome != search.NotFound || denial.Partitioned {
+		t.Errorf("once all are retired, %d are still warned, and one answers %+v", warned(left), denial)
 	}
 }
