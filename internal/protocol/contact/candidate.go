@@ -28,6 +28,8 @@ type candidate struct {
 	acknowledged, shortLived bool
 	// relayed: it called a hub, which passed it on unanswered. For a seed, the last knock was through a neighbor.
 	relayed bool
+	// common: it is a seed that a neighbor with a lower id has too, which returns at the same time.
+	common bool
 	// owed: it is due a Sync, with echo unless that is zero.
 	owed bool
 	echo uint32

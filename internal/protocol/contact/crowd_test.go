@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // returner is a gateway that has just started, and remembers a fleet.
@@ -17,7 +18,9 @@ type returner struct {
 	fleet, fellows int
 	// outside: none of its neighbors is acknowledged. peerless: it knows no other gateway.
 	outside, peerless bool
-	joined            bool
+	joined, placed    bool
+	// ownSeed: its fellows have another seed.
+	ownSeed bool
 }
 
 // firstKnock returns how long it takes to knock on its seed.
@@ -37,7 +40,19 @@ func (c returner) start(id skipplus.ID) *repairtest.Rig {
 	}
 	r.Contacts.Knocks.RecallFleet()
 	r.Contacts.Knocks.SetSeeds([]netip.AddrPort{coretest.Peer(9).Address})
+	r.Contacts.Knocks.NotePlace(c.placed)
+	if c.fellows > 0 {
+		r.Contacts.Knocks.OnKnocking(c.wordOfFellow())
+	}
 	return r
+}
+
+func (c returner) wordOfFellow() *wire.Knocking {
+	seed := coretest.Peer(9)
+	if c.ownSeed {
+		seed = coretest.Peer(8)
+	}
+	return &wire.Knocking{Seeds: []uint16{uint16(base.Fingerprint(wire.Pointer{Address: seed.Address}))}}
 }
 
 func nextKnock(t *testing.T, r *repairtest.Rig) base.Time {
@@ -56,7 +71,7 @@ func TestACrowdThatReturnsSpreadsItsKnocksOnASeedOverTwentySeconds(t *testing.T)
 	const crowd = 1000
 	var inSecond [22]int
 	for id := range skipplus.ID(crowd) {
-		second := int(returner{fleet: 60_000, fellows: 2}.firstKnock(t, 1000+id) / time.Second)
+		second := int(returner{fleet: 60_000, fellows: 2, placed: true}.firstKnock(t, 1000+id) / time.Second)
 		if second >= len(inSecond) {
 			t.Fatalf("one knocks after %d s, too late for a merge within 30", second)
 		}
@@ -71,10 +86,13 @@ func TestACrowdThatReturnsSpreadsItsKnocksOnASeedOverTwentySeconds(t *testing.T)
 
 func TestAReturnerThatMayNeedItsSeedKnocksSoon(t *testing.T) {
 	for c, want := range map[returner]base.Time{
-		{fleet: 60_000, fellows: 1}:                1500 * time.Millisecond,
-		{fleet: 60_000, fellows: 3, outside: true}: 1500 * time.Millisecond,
-		{fleet: 60_000, peerless: true}:            0,
-		{fleet: 1000, fellows: 3}:                  0,
+		{fleet: 60_000, fellows: 1}:                              1500 * time.Millisecond,
+		{fleet: 60_000, fellows: 3, outside: true}:               1500 * time.Millisecond,
+		{fleet: 60_000, peerless: true}:                          0,
+		{fleet: 60_000, fellows: 3, ownSeed: true}:               1500 * time.Millisecond,
+		{fleet: 60_000, fellows: 3, ownSeed: true, placed: true}: 0,
+		{fleet: 60_000, placed: true}:                            0,
+		{fleet: 1000, fellows: 3}:                                0,
 	} {
 		if got := c.firstKnock(t, 1000); got > want {
 			t.Errorf("%+v knocks after %v, want %v", c, got, want)

@@ -6,13 +6,13 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 )
 
-// smallFleet is the largest whose members expect each seed to answer them. In a larger one, thousands may call it at once.
+// smallFleet is the largest whose members greet a seed twice. In a larger one, too many may call it at once.
 const smallFleet = 256
 
-// mayBeStranger reports whether a seed that has yet to answer may be of another fleet than the small one that this gateway remembers.
+// mayBeStranger reports whether a seed that has yet to answer may be of another fleet than the one that this gateway remembers.
 // That fleet denies this one until it has been greeted.
 func (ks *Knocks) mayBeStranger(seed *candidate) bool {
-	if ks.Novice() || ks.self.Listed > smallFleet || !ks.counts(seed) || ks.hasAnswered(seed) {
+	if ks.Novice() || !ks.counts(seed) || ks.hasAnswered(seed) {
 		return false
 	}
 	there := func(k *candidate) bool { return k.Address == seed.Address }
@@ -27,7 +27,7 @@ func (ks *Knocks) AwaitsStranger() bool {
 // greetAgain follows a knock. The first greeting of such a seed is not left to one datagram.
 func (ks *Knocks) greetAgain(k *candidate, share pacer.Share) {
 	first := k.lostAt == 0 && k.wait == firstKnock
-	if first && ks.mayBeStranger(k) && ks.pacer.Admits(share) {
+	if first && ks.self.Listed <= smallFleet && ks.mayBeStranger(k) && ks.pacer.Admits(share) {
 		ks.port.Begin()
 		ks.hooks.Greet(0, true)
 		ks.pacer.Send(k.Address, share)

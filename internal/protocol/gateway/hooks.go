@@ -95,4 +95,5 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	h.retirements.Accompany(n)
 	h.identity.accompany(n)
 	h.merge.Accompany(n)
+	h.contacts.Knocks.Accompany(n)
 }

@@ -38,3 +38,15 @@ func (m *Unmerged) fields(c *codec) {
 	c.flags(&m.More, &m.Outside)
 	integer(c, &m.Seconds, 2)
 }
+
+// Knocking tells a gateway that returns together with the sender which seeds it may leave to the sender for now.
+type Knocking struct {
+	// Seeds are fingerprints of their addresses.
+	Seeds []uint16
+}
+
+func (m *Knocking) fields(c *codec) {
+	for i := range count(c, &m.Seeds) {
+		integer(c, &m.Seeds[i], 2)
+	}
+}
