@@ -1,6 +1,11 @@
 package node
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+)
 
 // IsLocal lets tests take an address from the machine.
 var IsLocal = &isLocal
@@ -19,4 +24,28 @@ func (n *Node) ShedsAfter(lag time.Duration) (sheds time.Duration) {
 		sheds = n.lag.shedUntil - n.now
 	})
 	return sheds
+}
+
+// CountCancelsLooks has the node count the requests that its core looks at in order to cancel some, and those that it drops.
+func (n *Node) CountCancelsLooks() *CancelCounter {
+	counter := new(CancelCounter)
+	n.hold(func() { counter.Role, n.role = n.role, counter })
+	return counter
+}
+
+// CancelCounter has those counts.
+type CancelCounter struct {
+	gateway.Role
+	Looks, Dropped atomic.Int64
+}
+
+func (c *CancelCounter) Cancel(now time.Duration, chosen func(tag uint64) bool) {
+	c.Role.Cancel(now, func(tag uint64) bool {
+		c.Looks.Add(1)
+		if !chosen(tag) {
+			return false
+		}
+		c.Dropped.Add(1)
+		return true
+	})
 }

@@ -1,16 +1,28 @@
 package node
 
 import (
+	"time"
+
 	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
+const (
+	// The core looks at all its requests to cancel any. So it is told once a round, or when one in canceledOneIn is canceled.
+	canceledOneIn = 8
+	// The deadlines are looked through with a rest of restPerClient for each, which is a hundred times what that takes.
+	restPerClient = time.Microsecond
+)
+
 // waitingRoom holds the clients whose requests are under way.
 type waitingRoom struct {
 	clients map[uint64]client
-	// deadline is not after any client's that is yet to come.
+	// deadline is not after any client's that is yet to come, but for that rest.
 	deadline base.Time
+	// canceled are those that the core still holds. It was last told of some at toldAt.
+	canceled map[uint64]bool
+	toldAt   base.Time
 }
 
 type client struct {
@@ -19,7 +31,7 @@ type client struct {
 }
 
 func newWaitingRoom() waitingRoom {
-	return waitingRoom{clients: map[uint64]client{}, deadline: agenda.Never}
+	return waitingRoom{clients: map[uint64]client{}, deadline: agenda.Never, toldAt: base.LongAgo}
 }
 
 func (w *waitingRoom) admit(tag uint64, c client) {
@@ -51,6 +63,9 @@ func (w *waitingRoom) passDeadline(now base.Time) {
 			w.deadline = min(w.deadline, c.deadline)
 		}
 	}
+	if len(w.clients) >= crowdOfClients {
+		w.deadline = max(w.deadline, now+base.Time(len(w.clients))*restPerClient)
+	}
 }
 
 func (w *waitingRoom) dismissAll(reason search.Reason) {
@@ -59,20 +74,36 @@ func (w *waitingRoom) dismissAll(reason search.Reason) {
 	}
 }
 
-// Cancel ends requests that nobody waits for any more, and frees what the core holds for them.
+// Cancel ends requests that nobody waits for any more, and soon frees what the core holds for them.
 // Their callbacks are not called after it returns. A request that has ended is passed over.
 func (n *Node) Cancel(tags ...uint64) { n.turn(func() { n.cancel(tags) }) }
 
 func (n *Node) cancel(tags []uint64) {
-	n.stir()
-	n.admit(n.gathering.take())
-	canceled := map[uint64]bool{}
+	if arrivals := n.gathering.take(); len(arrivals) > 0 {
+		n.stir()
+		n.admit(arrivals)
+	}
+	w := &n.waiting
 	for _, tag := range tags {
-		if _, ok := n.waiting.take(tag); ok {
-			canceled[tag] = true
+		if _, ok := w.take(tag); !ok {
+			continue
 		}
+		if w.canceled == nil {
+			w.canceled = map[uint64]bool{}
+		}
+		w.canceled[tag] = true
 	}
-	if len(canceled) > 0 {
-		n.role.Cancel(n.now, func(tag uint64) bool { return canceled[tag] })
+	n.passOnCancels()
+}
+
+// passOnCancels tells the core of the canceled requests, if that is due.
+func (n *Node) passOnCancels() {
+	w := &n.waiting
+	canceled := w.canceled
+	if len(canceled) == 0 || len(canceled)*canceledOneIn < len(w.clients) && n.now < w.toldAt+n.meter.Round {
+		return
 	}
+	w.canceled, w.toldAt = nil, n.now
+	n.stir()
+	n.role.Cancel(n.now, func(tag uint64) bool { return canceled[tag] })
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -38,5 +39,19 @@ func TestAWaitingRoomFollowsTheFirstDeadline(t *testing.T) {
 	room.dismissAll(search.ReasonStopping)
 	if !slices.Equal(answered, []uint64{early, late}) || room.deadline != agenda.Never {
 		t.Errorf("answered %v, and the deadline left is %d", answered, room.deadline)
+	}
+}
+
+func TestACrowdWhoseDeadlinesPassOneByOneIsLookedThroughSeldom(t *testing.T) {
+	const crowd, apart, most = 20_000, 50 * time.Microsecond, 100
+	room, looks := newWaitingRoom(), 0
+	for tag := range uint64(crowd) {
+		room.admit(tag, client{deadline: time.Duration(tag) * apart})
+	}
+	for ; room.deadline != agenda.Never && looks <= most; looks++ {
+		room.passDeadline(room.deadline)
+	}
+	if looks > most {
+		t.Errorf("it is looked through over %d times in a second", most)
 	}
 }
