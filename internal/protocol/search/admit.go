@@ -47,7 +47,7 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	case ss.table.Len()+ss.table.riders+l.guests.waiters >= perDatagram*ss.Self.Budget:
 		ss.refuse(w, ReasonBusy)
 	case s.shared && ss.ride(t, w):
-	case !l.guests.any(t.class) && l.open(t.class) && (!l.wholesale(t.class) || timeout < slowRetry):
+	case l.admits(t.class, timeout < slowRetry):
 		s.waiters = []waiter{w}
 		ss.begin(s)
 	case timeout <= ss.Self.Round/looksPerRound:

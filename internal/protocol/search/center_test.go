@@ -157,3 +157,26 @@ func TestOnlyABusyCenterLeavesOneClientsFeederToACollector(t *testing.T) {
 		}
 	}
 }
+
+func TestACenterThatGathersFeedersByChoiceDoesNotBlameItsBudget(t *testing.T) {
+	const brief = time.Second
+	f := newFleet(t)
+	g, id := f.farPair()
+	f.listMany(g, 1)
+	f.crash(id)
+	g.searches.Lookup(search.LookupRequest{Tag: 2, ID: id, Timeout: brief})
+	for end := g.Self.Now + brief; g.Self.Now <= end; {
+		f.listMany(g, 1)
+		g.searches.Range(search.RangeRequest{Tag: 1, Range: feeder, Limit: 256, Timeout: timeout})
+		g.searches.Range(search.RangeRequest{Tag: 3, Range: feeder, Limit: 256, Timeout: time.Millisecond})
+	}
+	f.run(hop)
+	if g.count(2, search.Retry) != 1 || g.count(3, search.Retry) == 0 {
+		t.Fatal("no request has run out of time")
+	}
+	for _, a := range g.answers {
+		if a.Reason == search.ReasonOverloaded {
+			t.Errorf("the request with the tag %d has blamed the budget", a.Tag)
+		}
+	}
+}

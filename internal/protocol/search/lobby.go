@@ -81,6 +81,24 @@ func (l *lobby) pay(behind bool) {
 // open reports whether a class's next search may begin.
 func (l *lobby) open(in class) bool { return l.debts[in] < float64(l.Pacer.Budget()) }
 
+// short reports whether any guests wait for room. Those that only gather do not.
+func (l *lobby) short() bool {
+	for in := range classes {
+		if l.guests.any(in) && !l.open(in) {
+			return true
+		}
+	}
+	return false
+}
+
+// admits reports whether a new request may begin at once. A hurried one does not wait for others to gather.
+func (l *lobby) admits(in class, hurried bool) bool {
+	if l.wholesale(in) {
+		return l.open(in) && hurried
+	}
+	return l.open(in) && !l.guests.any(in)
+}
+
 // charge counts a search that has begun, with a query for each gateway that it expects.
 func (l *lobby) charge(s *search) {
 	queries := min(max(len(s.entries), 1), mostCharged)

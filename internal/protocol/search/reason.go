@@ -31,7 +31,7 @@ func (ss *Searches) noteShortage() {
 		t.total += min(max(now-t.notedAt, 0), slowRetry)
 	}
 	t.notedAt = now
-	t.short = ss.asker.behind() || ss.Pacer.Backlog() > ss.Self.Round || ss.lobby.guests.waiters > 0
+	t.short = ss.asker.behind() || ss.Pacer.Backlog() > ss.Self.Round || ss.lobby.short()
 }
 
 // whyUnanswered blames the budget only if more of it would have helped.
