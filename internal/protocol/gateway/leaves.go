@@ -116,8 +116,8 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 	})
 	l.follower.Init(leafwatch.Parts{
 		Self: &g.self, Pacer: &g.pacer, List: &l.list, Searches: &l.searches, Send: ask,
-		InTouch:  func() bool { return g.self.Joined && !g.Isolated() },
-		IsMember: func(id skipplus.ID) bool { return watch.IsUp(&g.watcher, id) },
+		InTouch: func() bool { return g.self.Joined && !g.Isolated() },
+		Members: &g.watcher, Ran: g.retirements.Ran,
 	}, &g.watches)
 	if g.config.Host != nil {
 		l.host = host.New(host.Parts{
@@ -137,8 +137,9 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 // meetLeaves takes in the first sign of a host.
 // A gateway that has been in the fleet all along has that before any leaf is acknowledged.
 func (g *Gateway) meetLeaves() {
+	allAlong := g.hostSight() == leafwatch.Clear && g.self.Joined && !watch.JustWoke(&g.watcher)
 	g.wireLeaves(LeafList{})
-	if g.self.Joined && !watch.JustWoke(&g.watcher) {
+	if allAlong {
 		g.leaves.list.Found()
 	} else {
 		g.leaves.blindUntil.Set(g.self.Now)
@@ -161,6 +162,7 @@ func (g *Gateway) lookup(request search.LookupRequest) {
 	if g.concernsLeaves(skipplus.Only(request.ID)) {
 		g.leaves.searches.Lookup(request)
 	} else {
+		g.noteUnsure(request.Tag, request.Timeout)
 		g.searches.Lookup(request)
 	}
 }
@@ -170,6 +172,7 @@ func (g *Gateway) list(request search.RangeRequest) {
 	if g.concernsLeaves(request.Range) {
 		g.leaves.searches.Range(request)
 	} else {
+		g.noteUnsure(request.Tag, request.Timeout)
 		g.searches.Range(request)
 	}
 }
@@ -286,21 +289,9 @@ func (l *leaves) hearMember(from wire.Pointer, message wire.Message) bool {
 	return true
 }
 
-// withholdBlindDenial turns a denial into Retry if its request began too early to ask about leaves.
-func (l *leaves) withholdBlindDenial(answer *search.Answer) {
-	if l == nil {
-		return
-	}
-	denies := answer.Outcome == search.NotFound || answer.Outcome == search.Complete
-	blind := l.blindUntil.Held() && answer.Began <= l.blindUntil.Get()
-	if blind {
-		answer.Silent = nil // A stream would call them down.
-	}
-	if blind && denies {
-		*answer = search.Answer{
-			Tag: answer.Tag, Reason: search.ReasonRepairing, Members: answer.Members, Details: answer.Details,
-		}
-	}
+// wasBlindAt reports whether a request that began at a time was too early to ask about leaves.
+func (l *leaves) wasBlindAt(began base.Time) bool {
+	return l != nil && l.blindUntil.Held() && began <= l.blindUntil.Get()
 }
 
 // answerAll moves on the requests about leaves and the searches among members, each of which may wait for the other.
@@ -308,9 +299,9 @@ func (l *leaves) withholdBlindDenial(answer *search.Answer) {
 func (g *Gateway) answerAll() base.Time {
 	l := g.leaves
 	if l == nil {
-		return g.answer()
+		return min(g.reviewHostSeek(), g.answer())
 	}
-	next := min(l.advance(), g.answer())
+	next := min(g.reviewHostSeek(), l.advance(), g.answer())
 	if l.searches.DueAt() <= g.self.Now {
 		next = min(l.advance(), g.answer())
 	}

@@ -60,6 +60,8 @@ type asker struct {
 	detailed, watched bool
 	// A leaf is found if it has run since then. The asker is forgotten at until, which its first Tell sets.
 	since, until base.Time
+	// For a watch, one that keeps its lease on time need only have run since leasedSince.
+	leasedSince base.Time
 	// open are the leaves that it has not had a final word on, and ringing counts those that have yet to answer.
 	open    []skipplus.ID
 	ringing int
@@ -88,6 +90,9 @@ func (h *Host) OnAsk(from wire.Pointer, m *wire.Ask) {
 	a := &asker{
 		to: from, ticket: m.Ticket, detailed: m.Detailed, watched: m.Watched, open: slices.Clone(m.IDs),
 		since: now - base.Time(m.WithinMs)*time.Millisecond, until: base.Never, challenge: m.Challenge,
+	}
+	if a.leasedSince = base.LongAgo; m.SinceMs != 0 {
+		a.leasedSince = now - base.Time(m.SinceMs)*time.Millisecond
 	}
 	for _, id := range a.open {
 		if h.stateOf(h.leases.find(id), a) == wire.Calling {
@@ -189,7 +194,8 @@ func (h *Host) OnRung(from *session.Sender, m *wire.Rung) {
 	if rungAt < e.leasedAt.Truncate(time.Microsecond) {
 		return
 	}
-	e.ranAt, e.roundTrip, e.proved = max(e.ranAt, rungAt), now-rungAt, true
+	e.noteRun(rungAt)
+	e.roundTrip, e.proved = now-rungAt, true
 	// No twin speaks from the same address, so the run before has ended.
 	if e.former.source == e.source && !e.former.several {
 		e.former.until = min(e.former.until, now)

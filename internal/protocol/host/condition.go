@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -17,6 +19,11 @@ func (h *Host) DescribeLeaf(id skipplus.ID) (wire.Condition, bool) {
 	traits, given := wire.UnpackTraits(e.traits)
 	if e.moves >= hostid.ShortBinding {
 		traits.Troubles = append(traits.Troubles, wire.Trouble{Code: string(base.WarnShortBinding)})
+	}
+	// A twin's traits may have been the last to come, or a slow leaf may not have been told yet.
+	warned := slices.ContainsFunc(traits.Troubles, func(t wire.Trouble) bool { return t.Code == string(base.WarnDuplicateID) })
+	if twin := e.twin(h.Self.Now); twin.IsValid() && !warned {
+		traits.Troubles = append(traits.Troubles, wire.Trouble{Code: string(base.WarnDuplicateID), Peer: twin})
 	}
 	return wire.Condition{Joined: h.listed(e), Stable: true, Traits: traits, LeafBoot: e.boot}, given
 }

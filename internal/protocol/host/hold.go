@@ -150,8 +150,12 @@ func (h *Host) hear(e *entry, from *session.Sender) {
 	h.leases.setSource(e, from.Source)
 	h.leases.setMark(e)
 	e.counter, e.heardAt, e.rings = from.Counter, h.Self.Now, 0
+	if e.awaited && !e.stranded {
+		e.awaited = false
+		h.noteChange(e.id)
+	}
 	// Only a lease can go overdue, and so show if this was the last sign.
-	if h.Self.Now < e.until {
+	if h.Self.Now < e.until && !e.stranded {
 		h.listening.hear(h.Self.Now)
 	}
 }
@@ -178,13 +182,19 @@ func (h *Host) renew(e *entry, m *wire.Hold) {
 	if len(m.Traits) > 0 {
 		e.traits = string(m.Traits)
 	}
-	e.slow, e.alone = m.Slow, m.Alone
+	// A leaf that can send and not receive must not hold its feeder up for good, so only its first such try gets a lease.
+	stranded := m.Slow && m.Alone || m.Unanswered
+	repeated := stranded && e.stranded && (e.slow || !m.Slow)
+	if e.alone, e.stranded = m.Alone, stranded; repeated {
+		return
+	}
+	e.slow = m.Slow
 	if now >= e.until {
 		e.leasedAt, e.proved = now, false
 	}
 	sentAfter := h.leases.sentAfter(now) - h.Self.Lag
 	if e.proved {
-		e.ranAt = max(e.ranAt, sentAfter)
+		e.noteRun(sentAfter)
 	}
 	// A leaf that hears no host can prove nothing, and must not keep every watch of its feeder stale.
 	if e.proved || m.Slow || m.Unanswered {
@@ -203,7 +213,7 @@ func (r *run) keepalive() base.Time {
 }
 
 func (h *Host) answer(e *entry, m *wire.Hold, moved bool) *wire.Held {
-	held := wire.Held{Turn: m.Turn, Moved: moved, Unlisted: !h.listed(e), Member: e.memberTwin()}
+	held := wire.Held{Turn: m.Turn, Moved: moved, Unlisted: !h.listed(e), Member: e.twin(h.Self.Now)}
 	held.Enlisting = held.Unlisted && h.enlisting.knowsSpread()
 	if !e.proved {
 		held.Stamp, e.rungAt = h.stamp(), h.Self.Now

@@ -16,16 +16,21 @@ const (
 	// A lookup for such a member takes up to memberTimeout. One for a leaf that has a lease is repeated after memberGap,
 	// or if it has found a member, after foundGap.
 	memberTimeout, memberGap, foundGap = 3 * time.Second, time.Minute, 4 * time.Second
+	// A new leaf is held back until mostRefusals of those in a row have had no verdict.
+	mostRefusals = 5
+	// presumedAfter outlasts a usual lease, and leaves time to show a conflict within a minute.
+	presumedAfter = 45 * time.Second
 	// One lookup may be under way for each datagramsPerLookup of the budget.
 	datagramsPerLookup = 16
 )
 
 // member is what the members have said of a leaf's id.
 type member struct {
-	// The last lookup began at askedAt. With answered, it has ended.
+	// The last lookup began at askedAt. With answered, it has had a verdict. So many in a row have had none.
 	askedAt  base.Time
 	answered bool
-	// address is valid if that has found a member, as all have since foundAt.
+	refusals uint8
+	// address is valid if the last verdict has found a member, as all have since foundAt.
 	address netip.AddrPort
 	foundAt base.Time
 }
@@ -44,12 +49,13 @@ func (l *lease) memberTwin() netip.AddrPort {
 	return netip.AddrPort{}
 }
 
-// mayList holds a new leaf back until its id is known to be free. A lookup with no verdict holds nobody back.
+// mayList holds a new leaf back until its id is known to be free, or a storm has long kept that from being known.
 func (h *Host) mayList(e *entry) bool {
 	if h.List.Saved().Has(e.id) || !h.MayBeMember(e.id) {
 		return true
 	}
-	if e.member.answered && !e.member.address.IsValid() {
+	asked := e.member.answered || e.member.refusals >= mostRefusals
+	if asked && !e.member.address.IsValid() {
 		return true
 	}
 	h.seekMember(e.id)
@@ -105,15 +111,28 @@ func (h *Host) OnMember(answer *search.Answer) {
 	if !open || e == nil {
 		return
 	}
-	if !e.member.address.IsValid() {
-		e.member.foundAt = h.Self.Now
-	}
-	e.member.answered, e.member.address = true, netip.AddrPort{}
-	if answer.Outcome == search.Found {
-		e.member.address = answer.Gateway.Address
-	}
+	e.member.take(h.Self.Now, answer)
 	e.seal()
-	if !e.member.address.IsValid() {
+	switch {
+	case h.Self.Now >= e.until:
+	case !e.member.address.IsValid():
 		h.keepListed(e)
+	case !e.memberTwin().IsValid():
+		h.callWitness(id) // Its next keep-alive may be an hour away.
+	}
+}
+
+// take keeps what is known unless the answer is a verdict. One that is marked ends no conflict.
+func (m *member) take(now base.Time, answer *search.Answer) {
+	if answer.Outcome == search.Retry || answer.Partitioned && m.address.IsValid() {
+		m.refusals = min(m.refusals+1, mostRefusals)
+		return
+	}
+	if !m.address.IsValid() {
+		m.foundAt = now
+	}
+	m.answered, m.refusals, m.address = true, 0, netip.AddrPort{}
+	if answer.Outcome == search.Found {
+		m.address = answer.Gateway.Address
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // review is one pass that holds the list against the leases and the retirements.
@@ -49,8 +49,11 @@ func (e *entry) held(now base.Time) bool {
 func (r *review) standing(leaf leaflist.Leaf, e *entry, own bool) {
 	l, now := &r.listening, r.Self.Now
 	retired := !e.held(now) && r.retired(leaf.ID)
+	if e == nil && retired {
+		e = r.add(leaf.ID)
+	}
 	if e != nil {
-		e.retired = retired
+		e.noteRetired(now, retired)
 	}
 	heard, due := e != nil && e.boot != 0, now-l.began >= leaf.Keepalive && !retired
 	if own && (heard || due) {
@@ -59,19 +62,29 @@ func (r *review) standing(leaf leaflist.Leaf, e *entry, own bool) {
 	if !retired {
 		l.longest = max(l.longest, leaf.Keepalive)
 	}
-	if e.held(now) || leaf.Keepalive > r.sureOf {
+	if e.held(now) {
 		return
 	}
-	if l.waitedOut < leaf.Keepalive {
+	sure := leaf.Keepalive <= r.sureOf
+	if sure && l.waitedOut < leaf.Keepalive {
 		r.noteChange(leaf.ID) // Its denial needs the mark no more.
 	}
-	if own && (retired || r.isMemberNow(leaf.ID)) {
+	// A host that no leaf calls is never sure. It takes the operator's word once the leaf has had its time to come.
+	longRetired := retired && e != nil && now-e.retiredAt >= leaf.Keepalive+safety.SlowGrace
+	if own && (longRetired || sure && (retired || r.isMemberNow(leaf.ID))) {
 		r.gone = append(r.gone, leaf.ID)
 	}
 }
 
+func (e *entry) noteRetired(now base.Time, retired bool) {
+	if e.retiredAt = min(e.retiredAt, now); !retired {
+		e.retiredAt = base.Never
+	}
+}
+
 func (r *review) withdrawn(leaf leaflist.Leaf, e *entry, own bool) {
-	if !e.held(r.Self.Now) {
+	// Its goodbye is kept for as long as it may have to cancel another host's lease.
+	if e != nil && !e.held(r.Self.Now) && !e.justLeft(r.Self.Now) {
 		r.leases.remove(leaf.ID)
 	}
 	if own && r.unretired(leaf.ID) {
@@ -79,14 +92,19 @@ func (r *review) withdrawn(leaf leaflist.Leaf, e *entry, own bool) {
 	}
 }
 
-// reviewLease keeps a leaf that has one listed and unretired, and looks for a member with its id.
+// reviewLease ends the retirement of a leaf that has run since, as its neighbors do for a member.
+// It keeps one that has a lease listed, and looks for a member with its id.
 func (h *Host) reviewLease(e *entry) {
+	if e.sightedAt != base.LongAgo && h.retired(e.id) {
+		h.Retirements.Ran(e.id, e.sightedAt+safety.LongestRoundTrip) // That takes the time of a word's arrival.
+	}
 	if h.Self.Now >= e.until {
 		return
 	}
-	h.keepListed(e)
-	if e.proved && h.retired(e.id) {
-		h.Retirements.Sighted(e.ranAt, wire.Pointer{ID: e.id})
+	if h.retired(e.id) {
+		h.callWitness(e.id) // The lease is older than the retirement, and shows nothing.
+	} else {
+		h.keepListed(e)
 	}
 	if e.member.address.IsValid() || h.MayBeMember(e.id) {
 		h.seekMember(e.id)

@@ -66,7 +66,7 @@ func (s *survey) countOwn(now base.Time, e *entry) {
 	}
 	s.own.known++
 	switch {
-	case e.left || now-e.until > goneAfter || e.retired && now >= e.until:
+	case e.left || now-e.until > goneAfter || e.retiredAt <= now && now >= e.until:
 		s.own.gone++
 	case now < e.until:
 		s.own.leased++

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -31,6 +32,8 @@ type lease struct {
 	aloneAt skipplus.ID
 	// member is what the members have said of this id.
 	member member
+	// sightedAt is a time at which some run of it surely ran. A retirement may come long after, as from behind a cut.
+	sightedAt base.Time
 	// paidUntil is when its plan will have paid for the calls so far.
 	paidUntil base.Time
 }
@@ -47,8 +50,10 @@ type run struct {
 	// traits are packed.
 	traits string
 	// described: the profile has been given. left: it has said goodbye, and power: for lack of that.
-	// slow and alone are as in its last Hold.
+	// slow is as in the Hold that last renewed its lease, and alone as in its last.
 	described, left, power, slow, alone bool
+	// stranded: it has said that it hears no host, and nothing since has shown that it does.
+	stranded bool
 	// expelled: it has left only in that its certificate counts no longer. revoked: that is why, and not that its authority was dropped.
 	expelled, revoked bool
 	// proved: it has answered this host since leasedAt, when its lease began. Until then its Holds may be replays.
@@ -88,8 +93,12 @@ func (l *lease) displace(now base.Time, boot uint64) {
 type entry struct {
 	lease
 	check base.Check
-	// own: the leaf ranks this host first. retired: an operator has said that it will not return.
-	own, retired bool
+	// own: the leaf ranks this host first.
+	own bool
+	// retiredAt is since when it has had no lease, and an operator's word that it will not return. Or it is never.
+	retiredAt base.Time
+	// awaited: a watch has been told that it does not answer, and is to have news of its next word.
+	awaited bool
 	// wasLeased and hadTwin are as at the last sweep.
 	wasLeased, hadTwin bool
 	// It was last rung at rungAt. So many rings have gone unanswered, and the last answer took roundTrip.
@@ -98,6 +107,9 @@ type entry struct {
 	// moves counts the keep-alives in a row that came from a new address.
 	moves uint8
 }
+
+// noteRun takes in that the present run has run at a time.
+func (l *lease) noteRun(at base.Time) { l.ranAt, l.sightedAt = max(l.ranAt, at), max(l.sightedAt, at) }
 
 // seal must follow each change of the lease.
 func (e *entry) seal() { e.check = base.CheckOf(e.lease) }
@@ -177,6 +189,15 @@ func (l *lease) twin(now base.Time) netip.AddrPort {
 	return l.memberTwin()
 }
 
+// possibleTwin also has a member that may have replaced the leaf, while nothing can show whether that still runs.
+func (l *lease) possibleTwin(now base.Time) netip.AddrPort {
+	uncallable := l.terms.Address != l.source && l.keepalive() > leaflist.UsualKeepalive
+	if uncallable && l.onTime(now) && now-l.member.foundAt >= presumedAfter {
+		return cmp.Or(l.twin(now), l.member.address)
+	}
+	return l.twin(now)
+}
+
 // add returns a new entry, or nil if there is no room.
 func (t *table) add(id skipplus.ID, own bool) *entry {
 	if len(t.byID) >= MaxLeases {
@@ -185,7 +206,8 @@ func (t *table) add(id skipplus.ID, own bool) *entry {
 	}
 	intact := t.intact()
 	e := &entry{lease: lease{id: id, paidUntil: base.LongAgo}, own: own, rungAt: base.LongAgo}
-	e.until, e.former.until, e.ranAt = base.LongAgo, base.LongAgo, base.LongAgo
+	e.until, e.former.until, e.ranAt, e.sightedAt = base.LongAgo, base.LongAgo, base.LongAgo, base.LongAgo
+	e.retiredAt = base.Never
 	e.member.askedAt = base.LongAgo
 	e.seal()
 	t.byID[id] = e

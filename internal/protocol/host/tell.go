@@ -3,6 +3,7 @@ package host
 import (
 	"encoding/binary"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (h *Host) stateOf(e *entry, a *asker) wire.LeaseState {
 func (e *entry) leasedState(now base.Time, a *asker) wire.LeaseState {
 	known := (e.described || !a.detailed) && e.placed()
 	switch {
-	case known && a.watched && e.onTime(now):
+	case known && a.watched && e.onTime(now) && e.ranAt >= a.leasedSince:
 		return wire.Running
 	case known && e.ranAt >= a.since.Truncate(time.Microsecond):
 		return wire.Running
@@ -72,11 +73,19 @@ func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {
 	word.HeardMs = uint32(min((now-e.heardAt)/time.Millisecond+1, math.MaxUint32))
 	if word.State == wire.Calling || word.State == wire.Metered {
 		word.AgainMs = uint16(e.askAgainIn(now) / time.Millisecond)
+		e.awaited = e.awaited || a.watched
+	}
+	// A watch shows a conflict by giving the leaf, so it must know that that runs.
+	if word.Twin = e.twin(now); !a.watched {
+		word.Twin = e.possibleTwin(now)
+	}
+	if word.State <= wire.GaveUp {
+		word.Twin = netip.AddrPort{}
 	}
 	switch {
 	case word.State == wire.Running:
 		e.describe(now, a, &word)
-	case word.State == wire.NoLease:
+	case word.State == wire.NoLease && !a.watched:
 	case now >= e.former.until:
 		word.Boot, word.Power = e.boot, e.power
 	case now >= e.until && !e.former.several:
@@ -90,7 +99,6 @@ func (e *entry) describe(now base.Time, a *asker, word *wire.Lease) {
 	if a.watched {
 		word.Boot, word.Senior = e.boot, now-e.firstAt > seniorAfter
 	}
-	word.Twin = e.twin(now)
 	if a.detailed {
 		word.Profile = []byte(e.profile)
 	}
@@ -138,6 +146,9 @@ func (h *Host) tell(a *asker, words []wire.Lease) {
 		return
 	}
 	m := wire.Tell{Ticket: a.ticket, Hosts: h.List.Hosts().Digest(), Missing: h.missing()}
+	if slices.ContainsFunc(words, func(word wire.Lease) bool { return word.Sure }) {
+		m.WaitedOut = uint16(h.waitedOut() / time.Second)
+	}
 	room, signs := session.MaxMessageBytes-h.Port.SizeOf(&m), a.challenge != wire.Token{}
 	if signs {
 		room -= signedBytes

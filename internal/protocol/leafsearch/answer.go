@@ -11,7 +11,8 @@ import (
 )
 
 // ready reports whether waiting could no longer change the answer.
-func (r *request) ready() bool {
+// A member that has a leaf's id waits for a host's word, which may be of a conflict, unless that comes after a time.
+func (r *request) ready(askedBefore base.Time) bool {
 	members := r.members.answer
 	if !r.isRange && r.foundOne() {
 		return true
@@ -28,11 +29,28 @@ func (r *request) ready() bool {
 		waits := !q.verdict.final() && q.verdict != metered
 		// With no word from the members, nothing will be denied.
 		hopeless := q.verdict == unsure && members.Outcome == search.Retry
-		if q.id <= end && waits && !hopeless && r.members.place(q.id) < 0 {
+		if r.members.place(q.id) >= 0 {
+			waits = q.awaitsFirstWord(askedBefore)
+		}
+		if q.id <= end && waits && !hopeless {
 			return false
 		}
 	}
 	return true
+}
+
+// awaitsFirstWord reports whether no host has spoken of a leaf, nor was asked about it before a time.
+func (q *question) awaitsFirstWord(askedBefore base.Time) bool {
+	heard := slices.ContainsFunc(q.words, func(w word) bool { return w.saidAt != base.LongAgo })
+	return q.verdict == open && !heard && q.began > askedBefore
+}
+
+// contest adds the conflict of a member that has been found with the id of a leaf, if a host knows of one.
+func (r *request) contest(answer *search.Answer, member wire.Pointer) {
+	q := r.find(member.ID)
+	if q != nil && q.twin.IsValid() && !slices.Contains(answer.Conflict, member) {
+		answer.Conflict = append(slices.Clip(answer.Conflict), member, wire.Pointer{ID: q.id, Address: q.lease.Address})
+	}
 }
 
 func (r *request) foundOne() bool {
@@ -50,17 +68,17 @@ func (r *request) end() skipplus.ID {
 }
 
 // answer merges all that is known. Unless the request is ready, that is Retry.
-func (r *request) answer() search.Answer {
+func (r *request) answer(now base.Time) search.Answer {
 	members := search.Answer{Reason: search.ReasonTimeout}
 	if r.members.answer != nil {
 		members = *r.members.answer
 	}
 	if !r.isRange {
-		return r.lookupAnswer(members)
+		return r.lookupAnswer(now, members)
 	}
 	answer := members
 	answer.Tag, answer.Began, answer.Flanks = r.asked.Tag, r.began, nil
-	end := r.listGateways(&answer, &members)
+	end := r.listGateways(now, &answer, &members)
 	r.listAbsent(&answer, end)
 	if answer.Outcome == search.Retry {
 		answer.More, answer.Next, answer.Silent = false, 0, nil
@@ -70,33 +88,42 @@ func (r *request) answer() search.Answer {
 	return answer
 }
 
-func (r *request) lookupAnswer(members search.Answer) search.Answer {
+func (r *request) lookupAnswer(now base.Time, members search.Answer) search.Answer {
 	answer := members
 	answer.Tag, answer.Began = r.asked.Tag, r.began
 	switch {
 	case members.Outcome == search.Found:
+		r.contest(&answer, members.Gateway)
 	case r.foundOne():
 		q := &r.questions[0]
 		answer = search.Answer{Tag: r.asked.Tag, Began: r.began, Outcome: search.Found, Hops: leafHops}
-		q.list(&answer, false)
+		q.list(now, &answer, false)
 		answer.Gateway, answer.Profile, answer.Members = answer.Members[0], q.lease.Profile, nil
 	default:
 		r.listAbsent(&answer, r.page.To)
 		if len(r.questions) == 1 && answer.Outcome == search.NotFound {
-			answer.SilentFor = r.questions[0].heard
+			answer.SilentFor = r.questions[0].silentFor(now, members.SilentFor)
 		}
 	}
 	return answer
+}
+
+// silentFor returns a time for which neither the leaf nor a member with its id has been heard, or zero.
+func (q *question) silentFor(now, asMember base.Time) base.Time {
+	if leaf := q.heardAgo(now); asMember == 0 || leaf < asMember {
+		return leaf
+	}
+	return asMember
 }
 
 // leafHops are those from the origin to a host, and on to the leaf.
 const leafHops = 2
 
 // list adds a leaf that has been found.
-func (q *question) list(answer *search.Answer, detailed bool) {
+func (q *question) list(now base.Time, answer *search.Answer, detailed bool) {
 	pointer := wire.Pointer{ID: q.id, Address: q.lease.Address}
 	answer.Members = append(answer.Members, pointer)
-	answer.Leaves = append(answer.Leaves, search.Leaf{ID: q.id, Heard: q.heard})
+	answer.Leaves = append(answer.Leaves, search.Leaf{ID: q.id, Heard: q.heardAgo(now)})
 	if !pointer.Address.IsValid() {
 		at, _ := slices.BinarySearch(answer.Translated, q.id)
 		answer.Translated = slices.Insert(slices.Clip(answer.Translated), at, q.id)
@@ -111,12 +138,13 @@ func (q *question) list(answer *search.Answer, detailed bool) {
 
 // listGateways gives an answer the members and leaves that were found, in order and up to the limit.
 // It returns where its page ends.
-func (r *request) listGateways(answer, members *search.Answer) (end skipplus.ID) {
+func (r *request) listGateways(now base.Time, answer, members *search.Answer) (end skipplus.ID) {
 	answer.Members, answer.Details, end = nil, nil, r.end()
 	nextMember := 0
 	listMembersTo := func(last skipplus.ID) {
 		for ; nextMember < len(members.Members) && members.Members[nextMember].ID <= last; nextMember++ {
 			answer.Members = append(answer.Members, members.Members[nextMember])
+			r.contest(answer, members.Members[nextMember])
 			if r.asked.Detailed {
 				answer.Details = append(answer.Details, detailOf(members, nextMember))
 			}
@@ -126,7 +154,7 @@ func (r *request) listGateways(answer, members *search.Answer) (end skipplus.ID)
 		q := &r.questions[i]
 		if q.verdict == found && q.id <= end && r.members.place(q.id) < 0 {
 			listMembersTo(q.id)
-			q.list(answer, r.asked.Detailed)
+			q.list(now, answer, r.asked.Detailed)
 		}
 	}
 	listMembersTo(end)

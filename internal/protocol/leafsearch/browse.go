@@ -122,7 +122,7 @@ func (ss *Searches) fixPage(r *request) {
 	r.fixed, r.browsing = true, browsing{}
 	r.questions = make([]question, len(ids))
 	for i, id := range ids {
-		r.questions[i] = question{id: id, began: base.Never}
+		r.questions[i] = newQuestion(id)
 	}
 	ss.requests.questions += len(ids)
 }

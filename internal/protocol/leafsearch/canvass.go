@@ -3,6 +3,7 @@ package leafsearch
 import (
 	"cmp"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -34,47 +35,83 @@ type question struct {
 	verdict verdict
 	hosts   hostid.Ranking
 	words   words
-	// tellers are those of a check's Doubt.
+	// tellers and since are those of a check's Doubt. With newest, no word finds the leaf before both sites have spoken.
 	tellers []skipplus.ID
+	since   base.Time
+	newest  bool
 	// began is when a host was first asked, and unsureFrom since when the verdict has been that.
 	began, unsureFrom base.Time
-	// lease is the word that has found it, or has told of its goodbye.
-	// heard is the least time for which any host has not heard it, as of heardAsOf.
-	lease            wire.Lease
-	heard, heardAsOf base.Time
+	// lease is the word that has found it.
+	lease wire.Lease
+	// heardAt is when the host that has found it, or else any, last heard it. It is long ago if none has.
+	heardAt base.Time
+	// twin, if valid, is where a host has last said that another gateway may have its id.
+	twin netip.AddrPort
 	// told is the last that a stream has said of it.
 	told verdict
 }
 
+func newQuestion(id skipplus.ID) question {
+	return question{id: id, since: base.LongAgo, began: base.Never, heardAt: base.LongAgo}
+}
+
 // canvass judges each open question, and asks what is due. It returns when it is next needed.
 func (ss *Searches) canvass(r *request) base.Time {
-	next, room := base.Never, window
-	if ss.Pacer.Slowed() {
-		room = slowWindow
-	}
+	next, room := base.Never, ss.window()
 	r.followHosts(ss.List.Hosts())
 	var due []asking
+	var silent []*question
 	for i := 0; i < len(r.questions) && room > 0; i++ {
 		q := &r.questions[i]
-		if q.verdict.final() {
-			continue
+		if !q.verdict.final() {
+			next = min(next, ss.judge(r, q))
 		}
-		next = min(next, ss.judge(r, q))
-		if q.verdict.final() {
-			continue
+		switch {
+		case q.verdict.final():
+		case q.verdict == held || q.verdict == metered:
+			silent = append(silent, q)
+		default:
+			room--
+			next = min(next, ss.pursue(q, &due))
 		}
-		room--
-		hosts, widensAt := ss.whomToAsk(q)
-		next = min(next, widensAt)
-		for _, host := range q.withTellers(hosts) {
-			at := ss.askAt(q, host)
-			if at <= ss.Self.Now {
-				due, at = append(due, asking{host, q}), ss.Self.Now+ss.patience()
-			}
-			next = min(next, at)
+	}
+	// A leaf that does not answer may take minutes. It has a window of its own, and no place there between questions.
+	room = ss.window()
+	for _, q := range silent {
+		if room == 0 {
+			next = min(next, ss.Self.Now+wire.TellWithin)
+			break
+		}
+		before := len(due)
+		if next = min(next, ss.pursue(q, &due)); len(due) > before || q.justAsked(ss.Self.Now) {
+			room--
 		}
 	}
 	ss.ask(r, due)
+	return next
+}
+
+func (ss *Searches) window() int {
+	if ss.Pacer.Slowed() {
+		return slowWindow
+	}
+	return window
+}
+
+func (q *question) justAsked(now base.Time) bool {
+	return slices.ContainsFunc(q.words, func(w word) bool { return now-w.askedAt < wire.TellWithin })
+}
+
+// pursue adds the hosts that are to be asked about a leaf now, and returns when any next is.
+func (ss *Searches) pursue(q *question, due *[]asking) base.Time {
+	hosts, next := ss.whomToAsk(q)
+	for _, host := range q.withTellers(hosts) {
+		at := ss.askAt(q, host)
+		if at <= ss.Self.Now {
+			*due, at = append(*due, asking{host, q}), ss.Self.Now+ss.patience()
+		}
+		next = min(next, at)
+	}
 	return next
 }
 
@@ -103,7 +140,7 @@ func (ss *Searches) judge(r *request, q *question) base.Time {
 		}
 		return at > now || q.words.of(host) == nil
 	}
-	if q.findAfterTellers(now, waitedFor) {
+	if q.newest && q.findByNewest(now, waitedFor) {
 		return next
 	}
 	before := q.verdict
@@ -147,7 +184,7 @@ func (ss *Searches) whomToAsk(q *question) (hosts []skipplus.ID, widensAt base.T
 	switch {
 	case len(hosts) == 0:
 		return ranking.All(), base.Never
-	case now >= q.began+patience || slices.ContainsFunc(q.words, func(w word) bool { return w.state >= wire.Calling }):
+	case q.newest || now >= q.began+patience || slices.ContainsFunc(q.words, func(w word) bool { return w.state >= wire.Calling }):
 		return hosts, q.began + 2*patience
 	}
 	return hosts[:1], q.began + patience
@@ -172,7 +209,7 @@ func (ss *Searches) askAt(q *question, host skipplus.ID) base.Time {
 		return w.askedAt + silentGap
 	case w.tries > 0:
 		return w.askedAt + min(ss.patience(), silentGap)
-	case w.running != nil:
+	case w.state == wire.Running:
 		return w.askedAt + absentGap
 	case w.state >= wire.Calling:
 		return w.againAt
@@ -192,15 +229,21 @@ type asking struct {
 func (ss *Searches) ask(r *request, due []asking) {
 	now := ss.Self.Now
 	within := min((r.asked.MaxAge+now-r.began)/time.Millisecond, math.MaxUint32)
-	slices.SortStableFunc(due, func(a, b asking) int { return cmp.Compare(a.host, b.host) })
+	slices.SortFunc(due, func(a, b asking) int {
+		return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(a.since, b.since), cmp.Compare(a.id, b.id))
+	})
 	for len(due) > 0 {
 		host, _ := ss.List.Hosts().Find(due[0].host)
 		m := wire.Ask{
 			Ticket: ss.ticket(r), WithinMs: uint32(within), Detailed: r.asked.Detailed, Watched: r.report != nil,
 		}
+		since := due[0].since
+		if since != base.LongAgo {
+			m.SinceMs = uint32(min(max((now-since)/time.Millisecond, 1), math.MaxUint32))
+		}
 		m.IDs, _ = wire.FittingIDs(func(yield func(skipplus.ID) bool) {
 			for _, a := range due {
-				if a.host != host.ID || !yield(a.id) {
+				if a.host != host.ID || a.since != since || !yield(a.id) {
 					return
 				}
 			}
@@ -219,7 +262,7 @@ func (ss *Searches) ask(r *request, due []asking) {
 
 func (q *question) noteAsked(now base.Time, host skipplus.ID) {
 	if q.words.of(host) == nil {
-		q.words = append(q.words, word{host: host, saidAt: base.LongAgo})
+		q.words = append(q.words, word{host: host, saidAt: base.LongAgo, heardAt: base.LongAgo})
 	}
 	w := q.words.of(host)
 	w.askedAt, w.tries = now, max(w.tries+1, w.tries)
@@ -244,6 +287,10 @@ func (ss *Searches) OnTell(from wire.Pointer, m *wire.Tell) {
 		if lease.State == wire.Running {
 			lease.Sure = lease.Sure && sameHosts
 		}
+		// A host that has been cut off may go by a shorter keep-alive than the leaf has since been given.
+		if waited := base.Time(m.WaitedOut) * time.Second; waited > 0 && waited < ss.List.Saved().Keepalive(lease.ID) {
+			lease.Sure = false
+		}
 		usable := sameHosts || !lease.Sure
 		if q != nil && usable {
 			q.hear(now, from.ID, lease, askedAt)
@@ -252,8 +299,8 @@ func (ss *Searches) OnTell(from wire.Pointer, m *wire.Tell) {
 	ss.wake(r, now)
 }
 
-func (q *question) findBy(lease wire.Lease) {
-	q.verdict, q.lease, q.heard = found, lease, base.Time(lease.HeardMs)*time.Millisecond
+func (q *question) findBy(lease wire.Lease, heardAt base.Time) {
+	q.verdict, q.lease, q.heardAt, q.twin = found, lease, heardAt, lease.Twin
 }
 
 func (q *question) hear(now base.Time, host skipplus.ID, lease wire.Lease, askedAt base.Time) {
@@ -261,24 +308,28 @@ func (q *question) hear(now base.Time, host skipplus.ID, lease wire.Lease, asked
 	if w == nil || q.verdict == found {
 		return
 	}
-	heard := base.Time(lease.HeardMs) * time.Millisecond
+	heardAt := base.LongAgo
+	if lease.HeardMs > 0 {
+		heardAt = now - base.Time(lease.HeardMs)*time.Millisecond
+	}
 	switch {
-	case lease.State == wire.Running && !q.verdict.final() && len(q.tellers) == 0:
-		q.findBy(lease)
+	case lease.State == wire.Running && !q.verdict.final() && !q.newest:
+		q.findBy(lease, heardAt)
 	case askedAt >= w.saidAt:
 		w.tries, w.saidAt, w.againAt = 0, askedAt, now+base.Time(lease.AgainMs)*time.Millisecond
-		w.state, w.sure, w.boot = lease.State, lease.Sure, lease.Boot
-		w.justLeft = lease.State == wire.GaveUp && heard < safety.GoodbyeIsNews
-		w.running = nil
-		switch lease.State {
-		case wire.GaveUp:
-			q.lease = lease
-		case wire.Running:
-			w.running = new(lease)
-		default:
+		w.state, w.sure, w.boot, w.heardAt = lease.State, lease.Sure, lease.Boot, heardAt
+		w.justLeft = lease.State == wire.GaveUp && now-heardAt < safety.GoodbyeIsNews
+		if w.whole = nil; lease.State == wire.GaveUp || lease.State == wire.Running {
+			w.whole = new(lease)
 		}
-		if heard > 0 && (q.heard == 0 || heard < q.heard) {
-			q.heard, q.heardAsOf = heard, now
-		}
+		q.heardAt, q.twin = max(q.heardAt, heardAt), cmp.Or(lease.Twin, q.twin)
 	}
+}
+
+// heardAgo is zero if no host has heard it.
+func (q *question) heardAgo(now base.Time) base.Time {
+	if q.heardAt == base.LongAgo {
+		return 0
+	}
+	return now - q.heardAt
 }

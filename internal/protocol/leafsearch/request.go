@@ -41,9 +41,11 @@ type members struct {
 	// answer came at answeredAt. That is never while it has not, or if it is Retry.
 	answer     *search.Answer
 	answeredAt base.Time
-	// told are those that a stream has named as living. With toldAll, they include all of the answer.
+	// told are those that a stream has named as living or as down, and awaited those that it has waited for.
 	told    map[skipplus.ID]bool
-	toldAll bool
+	awaited []wire.Pointer
+	// With toldAll, it has named all that the answer lists. With deniedAll, all that it leaves out.
+	toldAll, deniedAll bool
 }
 
 // find returns nil for an id that is not asked about.
@@ -85,11 +87,7 @@ func (ss *Searches) askMembers(r *request) {
 }
 
 func (ss *Searches) expectsLeaf(q *question) bool {
-	if q.verdict == found {
-		return true
-	}
-	heard := slices.ContainsFunc(q.words, func(w word) bool { return w.saidAt != base.LongAgo })
-	return q.verdict == open && !heard && ss.Self.Now < q.began+ss.patience()
+	return q.verdict == found || q.awaitsFirstWord(ss.Self.Now-ss.patience())
 }
 
 // OnAnswer takes in the answer to such a search. It starts no search.
@@ -110,28 +108,33 @@ func (ss *Searches) OnAnswer(answer search.Answer) {
 
 // passOn streams news of members. A member that is gone may run as a leaf, so only the verdict denies those.
 func (ss *Searches) passOn(r *request, news search.Answer) {
-	mayBeLeaf := func(p wire.Pointer) bool { return !r.fixed || !r.page.Contains(p.ID) || r.find(p.ID) != nil }
 	news.Tag = r.asked.Tag
-	for _, member := range news.Members {
+	news.Silent, news.Waiting = slices.DeleteFunc(news.Silent, r.mayBeLeaf), slices.DeleteFunc(news.Waiting, r.mayBeLeaf)
+	for _, member := range slices.Concat(news.Members, news.Silent) {
 		r.members.told[member.ID] = true
 	}
-	news.Silent, news.Waiting = slices.DeleteFunc(news.Silent, mayBeLeaf), slices.DeleteFunc(news.Waiting, mayBeLeaf)
+	r.members.awaited = append(r.members.awaited, news.Waiting...)
 	if len(news.Members)+len(news.Silent)+len(news.Waiting) > 0 {
 		ss.Deliver(news)
 	}
+}
+
+func (r *request) mayBeLeaf(p wire.Pointer) bool {
+	return !r.fixed || !r.page.Contains(p.ID) || r.find(p.ID) != nil
 }
 
 // stream tells a client what is new of the leaves. One is down only once the members have denied it too.
 func (ss *Searches) stream(r *request) {
 	news := search.Answer{Tag: r.asked.Tag, Outcome: search.Partial, Began: r.began}
 	r.members.listUntold(&news, r.asked.Detailed)
+	r.listDenied(&news)
 	for i := range r.questions {
 		q := &r.questions[i]
 		switch {
 		case q.told == q.verdict || q.told.final():
 			continue
 		case q.verdict == found:
-			q.list(&news, r.asked.Detailed)
+			q.list(ss.Self.Now, &news, r.asked.Detailed)
 		case q.verdict.final() && r.members.deny(q.id):
 			news.Silent = append(news.Silent, wire.Pointer{ID: q.id})
 			news.Partitioned = news.Partitioned || q.verdict == marked || r.members.answer.Partitioned
@@ -161,6 +164,21 @@ func (m *members) listUntold(news *search.Answer, detailed bool) {
 		news.Relayed, news.Translated = m.answer.Relayed, m.answer.Translated
 		if detailed {
 			news.Details = append(news.Details, detailOf(m.answer, i))
+		}
+	}
+}
+
+// listDenied adds the members that only their answer has denied. They need not wait for the leaves either.
+func (r *request) listDenied(news *search.Answer) {
+	m := &r.members
+	if m.answeredAt == base.Never || !r.fixed || m.deniedAll {
+		return
+	}
+	m.deniedAll = true
+	for _, member := range slices.Concat(m.answer.Silent, m.awaited) {
+		if !m.told[member.ID] && !r.mayBeLeaf(member) && m.deny(member.ID) {
+			m.told[member.ID], news.Silent = true, append(news.Silent, member)
+			news.Partitioned = m.answer.Partitioned
 		}
 	}
 }

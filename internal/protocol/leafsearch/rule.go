@@ -42,8 +42,10 @@ type word struct {
 	boot            uint64
 	// justLeft: it had the goodbye so lately that no later run can have joined without this site.
 	justLeft bool
-	// running is all of the word, if it would have found the leaf but for its tellers.
-	running *wire.Lease
+	// heardAt is when it had last heard the leaf, or long ago if it never has.
+	heardAt base.Time
+	// whole is all of the word, if that is of a goodbye, or would have found the leaf but for the other hosts.
+	whole *wire.Lease
 }
 
 // stands takes nil for a host that has not been asked.

@@ -153,8 +153,8 @@ func (ss *Searches) stepRequest(r *request) base.Time {
 		next = min(next, ss.canvass(r))
 	}
 	ss.askMembers(r)
-	if r.ready() || ss.Self.Now >= r.deadline {
-		ss.Deliver(r.answer())
+	if r.ready(ss.Self.Now-ss.patience()) || ss.Self.Now >= r.deadline {
+		ss.Deliver(r.answer(ss.Self.Now))
 		return base.Never
 	}
 	if r.asked.Streamed {

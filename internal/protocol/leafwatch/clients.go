@@ -1,7 +1,7 @@
 // Package leafwatch adds the leaves to a gateway's watches.
 //
 // A [Follower] has each host send news of the leases that change, and checks those leaves by the rule of a lookup.
-// It has no leaf called that keeps its lease on time, so a watch costs leaves nothing.
+// A leaf that keeps its lease on time is called only as a watch with a reader begins, so an open watch costs it nothing.
 // [Clients] merges its events with those of the members' watcher. A watch is synced while both are.
 package leafwatch
 
@@ -19,6 +19,7 @@ import (
 type Clients struct {
 	all      []*client
 	follower *Follower
+	sight    Sight
 }
 
 type client struct {
@@ -30,6 +31,9 @@ type client struct {
 	leavesLost bool
 	// since is when it was opened. It hears of a leaf once a later check has found that.
 	since base.Time
+	// takesLeases is as in its request. Without it, unheard are the leaves that have a lease and have not run since then.
+	takesLeases bool
+	unheard     watch.SortedIDs
 	// members is their last Synced or Stale, and told the last that the client has had.
 	// Either has the kind Up before the first.
 	members, told watch.Event
@@ -38,19 +42,14 @@ type client struct {
 	doubt         string
 	// listed is the sum of the list in told.
 	listed uint32
-	// namesakes are the members that it has as up, and whose ids are listed as leaves.
-	namesakes map[skipplus.ID]*namesake
-}
-
-type namesake struct {
-	up watch.Event
-	// hidden: the client has since been told that the leaf is up.
-	hidden bool
 }
 
 // Open adds a watch, and returns the request for the members' watcher. If that refuses it, the caller must Close it.
 func (cs *Clients) Open(now base.Time, request watch.Request) watch.Request {
-	c := &client{tag: request.Tag, emit: request.Emit, tellDoubt: request.Doubt, since: now, whole: cs.follower == nil}
+	c := &client{tag: request.Tag, emit: request.Emit, tellDoubt: request.Doubt, since: now, takesLeases: request.TakesLeases}
+	if cs.follower == nil {
+		c.takeSight(cs.sight)
+	}
 	c.ranges.Add(request.Ranges...)
 	cs.all = append(cs.all, c)
 	cs.follower.noteClients()
@@ -70,46 +69,14 @@ func (cs *Clients) fromMembers(c *client, event watch.Event) {
 		c.members = event
 		c.review(cs.follower)
 	default:
-		c.noteNamesake(cs.follower, event)
-		// A member that has gone may be back as a leaf.
-		if event.Kind == watch.Up || !cs.follower.isUpFor(c, event.Gateway.ID) {
-			c.emit(event)
-		}
-	}
-}
-
-func (c *client) noteNamesake(f *Follower, event watch.Event) {
-	switch id := event.Gateway.ID; {
-	case f == nil:
-	case event.Kind == watch.Up && f.List.Saved().Has(id):
-		if c.namesakes == nil {
-			c.namesakes = map[skipplus.ID]*namesake{}
-		}
-		c.namesakes[id] = &namesake{up: event}
-	default:
-		delete(c.namesakes, id)
-	}
-}
-
-func (c *client) tellLeafUp(up watch.Event) {
-	if member := c.namesakes[up.Gateway.ID]; member != nil {
-		member.hidden = true
-	}
-	c.emit(up)
-}
-
-// retellMember takes the place of a leaf's Down, so that the client does not keep that leaf's address.
-func (c *client) retellMember(id skipplus.ID) {
-	if member := c.namesakes[id]; member != nil && member.hidden {
-		member.hidden = false
-		c.emit(member.up)
+		cs.follower.showMember(c, event)
 	}
 }
 
 // review tells a client if it has become synced or stale, or if its mark has changed.
 func (c *client) review(f *Follower) {
 	if f != nil && c.members.Kind == watch.Synced {
-		c.members.Leases = new(f.leaves.listed)
+		c.members.Leases, c.members.Unheard = new(f.leaves.listed), new(c.unheard)
 	}
 	if c.doubt != "" {
 		c.loseLeaves(&f.leaves.listed)
@@ -120,7 +87,9 @@ func (c *client) review(f *Follower) {
 	case c.doubt != "":
 		c.tellState(watch.Event{Kind: watch.Stale, Reason: c.doubt}, 0)
 	case c.members.Kind != watch.Synced || !c.whole:
-	case c.marked:
+	case c.marked && f == nil && !c.members.Partitioned:
+		c.tellState(watch.Event{Kind: watch.Synced, Partitioned: true, Apart: true}, 0)
+	case c.marked && f != nil:
 		c.tellMarked(f.leaves.listed)
 	default:
 		c.tellState(c.members, 0)
@@ -160,14 +129,26 @@ func (c *client) tellState(want watch.Event, listed uint32) {
 	c.emit(want)
 }
 
-// tellOfLeaf has a synced client marked before a marked Down, which then says nothing of this gateway's own reach.
-func (c *client) tellOfLeaf(event watch.Event, list leaflist.Saved) {
+// tellDown has a synced client marked before a Down that is marked for a leaf.
+// That then says nothing of this gateway's own reach.
+func (c *client) tellDown(event watch.Event, list leaflist.Saved) {
 	if event.Partitioned && c.told.Kind == watch.Synced {
 		c.marked = true
 		c.tellMarked(list)
 		event.Leaves = c.told.Leaves
 	}
 	c.emit(event)
+}
+
+// newestReader returns when the last client began that takes no lease for a sign of life, or long ago.
+func (cs *Clients) newestReader() base.Time {
+	newest := base.LongAgo
+	for _, c := range cs.all {
+		if !c.takesLeases {
+			newest = max(newest, c.since)
+		}
+	}
+	return newest
 }
 
 // has reports whether any of some ids, which are in order, is watched.

@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/leafsearch"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -33,9 +34,11 @@ type Parts struct {
 	// Send queues a message for a host, which may be this very gateway.
 	Send func(to wire.Pointer, message wire.Message) bool
 	// InTouch reports whether this gateway has joined and hears others.
-	// IsMember reports whether the members' watcher has an id as up.
-	InTouch  func() bool
-	IsMember func(skipplus.ID) bool
+	InTouch func() bool
+	// Members is the watcher of those.
+	Members *watch.Watcher
+	// Ran takes in that a leaf was heard at a time, which ends an earlier retirement.
+	Ran func(id skipplus.ID, heardAt base.Time)
 }
 
 // Follower follows the leaves of all watches.
@@ -63,15 +66,6 @@ func (f *Follower) noteClients() {
 		f.leaves.recount = true
 		f.wake()
 	}
-}
-
-// isUpFor reports whether a client has been told that a leaf is up.
-func (f *Follower) isUpFor(c *client, id skipplus.ID) bool {
-	if f == nil {
-		return false
-	}
-	l := f.leaves.find(id)
-	return l != nil && l.isUpFor(c)
 }
 
 func (f *Follower) wake() { f.dueAt = min(f.dueAt, f.Self.Now) }
@@ -119,13 +113,16 @@ func (f *Follower) listIsWhole() bool {
 
 // vouch works out what each client is to be told of its list.
 func (f *Follower) vouch(followed bool) {
-	now, seen := f.Self.Now, f.leaves.survey(f.Self.Now, f.IsMember)
+	now, seen := f.Self.Now, f.survey()
 	listLate := now-max(f.vouchedAt, f.leaves.openedAt) >= overdueAfter+renewEvery
 	for _, c := range f.clients.all {
 		// A leaf with a slow lease can be silent for minutes. The mark says that it may run, and holds up no other.
 		lapsing, slow := seen.lacks(now, c)
 		c.whole = followed && f.vouchedAt == now && !c.has(seen.doubted) && !lapsing
-		c.marked, c.doubt = c.has(seen.marked) || slow, ""
+		c.marked, c.doubt = c.has(seen.marked) || len(slow) > 0, ""
+		if !c.takesLeases {
+			c.unheard = slow
+		}
 		if listLate || c.has(seen.overdue) {
 			c.doubt = ReasonHost
 		}

@@ -90,6 +90,8 @@ type Ask struct {
 	IDs     []skipplus.ID
 	// Challenge, unless zero, asks a host with a certificate to sign its Tells.
 	Challenge Token
+	// SinceMs, unless zero, limits Watched to the leaves that have surely run that lately.
+	SinceMs uint32
 }
 
 func (m *Ask) fields(c *codec) {
@@ -98,6 +100,7 @@ func (m *Ask) fields(c *codec) {
 	c.flags(&m.Detailed, &m.Watched)
 	c.ascending(&m.IDs, 0)
 	c.raw(m.Challenge[:])
+	integer(c, &m.SinceMs, 4)
 }
 
 // Tell answers an Ask for some of its leaves. One that is Calling is told of again if that ends within its AgainMs.
@@ -111,6 +114,8 @@ type Tell struct {
 	// Signature, if any, covers the Leases and the Ask's Challenge. Number names the host's certificate.
 	Signature []byte
 	Number    uint64
+	// WaitedOut, unless zero, is the longest keep-alive in seconds for which its Sure holds.
+	WaitedOut uint16
 }
 
 func (m *Tell) fields(c *codec) {
@@ -124,6 +129,7 @@ func (m *Tell) fields(c *codec) {
 	c.ascending(&m.Missing, 0)
 	c.blob(&m.Signature, maxSignatureBytes)
 	c.varying(&m.Number)
+	integer(c, &m.WaitedOut, 2)
 }
 
 // LeaseState is what a host knows of a leaf.
@@ -158,11 +164,11 @@ type Lease struct {
 	// AgainMs, with Calling or Metered, is when to ask again. That is no later than the lease lapses.
 	AgainMs uint16
 	// Boot names the run that has the lease or has given it up.
-	// It is zero with NoLease, if two runs are being called, and with Running unless it was asked for.
+	// It is zero if two runs are being called. With NoLease and Running, only a watch is given it.
 	Boot uint64
-	// The rest is sent only with Running. Address is not valid if the leaf is behind NAT.
+	// Address and Profile are sent only with Running. Address is not valid if the leaf is behind NAT.
 	Address netip.AddrPort
-	// Twin, if valid, is where datagrams of another run with this id come from.
+	// Twin, if valid, is where a member has this id, or datagrams of another run come from.
 	Twin    netip.AddrPort
 	Profile []byte
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -155,7 +156,8 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	}
 	// Any other up may only be told again, to a new watch.
 	returned := m.phase != up || m.run != event.Run
-	undoes := register.IsRetired(m.version) && (returned || !m.sighted)
+	undoes := m.endsRetirement(&event, returned)
+	heardAt, witnessed := now.add(-event.HeardAgo), w.witnesses(m.ID) && event.HeardAgo <= safety.LongestRoundTrip
 	revised := !m.profile.Equal(event.Profile)
 	changed := returned || undoes || m.Pointer != event.Gateway || m.twinAddress() != event.Twin || revised
 	// The watch's copy of the profile replaces one from the file, so that memory holds it once.
@@ -181,7 +183,7 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	// A run that began out of sight did so at any time since the last was known to go on.
 	missed, earlierRunAt := event.Senior && m.run != event.Run && m.run != 0 && w.witnesses(m.ID), m.aliveAt
 	if returned {
-		m.phase, m.at, m.aliveAt, m.witnessed = up, now, m.spokeAfter(now), w.witnesses(m.ID) && !missed
+		m.phase, m.at, m.aliveAt, m.witnessed = up, now, m.spokeAfter(heardAt, now), witnessed && !missed
 		m.cause, m.recheckedAt, m.unsettledUntil = noCause, 0, 0
 	}
 	if undoes {
@@ -194,11 +196,16 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	if l.touch(m); isNews && l.chronicles(m.ID) {
 		// A move is dated by itself, while the picture says since when the gateway is up.
 		e := l.entryOf(KindUp, m, now)
-		if e.Date = (Date{Time: l.clock.time(now), Witnessed: w.witnesses(m.ID)}); missed {
+		if e.Date = (Date{Time: l.clock.time(now), Witnessed: witnessed}); missed {
 			e.Date = l.clock.between(earlierRunAt, now)
 		}
 		l.chronicle.add(e, now)
 	}
+}
+
+// endsRetirement is false for a leaf's up, whose word may be the older. The register holds the two against each other.
+func (m *member) endsRetirement(up *watch.Event, returned bool) bool {
+	return register.IsRetired(m.version) && (returned || !m.sighted) && up.HeardAgo == 0
 }
 
 func (w *Watch) noteSuspect(id skipplus.ID, since instant) {

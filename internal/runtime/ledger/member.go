@@ -94,10 +94,10 @@ func (c clock) between(after, by instant) Date {
 	return date
 }
 
-// spokeAfter returns a time after which a gateway surely ran, whose return is heard now. It may have died while its word was on the way.
+// spokeAfter returns a time after which a gateway surely ran, whose return was heard at a time. It may have died while its word was on the way.
 // That time follows its last outage and retirement, or the next outage would pass for the same.
-func (m *member) spokeAfter(now instant) instant {
-	return min(max(now.add(-safety.LongestRoundTrip), max(m.at, m.retiredAt).add(time.Millisecond)), now)
+func (m *member) spokeAfter(heardAt, now instant) instant {
+	return min(max(heardAt.add(-safety.LongestRoundTrip), max(m.at, m.retiredAt).add(time.Millisecond)), now)
 }
 
 // heardAt is about when its last word arrived. Retirements go by that, since one that is wrongly kept would hide an outage.

@@ -287,6 +287,8 @@ func (l *Ledger) unordered(m *member) bool {
 type Run struct {
 	ID skipplus.ID
 	At time.Time
+	// HeardAt, for a run, is when its last word came. A watch that has a leaf as up shows no more than that.
+	HeardAt time.Time
 }
 
 // RunsOfRetired returns when each retired gateway was last seen to run in this boot, since that may have been behind a cut, and after its retirement.
@@ -303,7 +305,7 @@ func (l *Ledger) RunsOfRetired() (runs []Run) {
 			at = max(at, m.at.add(-deathShowsWithin))
 		}
 		if at.ofThisBoot() {
-			runs = append(runs, Run{m.ID, time.UnixMilli(int64(at - thisBoot))})
+			runs = append(runs, Run{m.ID, time.UnixMilli(int64(at - thisBoot)), time.UnixMilli(int64(max(m.heardAt(), thisBoot.add(-MaxStandstill)) - thisBoot))})
 		}
 	}
 	return runs
@@ -339,7 +341,7 @@ func (l *Ledger) RetiredBeyondCut() (lost []Run) {
 		if !since.ofThisBoot() {
 			since = thisBoot.add(-MaxStandstill) // earlier than any timeline
 		}
-		lost = append(lost, Run{m.ID, time.UnixMilli(int64(since - thisBoot))})
+		lost = append(lost, Run{ID: m.ID, At: time.UnixMilli(int64(since - thisBoot))})
 	}
 	return lost
 }

@@ -88,7 +88,7 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 			w.apart, w.leaves = event.Apart, event.Leaves
 		}
 		w.doubtWhatItLacks()
-		w.catchUp(event.Leases, now)
+		w.catchUp(&event, now)
 		w.setSynced(true, now)
 		w.setDoubting(false)
 		l.widenAcrossHeals(now)
@@ -102,14 +102,15 @@ func (w *Watch) brieflyAlarmed(now instant) bool {
 
 // catchUp takes in a complete list. Those that it lacks went while nobody watched,
 // and those that were dark before may have come and gone again, unless a watch has kept them in sight.
-func (w *Watch) catchUp(leases watch.Leases, now instant) {
+func (w *Watch) catchUp(synced *watch.Event, now instant) {
 	l := w.ledger
 	seen, listened := l.inSight(), w.brieflyAlarmed(now)
 	for _, r := range w.ids {
 		for _, m := range l.within(r) {
 			switch {
+			case synced.Unheard.Has(m.ID):
 			case m.living() && m.listed < w.opened:
-				l.darken(m, silent, false, l.mayBeSilentFor(m, leases, now), now)
+				l.darken(m, silent, false, l.mayBeSilentFor(m, synced.Leases, now), now)
 			case !m.living() && !seen.has(m.ID) && !listened:
 				l.recheck(m, now)
 			}

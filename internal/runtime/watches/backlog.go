@@ -57,6 +57,7 @@ func (b *backlog) newsOf(event watch.Event) *news {
 	}
 	gist := event
 	gist.Gateway, gist.Run, gist.Profile = wire.Pointer{}, 0, alike.Text{}
+	gist.HeardAgo = 0 // It is only for the ledger, and would make each leaf's gist another.
 	return &news{gateway: event.Gateway, profile: event.Profile, run: event.Run, gist: unique.Make(gist)}
 }
 

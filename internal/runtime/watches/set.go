@@ -68,7 +68,7 @@ func (s *Set) Open(ranges []skipplus.Range, hasReader bool) (*Feed, error) {
 	ranges = slices.Clone(ranges)
 	s.Post(func() { f.notes = s.ledger.Open(ranges) })
 	s.open = append(s.open, f)
-	if err := s.driver.Watch(watch.Request{Tag: f.tag, Ranges: ranges, Emit: f.add, Recount: s.recount, Silent: s.silent, Doubt: f.doubt}); err != nil {
+	if err := s.driver.Watch(watch.Request{Tag: f.tag, Ranges: ranges, TakesLeases: !hasReader, Emit: f.add, Recount: s.recount, Silent: s.silent, Doubt: f.doubt}); err != nil {
 		f.end(err)
 	}
 	return f, f.err

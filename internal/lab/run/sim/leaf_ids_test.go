@@ -65,6 +65,7 @@ func TestARetiredLeafsFeederNeedsNoHostAndAnUndoingListsItAgain(t *testing.T) {
 	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
 	gone, mistaken := f.leaves[0], f.leaves[1]
 	log := f.watchAt(f.members[0], skipplus.Only(gone.ID()))
+	log.expect(time.Second, "up 0", "synced")
 	cutPower(f.leaves[:2])
 	f.RunFor(leaseLasts)
 	f.retire(gone)

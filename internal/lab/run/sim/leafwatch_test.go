@@ -193,7 +193,7 @@ func TestALeafThatHearsNoHostDoesNotKeepAWatchStale(t *testing.T) {
 	f.RunFor(leaseLasts)
 	f.start(f.hosts...)
 	f.RunFor(listensAfter)
-	f.watchAt(f.members[0], firstThreeLeaves).expect(5*time.Second, "up 0", "up 1", "up 2", "up 4", "synced")
+	f.watchAt(f.members[0], firstThreeLeaves).expect(5*time.Second, "up 2", "up 4", "synced")
 }
 
 func TestAWatchAtAHostWithAnEmptyDiskWaitsForTheList(t *testing.T) {

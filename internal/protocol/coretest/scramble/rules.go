@@ -100,6 +100,7 @@ var spared = map[string]string{
 	"leaf.port.waiting":      "it is sent within a few rounds",
 
 	"gateway.Gateway.watches":      clients,
+	"gateway.Gateway.hostSeek":     "it has clients' answers, and the rest counts only beside an older release",
 	"leafwatch.Follower.clients":   wiring,
 	"leafwatch.Follower.leaves":    clients,
 	"gateway.leaves.toSelf":        scratch,

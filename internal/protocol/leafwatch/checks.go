@@ -1,0 +1,150 @@
+package leafwatch
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/leafsearch"
+)
+
+const (
+	// A check has up to checkSize leaves, and up to mostChecked are being checked at once.
+	checkSize, mostChecked = 128, 1024
+	// A leaf whose check has run out of time rests for recheckAfter.
+	recheckAfter = 5 * time.Second
+)
+
+// startChecks checks the leaves that are in doubt, and calls those of which some client needs more than a lease.
+func (f *Follower) startChecks() {
+	ls, now := &f.leaves, f.Self.Now
+	var checks, calls []leafsearch.Doubt
+	newest := f.clients.newestReader()
+	for _, l := range ls.all {
+		if len(l.withheld) > 0 && l.suspect {
+			f.releaseDowns(l, false)
+		}
+		callAt, since := f.callOf(l, newest)
+		dueAt := min(l.checkAt, callAt)
+		switch {
+		case l.checking:
+		case dueAt > now:
+			f.dueAt = min(f.dueAt, dueAt)
+		case ls.checking >= mostChecked || f.Pacer.Busy():
+		case l.checkAt > now || len(l.withheld) > 0:
+			calls = append(calls, leafsearch.Doubt{ID: l.id, Since: since})
+			l.checking = true
+			ls.checking++
+		default:
+			checks = append(checks, leafsearch.Doubt{ID: l.id, Tellers: l.tellers, Since: l.since})
+			l.checking, l.checkAt, l.tellers = true, base.Never, nil
+			ls.checking++
+		}
+	}
+	for doubts := range slices.Chunk(checks, checkSize) {
+		f.Searches.Check(doubts, func(found leafsearch.Finding) { f.takeCheck(found, now) })
+	}
+	for doubts := range slices.Chunk(calls, checkSize) {
+		f.Searches.Call(doubts, func(found leafsearch.Finding) { f.takeCall(found, now) })
+	}
+}
+
+// callOf returns when a leaf is to be called, or never, and since when it must have run. No reader began after newest.
+func (f *Follower) callOf(l *leaf, newest base.Time) (at, since base.Time) {
+	if len(l.withheld) > 0 {
+		return f.Self.Now, l.since
+	}
+	if !l.up || l.suspect || l.ranAt >= newest {
+		return base.Never, base.LongAgo
+	}
+	at, since = base.Never, base.LongAgo
+	for _, c := range f.clients.all {
+		if !c.takesLeases && c.since > l.ranAt && c.ranges.Contains(l.id) {
+			at, since = l.callAt, max(since, c.since)
+		}
+	}
+	return at, since
+}
+
+// finish returns the leaf of a finding, or nil if that is of no use any more.
+func (f *Follower) finish(found *leafsearch.Finding) *leaf {
+	f.leaves.checking--
+	f.wake()
+	l := f.leaves.find(found.ID)
+	if l == nil || !l.checking {
+		return nil
+	}
+	l.checking = false
+	if !found.Up { // A lease that a goodbye has canceled must not bring it up at the next check.
+		l.noteTellers(found.Tellers...)
+	}
+	if found.Since < l.since { // A member with its id has gone meanwhile.
+		l.checkAt = min(l.checkAt, f.Self.Now)
+		return nil
+	}
+	return l
+}
+
+// takeCheck takes in the finding of one that began at a time.
+func (f *Follower) takeCheck(found leafsearch.Finding, began base.Time) {
+	l, now := f.finish(&found), f.Self.Now
+	if l == nil {
+		return
+	}
+	// Hosts also seem silent to a gateway that hears nobody.
+	inTouch := f.outAt < began && f.InTouch()
+	believed := !found.Marked || inTouch
+	switch {
+	case found.Up:
+		f.tellUp(l, &found, began)
+		l.callAt = now
+	case found.Down && believed:
+		f.tellDown(l, &found, began)
+	case found.Held:
+		l.noteSilence(began)
+		rest := l.rest(now)
+		if l.up {
+			f.tellSuspect(l)
+			rest = recheckAfter
+		}
+		l.checkAt, l.doubtedAt = min(l.checkAt, now+rest), base.Never
+		return
+	default:
+		l.checkAt = min(l.checkAt, now+recheckAfter)
+		return
+	}
+	// News that came meanwhile stands.
+	l.doubtedAt, l.silent = l.checkAt, false
+	// A host that has missed the check may have a lease. Only if its feed breaks too does anything else bring that up.
+	if slices.ContainsFunc(found.Unheard, f.feeds.goesOn) {
+		l.checkAt = min(l.checkAt, now+recheckAfter)
+	}
+}
+
+// takeCall does the same for a call. Silence is no suspicion, since a NAT may have forgotten the leaf.
+func (f *Follower) takeCall(found leafsearch.Finding, began base.Time) {
+	l, now := f.finish(&found), f.Self.Now
+	switch {
+	case l == nil:
+	case found.Up:
+		f.tellUp(l, &found, began)
+		l.silent = false
+	case len(l.withheld) > 0:
+		f.releaseDowns(l, !found.Down || found.Marked)
+		l.doubt(now)
+	case found.Down:
+		l.doubt(now)
+	default:
+		l.noteSilence(began)
+		l.callAt = now + l.rest(now)
+	}
+}
+
+func (l *leaf) noteSilence(began base.Time) {
+	if !l.silent {
+		l.silent, l.silentAt = true, began
+	}
+}
+
+// rest grows with a silence, which may last an hour. The hosts send news as soon as that ends.
+func (l *leaf) rest(now base.Time) base.Time { return max(recheckAfter, (now-l.silentAt)/2) }

@@ -1,0 +1,107 @@
+package leafwatch
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/alike"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/leafsearch"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// wordLies is the longest that a leaf's word may be on its way, and lie in a host's socket.
+const wordLies = safety.LongestRoundTrip + safety.Grace
+
+func runOf(lease *wire.Lease) uint32 { return uint32(lease.Boot) | 1 }
+
+// readersOf returns the clients that have a leaf as up.
+func (f *Follower) readersOf(l *leaf) (readers []*client) {
+	for _, c := range f.clients.all {
+		if l.isUpFor(c) {
+			readers = append(readers, c)
+		}
+	}
+	return readers
+}
+
+// tellUp tells all clients of a change, and in any case those that have not had the leaf as up.
+func (f *Follower) tellUp(l *leaf, found *leafsearch.Finding, began base.Time) {
+	now, lease := f.Self.Now, &found.Lease
+	up := watch.Event{
+		Kind: watch.Up, Gateway: wire.Pointer{ID: l.id, Address: lease.Address}, Run: runOf(lease),
+		Profile: alike.Of(lease.Profile), Twin: lease.Twin, Senior: lease.Senior,
+	}
+	up.Marks.Translated = !lease.Address.IsValid()
+	heardAt := now - found.Heard
+	// A host that the leaf has left may still have the lease of its last run.
+	if l.up && heardAt < l.heardAt-f.Pacer.RoundTrip() {
+		up, heardAt = l.told, l.heardAt
+	}
+	if l.up && up.Run == l.told.Run && found.Since > l.since && !up.Gateway.Address.IsValid() {
+		up.Gateway, up.Marks = l.told.Gateway, l.told.Marks // A call has only one site's word, and that may see a NAT.
+	}
+	same := up.Gateway == l.told.Gateway && up.Run == l.told.Run && up.Twin.IsValid() == l.told.Twin.IsValid()
+	changed := l.suspect || !same || !up.Profile.Equal(l.told.Profile)
+	before, contested, withheld := f.readersOf(l), l.told.Twin.IsValid(), l.withheld
+	l.told, l.heardAt, l.checkedAt = up, heardAt, began
+	l.since, l.ranAt = base.LongAgo, max(l.ranAt, found.Since, heardAt-wordLies)
+	l.up, l.suspect, l.marked, l.withheld = true, false, false, nil
+	for _, c := range f.readersOf(l) {
+		had := slices.Contains(before, c)
+		succeeds := slices.ContainsFunc(withheld, func(w withheldDown) bool { return w.client == c })
+		if changed || !had || succeeds {
+			f.showLeaf(c, l, had && contested)
+		}
+	}
+	f.Ran(l.id, heardAt)
+}
+
+// upOf returns a leaf's last Up, as of now.
+func (f *Follower) upOf(l *leaf) watch.Event {
+	up := l.told
+	up.HeardAgo = max(f.Self.Now-l.heardAt, time.Millisecond)
+	return up
+}
+
+func (f *Follower) tellDown(l *leaf, found *leafsearch.Finding, began base.Time) {
+	now := f.Self.Now
+	down := l.told
+	down.Kind, down.Reason, down.Partitioned, down.Senior = watch.Down, watch.ReasonSilent, found.Marked, false
+	// The hosts that have spoken may know only of an earlier run.
+	heardAt, saidGoodbye := l.heardAt, false
+	if found.Heard > 0 && (now-found.Heard > heardAt || runOf(&found.Lease) == l.told.Run) {
+		heardAt, saidGoodbye = now-found.Heard, found.Lease.State == wire.GaveUp
+	}
+	if saidGoodbye {
+		down.Reason = watch.ReasonLeft
+		if found.Lease.Power {
+			down.Reason = watch.ReasonPower
+		}
+	}
+	// A goodbye may have had to wait for a host that has failed, or for the lease of a run before.
+	if !saidGoodbye || now-heardAt > safety.LongestRoundTrip {
+		down.SilentFor = now - heardAt + safety.WordLasts + safety.LongestRoundTrip
+	}
+	for _, c := range f.readersOf(l) {
+		f.showLeafGone(c, l, down)
+	}
+	// Hosts that are out of reach, as they are to a gateway that starts in a cut, show nothing of a leaf that was never up.
+	if l.up || found.Lease.State == wire.GaveUp {
+		l.since = max(l.since, began)
+	}
+	l.up, l.suspect, l.marked, l.checkedAt = false, false, found.Marked && !f.isMember(l.id), began
+}
+
+func (f *Follower) tellSuspect(l *leaf) {
+	if !l.suspect && !f.isMember(l.id) {
+		suspect := l.told
+		suspect.Kind, suspect.Senior = watch.Suspect, false
+		for _, c := range f.readersOf(l) {
+			c.emit(suspect)
+		}
+	}
+	l.suspect = true
+}
