@@ -3,6 +3,7 @@ package exchange
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 )
 
 // fewestCarriers share a train, so that their own links are not what it measures. Half as many will do if some do not answer.
@@ -17,7 +18,7 @@ func (e *Exchange) MeasureLink() base.Time {
 	}
 	var ready []*overlay.Neighbor
 	for _, i := range e.self.Random.Perm(len(e.table.Neighbors)) {
-		if n := e.table.Neighbors[i]; n.Confirmed() && !n.Doubted() && n.RoundTrip() > 0 {
+		if n := e.table.Neighbors[i]; n.Confirmed() && !n.Doubted() && n.RoundTrip() > 0 && !e.behindBlock(n) {
 			n.Lag.Timed(n.RoundTrip())
 			ready = append(ready, n)
 		}
@@ -28,4 +29,10 @@ func (e *Exchange) MeasureLink() base.Time {
 		}
 	}
 	return gauge.TrainDueAt()
+}
+
+// behindBlock reports whether a neighbor has needed a relay for longer than a link takes to fill and be measured.
+// A car is never relayed, so a block would take it, and pass for a narrow link.
+func (e *Exchange) behindBlock(n *overlay.Neighbor) bool {
+	return e.port.RelayedSince(n.Address) < e.self.Now-safety.Patience
 }
