@@ -59,4 +59,6 @@ type Counters struct {
 	NeighborChanges uint64
 	// Evictions counts neighbors given up for silence, and Goodbyes those that left.
 	Evictions, Goodbyes uint64
+	// Holds counts those that this gateway has begun or lengthened, by their reason.
+	Holds [HoldReasons]uint32
 }

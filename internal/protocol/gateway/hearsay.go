@@ -34,7 +34,7 @@ type told struct {
 // isReplay reports whether a message is such a word, and has been recorded.
 func (t *tellers) isReplay(now base.Time, from *session.Sender, message wire.Message) bool {
 	switch message.(type) {
-	case *wire.Sought, *wire.Veto, *wire.Tie, *wire.Testimony:
+	case *wire.Sought, *wire.Veto, *wire.Tie, *wire.Hidden, *wire.Testimony:
 	default:
 		return false
 	}

@@ -50,6 +50,9 @@ func (t *Tenure) unlist(id skipplus.ID, triedSince base.Time) {
 	if len(t.Table.Hints.WithID(id)) > 0 || t.Table.Neighbors.Find(id) != nil {
 		return
 	}
+	if f := t.find(id); f == nil || !f.left {
+		t.Vetoes.OnUnlisted(id)
+	}
 	if f := t.find(id); (f == nil || !f.left && (f.at < triedSince || f.relisted)) && t.inRange(id, base.Never) {
 		t.remember(id, t.Self.Now, t.Link().Unlisted())
 	}

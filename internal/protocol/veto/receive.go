@@ -161,6 +161,7 @@ func (v *Vetoes) Accompany() {
 	}
 	v.repeatHolds()
 	v.repeatVetoes()
+	v.repeatHidden()
 }
 
 // OnPlea takes in another gateway's wish for testimony.
@@ -182,6 +183,7 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 	case len(m.Heard) == 0:
 		v.answeredDirectly(from.ID)
 		v.onAnswer(from.ID)
+		v.onFlankAnswer(from.ID)
 	default:
 		v.takeTestimony(from, m)
 	}
@@ -191,4 +193,5 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
 	v.alone = nil // the block may have grown
 	v.noteLoss(n)
+	v.noteLaggard(n)
 }

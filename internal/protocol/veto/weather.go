@@ -26,6 +26,5 @@ func (v *Signs) holdInWeather() {
 		return
 	}
 	// The end of a pair may be tried only when the first suspect has raised the alarm.
-	began := min(max(last, first+safety.SameBlock), now)
-	v.beginHold(began, began+safety.SlowEnd(slowest))
+	v.noteSign(suspectsInWeather, min(max(last, first+safety.SameBlock), now), slowest)
 }

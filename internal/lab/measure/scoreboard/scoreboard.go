@@ -52,6 +52,8 @@ type Score struct {
 	StormP99S, DeadP99S, DamagedP99S, JoinP99S, SentMB       float64
 	// RepairS is nil if a repair that was due never ended.
 	RepairS *float64
+	// Holds counts those that were begun, by their reason.
+	Holds map[string]int `json:",omitempty"`
 }
 
 // contest is a storm or search on one seed, ready to be played.

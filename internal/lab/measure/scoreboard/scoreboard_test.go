@@ -14,7 +14,7 @@ func TestTheTableShowsMeansSumsAndWhatChanged(t *testing.T) {
 	rows := []Row{
 		{Name: "fades", Scores: [][]Score{
 			{{GaveUp: 100, Marked: 4}, {GaveUp: 300, Marked: 4}},
-			{{GaveUp: 0, Marked: 4, RepairS: new(2.0)}, {GaveUp: 6, Marked: 4, FalseDenials: 1, RepairS: new(4.0)}},
+			{{GaveUp: 0, Marked: 4, RepairS: new(2.0), Holds: holdsIn("9 datagrams\nholds for race: 3\nholds for as-way: 8\n")}, {GaveUp: 6, Marked: 4, FalseDenials: 1, RepairS: new(4.0)}},
 		}},
 		{Name: "walls", Search: true, Scores: [][]Score{{{Runs: 5}, {Runs: 5}}, {{Runs: 5, Failed: denied}, {Runs: 5}}}},
 	}
@@ -25,6 +25,7 @@ func TestTheTableShowsMeansSumsAndWhatChanged(t *testing.T) {
 	text := strings.Join(strings.Fields(out.String()), " ")
 	for _, want := range []string{
 		"fades 200>3 0>0.5 0 4 ", " never>3.0 ", "walls 10 0 0>1 0 ", "fades gave up, by seed: [0 6]", "walls, forbidden denial: [700001]",
+		"fades began holds for: as-way=4 race=1.5",
 	} {
 		if !strings.Contains(text, want) {
 			t.Errorf("the table lacks %q:\n%s", want, &out)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 
 	"fernmoor.example/fernmoor/internal/lab/judge/check"
@@ -51,7 +52,8 @@ func (s storm) input() ([]byte, error) {
 
 func (s storm) play(ctx context.Context, program, dir string, cores pool) (Score, error) {
 	out := filepath.Join(dir, "out")
-	if _, err := cores.run(ctx, program, "run", s.folder, "--out", out, "--sim", "--attempt", attempt, "--seed", strconv.FormatUint(s.Seed, 10)); err != nil {
+	printed, err := cores.run(ctx, program, "run", s.folder, "--out", out, "--sim", "--attempt", attempt, "--seed", strconv.FormatUint(s.Seed, 10))
+	if err != nil {
 		return Score{}, err
 	}
 	parts, err := record.Open(filepath.Join(out, "record"))
@@ -68,13 +70,24 @@ func (s storm) play(ctx context.Context, program, dir string, cores pool) (Score
 		GaveUp: h.GaveUp, Violations: h.Violations, FalseDenials: h.FalseDenials,
 		ExcusedDenials: h.ExcusedDenials + verdict.LeftOut.ExcusedDenials(),
 		StormP99S:      h.StormP99MS / msPerS, DeadP99S: verdict.Answers.Dead.StormP99MS / msPerS, DamagedP99S: h.DamagedP99MS / msPerS,
-		JoinP99S: h.JoinP99MS / msPerS, SentMB: float64(verdict.BytesSent) / bytesPerMB,
+		JoinP99S: h.JoinP99MS / msPerS, SentMB: float64(verdict.BytesSent) / bytesPerMB, Holds: holdsIn(printed),
 	}
 	if h.RepairMS != nil {
 		score.RepairS = new(*h.RepairMS / msPerS)
 	}
 	score.Marked, err = countMarked(parts)
 	return score, err
+}
+
+var holdsLine = regexp.MustCompile(`(?m)^holds for ([a-z-]+): (\d+)$`)
+
+// holdsIn reads the holds of each reason from what the simulator printed. Earlier builds print none.
+func holdsIn(printed string) map[string]int {
+	holds := map[string]int{}
+	for _, line := range holdsLine.FindAllStringSubmatch(printed, -1) {
+		holds[line[1]], _ = strconv.Atoi(line[2])
+	}
+	return holds
 }
 
 // countMarked counts the requests whose last answer was marked partitioned.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -66,7 +67,7 @@ func (c column) cell(row Row) string {
 	return strings.Join(slices.Compact(figures), ">")
 }
 
-// Write writes a table of the storms and one of the searches. It adds each seed's give-ups, and the scripts that the last program failed.
+// Write writes a table of the storms and one of the searches. For the last program it adds each seed's give-ups, the reasons for holds, and the scripts that failed.
 func Write(out io.Writer, rows []Row) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	var details []string
@@ -102,6 +103,9 @@ func (r Row) details() (lines []string) {
 	if len(last) > 1 && slices.Max(gaveUp) > 0 {
 		lines = append(lines, fmt.Sprintf("%s gave up, by seed: %v", r.Name, gaveUp))
 	}
+	if holds := meanHolds(last); holds != "" {
+		lines = append(lines, fmt.Sprintf("%s began holds for:%s", r.Name, holds))
+	}
 	for kind := range chaos.Kinds {
 		var names []string
 		for _, score := range last {
@@ -112,4 +116,18 @@ func (r Row) details() (lines []string) {
 		}
 	}
 	return lines
+}
+
+// meanHolds lists the reasons for holds with their means over the seeds, the most common first.
+func meanHolds(scores []Score) (list string) {
+	sums := map[string]int{}
+	for _, score := range scores {
+		for why, count := range score.Holds {
+			sums[why] += count
+		}
+	}
+	for _, why := range slices.SortedFunc(maps.Keys(sums), func(a, b string) int { return cmp.Or(sums[b]-sums[a], cmp.Compare(a, b)) }) {
+		list += fmt.Sprintf(" %s=%.4g", why, float64(sums[why])/float64(len(scores)))
+	}
+	return list
 }

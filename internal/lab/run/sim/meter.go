@@ -101,7 +101,12 @@ func (w *World) Counters() (total base.Counters) {
 func combine(a, b base.Counters, sign int64) base.Counters {
 	sum, other := reflect.ValueOf(&a).Elem(), reflect.ValueOf(b)
 	for i := range sum.NumField() {
-		sum.Field(i).SetUint(sum.Field(i).Uint() + uint64(sign)*other.Field(i).Uint())
+		if sum.Field(i).CanUint() {
+			sum.Field(i).SetUint(sum.Field(i).Uint() + uint64(sign)*other.Field(i).Uint())
+		}
+	}
+	for why, count := range b.Holds {
+		a.Holds[why] += uint32(sign) * count
 	}
 	return a
 }

@@ -66,6 +66,11 @@ func (s Summary) String() string {
 		"%d datagrams, %d bytes with headers, %d timer wake-ups\ncore counters: %+v",
 		s.Played.Seconds(), s.PlayedWall.Seconds(), s.Played.Seconds()/s.PlayedWall.Seconds(), s.Workers,
 		s.WarmUp.Seconds(), s.WarmUpWall.Seconds(), s.Meter.Datagrams, s.Meter.PacketBytes, s.Meter.Wakeups, s.Counters)
+	for why, count := range s.Counters.Holds {
+		if count > 0 {
+			text += fmt.Sprintf("\nholds for %v: %d", base.HoldReason(why), count)
+		}
+	}
 	if s.Load.Busy > 0 {
 		text += fmt.Sprintf("\nthe busiest core was %.0f%% busy, and the longest wait for a turn was %v",
 			100*s.Load.Busy.Seconds()/s.Played.Seconds(), s.Load.LongestStall.Round(time.Millisecond))

@@ -1,0 +1,283 @@
+package veto
+
+import (
+	"iter"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	maxFlanks = 64
+	// On each side of a loss, a round tries flanksAtOnce that nobody is known to miss.
+	flanksAtOnce = 2
+)
+
+// Flanks hold a loss that lies beside a hidden gateway, until one in between has answered directly.
+// Among poor links, word of such a one comes after the verdicts. So there any gateway that may still run counts as hidden, until it has answered.
+//
+// Blocks follow districts, so the way to a lost gateway leads through others of the same stretch of ids. An answer from each side, given
+// after it fell silent, shows where that stretch ends. So a lost message delays a denial, and a false sign costs one try.
+// The line counts as a ring, since a district that is cut off misses all beyond both of its ends.
+type Flanks struct {
+	*Holds
+	hidden []hidden
+	// reached have when each last answered directly on this side, and tried when each was last sent a try from here.
+	reached, tried base.Notices
+	// wanted are the losses that a search waits for.
+	wanted base.Notices
+	// unlisted have just left the last view, which is before their verdicts. Each has when word of it must have come.
+	unlisted base.Notices
+	// laggards were short of CPU when they were lost. Each has until when it may still be waiting for the turn in which to answer.
+	laggards base.Notices
+}
+
+// away is how far one id lies from another, going round the ring to one side.
+func away(from, to skipplus.ID, side base.Side) uint64 {
+	if side == base.Left {
+		return uint64(from - to)
+	}
+	return uint64(to - from)
+}
+
+// flank is how far from an id lies the nearest gateway on one side that has answered directly since a time.
+func (v *Flanks) flank(id skipplus.ID, side base.Side, since base.Time) uint64 {
+	nearest := away(id, v.Self.ID, side)
+	for _, n := range v.Table.Neighbors {
+		if far := away(id, n.ID, side); far < nearest && n.DirectAt-n.RoundTrip() > since && v.answersDirectly(n) {
+			nearest = far
+		}
+	}
+	for other, at := range v.reached.All() {
+		if far := away(id, other, side); far < nearest && at > since {
+			nearest = far
+		}
+	}
+	return nearest
+}
+
+// silentSince is when a loss was first missed, or last heard of. Older answers than a veto's longest are not kept.
+func (v *Flanks) silentSince(id skipplus.ID) base.Time {
+	since := v.Self.Now - safety.LongestVeto
+	if l := v.find(id); l != nil {
+		since = max(since, l.missedAt, min(l.heardUntil-safety.VetoLasts, v.Self.Now))
+	}
+	if n := v.Table.Neighbors.Find(id); n != nil && n.Probing() {
+		since = max(since, n.Challenge().FirstAt)
+	}
+	return since
+}
+
+// Shadows reports whether a lost gateway lies beside one that may run out of direct reach.
+func (v *Flanks) Shadows(id skipplus.ID) bool {
+	for laggard := range v.laggards.After(v.Self.Now) {
+		if laggard == id {
+			return true
+		}
+	}
+	return v.unflanked(id)
+}
+
+// unflanked reports whether a side of a loss has had no answer from between it and such a gateway.
+func (v *Flanks) unflanked(id skipplus.ID) bool {
+	wary := v.wary(id)
+	if len(v.hidden) == 0 && !wary {
+		return false
+	}
+	since := v.silentSince(id)
+	for _, side := range base.BothSides {
+		if flank := v.flank(id, side, since); v.hiddenWithin(id, side, flank) != nil || wary && v.anyWithin(id, side, flank) {
+			return true
+		}
+	}
+	return false
+}
+
+// wary reports whether word of others that fell silent with a gateway may yet come. It ends, since a flank may be blocked from this gateway alone.
+// A storm that is under way has all neighbors watched, and its front would leave no flank alive to answer.
+func (v *Flanks) wary(id skipplus.ID) bool {
+	if n := v.Table.Neighbors.Find(id); n != nil && !n.PresumedDead() {
+		return n.Doubted() && (v.amongPoorLinks() || n.Slowed || n.Slowest() >= slowEnd)
+	}
+	l := v.find(id)
+	if l == nil || l.missedAt == base.LongAgo {
+		return false
+	}
+	since := v.silentSince(id)
+	switch silence := v.Self.Now - since; {
+	case silence >= safety.LongestVeto || !l.narrow && !l.poorWitness && !v.amongPoorLinks():
+		return false
+	case silence < safety.VetoLasts:
+		return true
+	default:
+		return !v.inStorm(since) && silence < safety.HoldDeadline+safety.Stretch(safety.HoldDeadline, v.meanTrip())
+	}
+}
+
+func (v *Flanks) amongPoorLinks() bool {
+	return v.Pacer.Lossy() || safety.Stretch(safety.HoldDeadline, v.Pacer.RoundTrip()) > 0
+}
+
+// anyWithin reports whether any gateway may still run on one side of an id, and nearer than a distance.
+func (v *Flanks) anyWithin(id skipplus.ID, side base.Side, within uint64) bool {
+	for range v.known(id, side, within) {
+		return true
+	}
+	for other := range v.unlisted.After(v.Self.Now) {
+		if far := away(id, other, side); far > 0 && far < within {
+			return true
+		}
+	}
+	return false
+}
+
+// OnUnlisted follows an id that has left the last view. Its holder has only presumed it dead, and word of it may be one call away.
+func (v *Flanks) OnUnlisted(id skipplus.ID) {
+	if len(v.leases) > 0 && v.Table.Neighbors.Find(id) == nil && !v.hasLost(id) {
+		v.unlisted.Renew(id, v.Self.Now+safety.Call(min(v.Pacer.RoundTrip(), safety.UsualRoundTrip)), maxFlanks)
+	}
+}
+
+// hiddenWithin returns a hidden gateway on one side of an id, and nearer than a distance, or nil.
+func (v *Flanks) hiddenWithin(id skipplus.ID, side base.Side, within uint64) *hidden {
+	for i := range v.hidden {
+		if h := &v.hidden[i]; !h.alone && v.Self.Now < h.until && away(id, h.ID, side) < within {
+			return h
+		}
+	}
+	return nil
+}
+
+// known yields the neighbors and hints on one side of an id, nearest first and up to a distance, and whether anybody misses each.
+func (v *Flanks) known(id skipplus.ID, side base.Side, within uint64) iter.Seq2[wire.Pointer, bool] {
+	return func(yield func(wire.Pointer, bool) bool) {
+		hints, all, step := &v.Table.Hints, v.Table.Neighbors, side.Step()
+		next, found := all.Search(id)
+		if side == base.Left || found {
+			next += step
+		}
+		hint, passed := hints.Beside(id, side), uint64(0)
+		for hintsLeft, left := len(hints.Entries), len(all); hintsLeft+left > 0; {
+			toHint, toNeighbor := within, within
+			if hintsLeft > 0 {
+				hint = (hint + len(hints.Entries)) % len(hints.Entries)
+				toHint = away(id, hints.Entries[hint].ID, side)
+			}
+			if left > 0 {
+				next = (next + len(all)) % len(all)
+				toNeighbor = away(id, all[next].ID, side)
+			}
+			switch far := min(toHint, toNeighbor); {
+			case far >= within:
+				return
+			case toNeighbor == far:
+				if far > passed && !yield(all[next].Pointer, all[next].Doubted()) {
+					return
+				}
+				next, left, passed = next+step, left-1, max(passed, far)
+			default:
+				if p := hints.Pointer(hints.Entries[hint]); far > passed && !yield(p, v.Table.IsShunned(p)) {
+					return
+				}
+				hint, hintsLeft, passed = hint+step, hintsLeft-1, max(passed, far)
+			}
+		}
+	}
+}
+
+// WantFlanks has those of a loss tried. It may be called as often as the answer is wanted.
+// One that is known to run waits anyway, and its nearest flank is often the bridge, which has no room for tries.
+func (v *Flanks) WantFlanks(id skipplus.ID) {
+	if v.Names(id) {
+		return
+	}
+	if !v.wanted.Has(id) {
+		v.Self.RepairSoon()
+	}
+	v.wanted.Renew(id, v.Self.Now, maxFlanks)
+}
+
+// onFlankAnswer follows the answer to a direct try, which left about a round trip ago.
+func (v *Flanks) onFlankAnswer(id skipplus.ID) {
+	if v.tried.Has(id) {
+		v.reached.Renew(id, v.Self.Now-v.Pacer.RoundTrip(), maxFlanks)
+	}
+}
+
+// reviewFlanks sends the tries that are due.
+func (v *Flanks) reviewFlanks() {
+	now := v.Self.Now
+	v.wanted.Keep(now-reviewEvery, now)
+	v.reached.Keep(now-safety.LongestVeto, now)
+	v.tried.Keep(now-safety.VetoLasts, now)
+	v.unlisted.Keep(now, now+safety.Verdict)
+	v.reviewLaggards()
+	for id := range v.wanted.All() {
+		v.Self.RepairBy(now + reviewEvery/2)
+		for _, side := range base.BothSides {
+			v.trySide(id, side)
+		}
+	}
+}
+
+// noteLaggard follows a loss.
+func (v *Flanks) noteLaggard(n *overlay.Neighbor) {
+	if n.Lagging() {
+		v.laggards.Renew(n.ID, v.Self.Now, maxFlanks)
+	}
+}
+
+// reviewLaggards gives each a turn beyond its shadow. When a block ends, its flanks may answer while it is stalled.
+func (v *Flanks) reviewLaggards() {
+	now, turn := v.Self.Now, safety.LongestFade+leastGrace
+	v.laggards.Keep(now-safety.LongestVeto, now+turn)
+	for id, until := range v.laggards.All() {
+		if len(v.hidden) > 0 && until <= now+turn-reviewEvery && v.unflanked(id) {
+			v.laggards.Renew(id, now+turn, maxFlanks)
+		}
+	}
+}
+
+func (v *Flanks) trySide(id skipplus.ID, side base.Side) {
+	flank, gap := v.flank(id, side, v.silentSince(id)), max(reviewEvery, v.Pacer.RoundTrip()/2)
+	if h := v.hiddenWithin(id, side, flank); h != nil {
+		v.tryFlank(h.Pointer, max(gap, leastGrace))
+	} else if !v.wary(id) {
+		return
+	}
+	left, nearest := flanksAtOnce, true
+	for other, missed := range v.known(id, side, flank) {
+		if nearest || !missed {
+			v.tryFlank(other, gap)
+		}
+		if nearest = false; !missed {
+			left--
+		}
+		if left == 0 {
+			return
+		}
+	}
+}
+
+func (v *Flanks) tryFlank(other wire.Pointer, gap base.Time) {
+	if n := v.Table.Neighbors.At(other); n != nil && !v.Port.Relays(n.Address) {
+		v.Detector.Probe(n)
+		return
+	}
+	if v.Pacer.Slowed() || v.Table.Spares(other.ID) {
+		gap = max(gap, roundGap)
+	}
+	for id := range v.tried.After(v.Self.Now - gap) {
+		if id == other.ID {
+			return
+		}
+	}
+	if v.Pacer.MaySend(v.Self.Now, pacer.Echoes) {
+		v.tried.Renew(other.ID, v.Self.Now, maxFlanks)
+		v.sendDirectly(other.Address, &wire.Plea{})
+	}
+}

@@ -1,0 +1,253 @@
+package veto
+
+import (
+	"cmp"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const maxHidden = 16
+
+// hidden is word that a gateway runs, and answers no direct try on this side. It goes to all who have lost another in the same stretch.
+// It needs no proof and no second witness, since it holds only those losses, and only until some gateway in between has answered.
+type hidden struct {
+	wire.Pointer
+	// It first came at since, and holds until a time. The last that was passed on ends at passedUntil.
+	since, until, passedUntil base.Time
+	// alone: it is word of the opposite, that this gateway hides nobody.
+	alone bool
+}
+
+// Hiders find such gateways, and tell of them.
+type Hiders struct {
+	*Flanks
+	soughtAt base.Time
+}
+
+// Losses are the former neighbors that have gone silent.
+type Losses interface {
+	// Lost reports whether any lies in a stretch, other than at its middle.
+	Lost(Stretch) bool
+}
+
+// hiddenReview is one look for such gateways.
+type hiddenReview struct {
+	*Hiders
+	losses Losses
+}
+
+// Stretch is the part of the ring around an id that has no neighbor which answers directly.
+type Stretch struct {
+	id    skipplus.ID
+	reach [2]uint64
+}
+
+func (s Stretch) has(id skipplus.ID) bool {
+	return away(s.id, id, base.Left) < s.reach[base.Left] || away(s.id, id, base.Right) < s.reach[base.Right]
+}
+
+// Beside reports whether an id lies in it, and is not the one at its middle.
+func (s Stretch) Beside(id skipplus.ID) bool { return id != s.id && s.has(id) }
+
+func (v *Hiders) stretchAround(id skipplus.ID) Stretch {
+	s := Stretch{id: id}
+	for _, side := range base.BothSides {
+		s.reach[side] = away(id, v.Self.ID, side)
+		for _, n := range v.Table.Neighbors {
+			if far := away(id, n.ID, side); far < s.reach[side] && n.Challenge().Tries <= 1 && v.answersDirectly(n) {
+				s.reach[side] = far
+			}
+		}
+	}
+	return s
+}
+
+// hasCompany reports whether this gateway misses another in the stretch around one.
+func (v hiddenReview) hasCompany(s Stretch) bool {
+	return v.losses.Lost(s) || slices.ContainsFunc(v.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Doubted() && s.Beside(n.ID) })
+}
+
+// onSmallSide reports whether this gateway may be behind a block. Word of who answers directly must not cross that, since it is false on the other side.
+func (v *Hiders) onSmallSide() bool { return v.MissesMost() || v.wellRelayed() || v.CutOff() }
+
+// OnHidden takes in another gateway's word.
+func (v *Hiders) OnHidden(from *session.Sender, m *wire.Hidden) {
+	sentAt, apart := v.Self.Now-v.transit(from.ID), v.onSmallSide()
+	if from.Via.IsValid() || m.Alone && apart {
+		return
+	}
+	if ago := m.DirectAgo.Duration(); ago < safety.LongestVeto && !apart {
+		v.reached.Renew(m.Subject.ID, sentAt-ago, maxFlanks)
+	}
+	v.hide(m.Subject, sentAt+min(m.Lasts.Duration(), safety.LongestVeto), m.Alone)
+}
+
+// hide keeps a word. A full table gives up the one that is nearest its end.
+func (v *Hiders) hide(subject wire.Pointer, until base.Time, alone bool) {
+	now := v.Self.Now
+	if until <= now || subject.ID == v.Self.ID {
+		return
+	}
+	i := slices.IndexFunc(v.hidden, func(h hidden) bool { return h.ID == subject.ID && h.alone == alone })
+	if i < 0 {
+		if len(v.hidden) >= maxHidden {
+			soonest := slices.MinFunc(v.hidden, func(a, b hidden) int { return cmp.Compare(a.until, b.until) })
+			v.hidden = slices.DeleteFunc(v.hidden, func(h hidden) bool { return h == soonest })
+		}
+		i, v.hidden = len(v.hidden), append(v.hidden, hidden{since: now, until: now, passedUntil: base.LongAgo, alone: alone})
+	}
+	if h := &v.hidden[i]; until > h.until {
+		h.Pointer, h.until = subject, until
+	}
+}
+
+// ReviewHidden looks for such gateways, and passes on what is news. It also drops junk.
+func (v *Hiders) ReviewHidden(losses Losses) {
+	now := v.Self.Now
+	if v.hidden = slices.DeleteFunc(v.hidden, func(h hidden) bool {
+		return h.until < now-safety.VetoEvery || h.until > now+safety.LongestVeto || h.passedUntil > h.until || h.since > now
+	}); len(v.hidden) == 0 {
+		v.hidden = nil
+	}
+	if !v.Self.Joined {
+		return
+	}
+	// One whose own link has just come back hears of everybody through others.
+	if (now-v.soughtAt).Abs() >= reviewEvery/2 && !v.Detector.Own.Returned() {
+		v.soughtAt = now
+		hiddenReview{v, losses}.seekHidden()
+	}
+	for i := range v.hidden {
+		hiddenReview{v, losses}.passHidden(&v.hidden[i])
+		v.Self.RepairBy(now + 2*reviewEvery)
+	}
+}
+
+// seekHidden goes through those that have been heard through another while they were missed here, and those that answer only through a relay.
+func (v hiddenReview) seekHidden() {
+	for i := range v.leases {
+		switch l, n := &v.leases[i], v.Table.Neighbors.Find(v.leases[i].id); {
+		case !l.apart(v.Self.Now):
+		case n == nil:
+			v.witnessHidden(wire.Pointer{ID: l.id, Address: l.address}, l.directAt-v.Pacer.RoundTrip(), l.heardUntil)
+		case n.Doubted():
+			v.witnessHidden(n.Pointer, n.DirectAt-n.RoundTrip(), l.heardUntil)
+		}
+	}
+	for i := 0; i < len(v.Table.Neighbors) && v.Port.HasPaths(); i++ {
+		if n := v.Table.Neighbors[i]; !n.Doubted() && v.Detector.Ways().Relayed(n) {
+			v.witnessHidden(n.Pointer, n.DirectAt-n.RoundTrip(), n.EchoedAt()+safety.VetoLasts)
+			v.witnessAlone(n)
+		}
+	}
+}
+
+// witnessHidden gives this gateway's own word. That grows with the block's age, so a false one is brief, and a full link can miss renewals.
+// It holds no loss from before the gateway's last direct answer, or each survivor of a moving storm would hold all its dead.
+func (v hiddenReview) witnessHidden(subject wire.Pointer, directAt, until base.Time) {
+	if !base.Usable(subject.Address) || v.returned(subject.ID) || !v.hasCompany(v.stretchAround(subject.ID)) {
+		return
+	}
+	for _, h := range v.hidden {
+		if h.ID == subject.ID && !h.alone {
+			until += (v.Self.Now - h.since) / 3
+		}
+	}
+	v.reached.Renew(subject.ID, directAt, maxFlanks)
+	v.hide(subject, min(until, v.Self.Now+safety.LongestVeto), false)
+}
+
+// witnessAlone tells of a neighbor behind a relay whose own view has nobody between it and gateways that answer directly. It is the way to nobody.
+func (v hiddenReview) witnessAlone(n *overlay.Neighbor) {
+	if !n.InOrder() || !v.hasCompany(v.stretchAround(n.ID)) || v.onSmallSide() {
+		return
+	}
+	view, at, beside := v.Table.ViewOf(n), n.EchoedAt(), []*overlay.Neighbor{n}
+	if len(view) == 0 {
+		return
+	}
+	for _, side := range base.BothSides {
+		next := slices.MinFunc(view, func(a, b wire.Pointer) int { return cmp.Compare(away(n.ID, a.ID, side), away(n.ID, b.ID, side)) })
+		if other := v.Table.Neighbors.At(next); other != nil && v.answersDirectly(other) {
+			beside, at = append(beside, other), min(at, other.DirectAt-other.RoundTrip())
+		} else if next.ID != v.Self.ID && base.SideOf(n.ID, next.ID) == side {
+			return
+		}
+	}
+	for _, other := range beside {
+		if v.Self.Now-other.EchoedAt() > safety.VetoEvery {
+			v.Detector.Probe(other)
+		}
+	}
+	v.reached.Renew(n.ID, at, maxFlanks)
+	v.hide(n.Pointer, at+safety.VetoLasts, true)
+}
+
+// passHidden tells the neighbors, if the word concerns this gateway, and they have not been told as much of the same stretch.
+func (v hiddenReview) passHidden(h *hidden) {
+	now := v.Self.Now
+	if h.until < h.passedUntil+max(safety.VetoEvery*2/3, (h.until-now)/4) || h.until < now+leastGrace {
+		return
+	}
+	s, first := v.stretchAround(h.ID), h.passedUntil <= now
+	for _, other := range v.hidden {
+		if !h.alone && !other.alone && other.ID != h.ID && other.passedUntil > now && s.has(other.ID) {
+			if first = false; h.until < other.passedUntil+safety.VetoEvery {
+				return
+			}
+		}
+	}
+	if !s.has(h.ID) || !v.hasCompany(s) {
+		return
+	}
+	h.passedUntil = h.until
+	if !v.Detector.Own.Strained() && v.Pacer.Takes(v.Pacer.Waiting(pacer.Chores)) <= leastGrace { // otherwise it only rides on the Syncs
+		v.tellHidden(v.wordOf(h), first)
+	}
+}
+
+// tellHidden sends a first word to all neighbors on this side, and a renewal to a few.
+func (v *Hiders) tellHidden(word *wire.Hidden, first bool) {
+	left := farTold
+	if v.swamped() || v.Pacer.Slowed() {
+		left = fewTold
+	} else if first {
+		left = len(v.Table.Neighbors)
+	}
+	for _, i := range v.Self.Random.Perm(len(v.Table.Neighbors)) {
+		if n := v.Table.Neighbors[i]; left > 0 && v.answersDirectly(n) && v.hasRoom(n, first) {
+			v.Pacer.Post(pacer.Chores, n.Address, word)
+			left--
+		}
+	}
+	v.Self.RepairSoon()
+}
+
+// wordOf rounds the lease down, or it would grow as it goes round.
+func (v *Hiders) wordOf(h *hidden) *wire.Hidden {
+	ago := safety.LongestVeto + roundGap
+	for id, at := range v.reached.All() {
+		if id == h.ID && !v.onSmallSide() {
+			ago = min(ago, v.Self.Now-at)
+		}
+	}
+	return &wire.Hidden{Lasts: wire.SpanOf(h.passedUntil-v.Self.Now) - 1, Alone: h.alone, DirectAgo: wire.SpanOf(ago), Subject: h.Pointer}
+}
+
+// repeatHidden adds a few to the Sync that is under way.
+func (v *Hiders) repeatHidden() {
+	left := fewWays
+	for i := range v.hidden {
+		if h := &v.hidden[i]; left > 0 && h.passedUntil > v.Self.Now+leastGrace && h.passedUntil <= v.Self.Now+safety.LongestVeto {
+			v.Port.Put(v.wordOf(h))
+			left--
+		}
+	}
+}
