@@ -15,7 +15,7 @@ func TestATrainLeavesOutTheNeighborsBehindABlock(t *testing.T) {
 	r := repairtest.NewRig(1, slices.Concat(near, blocked)...)
 	r.Take()
 	for _, n := range r.Table.Neighbors {
-		n.Echoed(r.Self.Now, 90 * time.Millisecond)
+		n.Echoed(r.Self.Now, 90*time.Millisecond)
 	}
 	for _, id := range blocked {
 		r.Port.LearnPath(coretest.Peer(id), coretest.Peer(near[0]).Address)

@@ -63,6 +63,10 @@ func (shape Shape) Generate(mode Mode, seed uint64, varieties ...Variety) *Scrip
 		p.planLifeline()
 		return p.Script
 	}
+	if slices.Contains(varieties, Districts) {
+		p.planDistrict(seed)
+		return p.Script
+	}
 	if slices.Contains(varieties, Walls) {
 		p.planWalls(seed)
 		return p.Script

@@ -29,7 +29,12 @@ const (
 	Walls Variety = "walls"
 	// Lifelines does so too. Each run is a fleet of dozens, in which a gateway is blocked from most others, or from all but one neighbor.
 	Lifelines Variety = "lifelines"
+	// Districts does so too. Each run is of one [Family].
+	Districts Variety = "districts"
 )
+
+// Aimed reports whether a variety overrides all others.
+func (v Variety) Aimed() bool { return v == Walls || v == Lifelines || v == Districts }
 
 // Varieties returns all varieties.
 func Varieties() []Variety { return []Variety{Links, Budgets, Pairs, CPU, Watchers} }

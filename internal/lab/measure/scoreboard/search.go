@@ -43,6 +43,7 @@ var (
 		{"ties", []chaos.Shape{chaos.Ties}, usual, 0.3},
 		{"walls", chaos.Shapes(), []chaos.Variety{chaos.Walls}, 2},
 		{"lifelines", chaos.Shapes(), []chaos.Variety{chaos.Lifelines}, 0.8},
+		{"districts", chaos.Shapes(), []chaos.Variety{chaos.Districts}, 0.5},
 		{"merges", []chaos.Shape{chaos.Merges}, usual, 1},
 		{"wide", chaos.Shapes(), usual, 1},
 	}
