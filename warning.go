@@ -57,8 +57,10 @@ func explain(w base.Warning) Warning {
 		warning.Explanation = "This gateway is overloaded: it was asked to send more than its budget allows, and has refused some requests."
 		warning.NextStep = "This passes after a storm. If it lasts, spread clients over more gateways, or raise its --budget if the link can carry it."
 	case base.WarnFleetTooLarge:
-		warning.Explanation = "The fleet has lately had over 131,072 members. Answers stay right, but a watch or outage list of all of them turns stale."
-		warning.NextStep = "Give each control center a part of the fleet with --picture, or split the fleet into networks."
+		warning.Explanation = "The fleet has lately had over 131,072 members, so a watch or outage list of all of them turns stale. " +
+			"Or it has had 98,304 leaves, so one with a further id cannot join."
+		warning.NextStep = "Give each control center a part of the fleet with --picture, and a new leaf the id of a retired one. " +
+			"Or split the fleet into networks."
 	case base.WarnHighDegree:
 		warning.Explanation = "By chance, this gateway has unusually many neighbors for a fleet of this size."
 		warning.NextStep = "Nothing: answers stay right, and its upkeep is a little higher."

@@ -50,7 +50,7 @@ func (r *roll) weigh(m *member) (life, down word, stands bool) {
 		}
 		if w.Kind == directory.EventDown {
 			if words[i] = denial(w.Partitioned); !down.at.After(w.at) {
-				down = word{new(*w.Event), w.at}
+				down = word{Event: new(*w.Event), at: w.at}
 			}
 		} else if words[i] = final; life.Event == nil || compareLife(w, life) > 0 {
 			life = w
@@ -129,7 +129,7 @@ func sayTheSame(a, b *directory.Event) bool {
 func (r *roll) lastRan(m *member) time.Time {
 	ran := m.ranAt
 	for i, w := range m.words {
-		if w.Event != nil && w.Kind != directory.EventDown {
+		if w.Event != nil && w.Kind != directory.EventDown && !w.carried {
 			ran = later(later(w.Time, r.views[i].heardAt).Add(-mayLag), ran)
 		}
 	}

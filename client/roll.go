@@ -105,6 +105,8 @@ type restart struct{ from, to uint32 }
 type word struct {
 	*directory.Event
 	at time.Time
+	// carried: it is what the caller had, of a leaf that the agent has yet to hear.
+	carried bool
 }
 
 // doubt is about a gateway that the caller has as up, and that no agent vouches for, or that two do at different addresses.
@@ -222,16 +224,24 @@ func (m *member) hear(from int, event *directory.Event) {
 	} else if m.words[from].Event == m.goodbye {
 		m.goodbye = nil // It has outlived that.
 	}
-	m.words[from] = word{event, time.Now()}
+	m.words[from] = word{Event: event, at: time.Now()}
 }
 
-// denyUnlisted takes a complete list for a fresh denial of all that it lacks.
+// denyUnlisted takes a complete list for a fresh denial of all that it lacks. A leaf that it only awaits stays as it was.
 func (r *roll) denyUnlisted(from int, synced *directory.Event) {
-	for _, m := range r.members {
-		if w := &m.words[from]; w.Event == nil && m.told != nil {
-			*w = word{&directory.Event{
+	for id, m := range r.members {
+		w := &m.words[from]
+		_, awaited := slices.BinarySearch(synced.Unheard, id)
+		switch {
+		case w.Event != nil && !w.carried:
+		case m.told == nil:
+			*w = word{}
+		case awaited:
+			*w = word{Event: m.told, at: time.Now(), carried: true}
+		default:
+			*w = word{at: time.Now(), Event: &directory.Event{
 				Kind: directory.EventDown, Gateway: m.told.Gateway, Reason: "silent", Partitioned: synced.Partitioned, After: r.lastRan(m), Time: synced.Time,
-			}, time.Now()}
+			}}
 		}
 	}
 }

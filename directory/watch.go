@@ -72,6 +72,9 @@ type Event struct {
 	Conflict []Peer `json:"conflict,omitempty"`
 	// Partitioned, with down and synced, is as in [Caveats].
 	Partitioned bool `json:"partitioned,omitempty"`
+	// Unheard, with an agent's marked synced, are leaves that it lacks only since they have not spoken since the watch began.
+	// Each comes up at its next keep-alive, or else is missing from a later synced.
+	Unheard []ID `json:"unheard,omitempty"`
 	// AddressMarks come with up, and name only its gateway.
 	AddressMarks
 

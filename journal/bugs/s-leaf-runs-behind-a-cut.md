@@ -12,13 +12,13 @@ A center that was cut off from the hosts retired a dark leaf. That then ran for 
 A host held a run against a retirement only while the lease lasted.
 
 ## Fix
-A host keeps when any run of a leaf last surely ran, and holds each retirement against that by the members' rule.
+A host keeps when any run of a leaf last surely ran, and holds each retirement against that by the members' rule. Its disk keeps that for the last 96 leaves that have returned or ended, among its neighbors' sightings.
 
 ## Cost
-Eight bytes a lease.
+Eight bytes a lease. If every host restarts before the heal, only those 96 and what a center has seen are left.
 
 ## Tried in vain
 Nothing.
 
 ## Test
-`TestARetiredLeafThatRunsAndDiesBehindACutIsRetiredNoMore`.
+`TestARetiredLeafThatRunsAndDiesBehindACutIsRetiredNoMore` and `TestAHostThatRestartsBehindACutStillKnowsThatARetiredLeafRan`.

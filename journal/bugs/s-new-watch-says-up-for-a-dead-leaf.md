@@ -12,7 +12,7 @@ Leaves were killed. A watch that began 10 s later gave `up` for them, and `synce
 A lease that was on time passed for a sign of life.
 
 ## Fix
-A watch with a reader gives a leaf only once that has run since the watch began, and has it called for that. The outage list's own watch goes by leases, and dates them by their last word. [The design](../leaves-runs.md) has the options.
+A watch with a reader gives a leaf only once that has run since the watch began, and has it called for that. The outage list's own watch goes by leases, and dates them by their last word. A `synced` names the leaves that it only awaits, so that a client which reconnects calls none of them down. [The design](../leaves-runs.md) has the options.
 
 ## Cost
 One call of about 110 bytes for each leaf as such a watch begins. One that cannot be called is missing, with the mark, until its next keep-alive.
@@ -21,4 +21,4 @@ One call of about 110 bytes for each leaf as such a watch begins. One that canno
 Nothing.
 
 ## Test
-`TestANewWatchSaysUpOnlyOfLeavesThatHaveRunSinceItBegan` and `TestAListThatOnlyAwaitsALeafsWordDarkensNobody`.
+`TestANewWatchSaysUpOnlyOfLeavesThatHaveRunSinceItBegan` and `TestAListThatOnlyAwaitsALeafsWordDarkensNobody`. For the client, `TestALeafThatANewStreamOnlyAwaitsIsNotDownUntilThatLacksIt`.

@@ -90,7 +90,7 @@ const (
 	WarnOverBudget WarningCode = "over_budget"
 	// WarnHighDegree: SKIP+ gives this gateway more than 6·log2 n neighbors, by its estimate of n.
 	WarnHighDegree WarningCode = "high_degree"
-	// WarnFleetTooLarge: the roster has more ids than a watch can follow, which is the first cap that a fleet meets.
+	// WarnFleetTooLarge: the roster has more ids than a watch can follow, or the list of leaves has no room for another.
 	WarnFleetTooLarge WarningCode = "fleet_too_large"
 	// WarnHostMissing: the host at Peer has not lately answered this gateway.
 	WarnHostMissing WarningCode = "host_missing"

@@ -133,7 +133,7 @@ func (e *entry) askAgainIn(now base.Time) base.Time {
 	if e.rings >= silentRings {
 		gap = silentAskGap
 	}
-	return min(gap, max(e.until, e.former.until)-now+time.Millisecond)
+	return min(gap, e.leasedUntil()-now+time.Millisecond)
 }
 
 // repeatAfter is how long the last ring is given.
@@ -194,6 +194,7 @@ func (h *Host) OnRung(from *session.Sender, m *wire.Rung) {
 	if rungAt < e.leasedAt.Truncate(time.Microsecond) {
 		return
 	}
+	returned := !e.proved && e.sightedAt != base.LongAgo && rungAt-e.sightedAt > e.keepalive()+safety.Grace
 	e.noteRun(rungAt)
 	e.roundTrip, e.proved = now-rungAt, true
 	// No twin speaks from the same address, so the run before has ended.
@@ -201,6 +202,9 @@ func (h *Host) OnRung(from *session.Sender, m *wire.Rung) {
 		e.former.until = min(e.former.until, now)
 	}
 	e.seal()
+	if returned {
+		h.keepSightings([]skipplus.ID{e.id})
+	}
 	call := h.calls.byLeaf[from.ID]
 	if call == nil {
 		return

@@ -105,6 +105,7 @@ func (h *Host) greetFellows(alone []skipplus.ID) {
 			h.Pacer.Post(pacer.Notices, other.Address, &report)
 		}
 	}
+	h.reportStrays(plain)
 }
 
 // OnFellow takes in another host's word.
@@ -119,6 +120,7 @@ func (h *Host) OnFellow(from *session.Sender, m *wire.Fellow) {
 	if quiet := m.Quiet.Duration(); h.sharesLink(from.ID) && quiet < safety.HostQuiet {
 		h.listening.hearInSite(now - quiet)
 	}
+	h.noteStrays(m.Strays)
 	if !h.sameSite(from.ID) {
 		other.alone = h.noteAlone(from.ID, other.alone, m)
 		other.noteReport(m, h.listening.longest)

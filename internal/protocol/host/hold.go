@@ -188,7 +188,7 @@ func (h *Host) renew(e *entry, m *wire.Hold) {
 	if e.alone, e.stranded = m.Alone, stranded; repeated {
 		return
 	}
-	e.slow = m.Slow
+	e.slow, e.strayUntil = m.Slow, base.LongAgo
 	if now >= e.until {
 		e.leasedAt, e.proved = now, false
 	}
@@ -215,6 +215,7 @@ func (r *run) keepalive() base.Time {
 func (h *Host) answer(e *entry, m *wire.Hold, moved bool) *wire.Held {
 	held := wire.Held{Turn: m.Turn, Moved: moved, Unlisted: !h.listed(e), Member: e.twin(h.Self.Now)}
 	held.Enlisting = held.Unlisted && h.enlisting.knowsSpread()
+	held.Full = h.List.Saved().Full() && !h.List.Saved().Knows(e.id)
 	if !e.proved {
 		held.Stamp, e.rungAt = h.stamp(), h.Self.Now
 	}

@@ -75,6 +75,7 @@ type Host struct {
 	fellows   fellows
 	calls     calls
 	news      news
+	strays    strays
 	errands   errands
 	members   memberLookups
 	joiners   joiners
@@ -164,6 +165,7 @@ func (h *Host) sweep() {
 	for _, id := range seen.lapsed {
 		h.noteChange(id)
 	}
+	h.keepSightings(seen.lapsed)
 	h.greetFellows(seen.alone)
 	h.listAlone(seen.alone)
 	h.shareSleepers()
@@ -191,6 +193,7 @@ func (h *Host) Audit() {
 	}
 	h.leases.audit(h.Self.Now, isOwn)
 	h.recallAlone()
+	h.findStrays()
 	h.reviewListed(isOwn)
 	h.auditNews()
 	h.joiners.audit(h.Self.Now)
@@ -239,6 +242,9 @@ func (h *Host) Status() Status {
 	}
 	if status.KeptOut = h.keptOut(); len(status.KeptOut) > 0 {
 		warn(base.WarnKeptOut, status.KeptOut[0].Address)
+	}
+	if h.List.Saved().Full() {
+		warn(base.WarnFleetTooLarge, netip.AddrPort{})
 	}
 	if h.List.AmidOlder() {
 		warn(base.WarnOlderMembers, netip.AddrPort{})

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
@@ -43,7 +45,7 @@ func (h *Host) reviewListed(isOwn func(skipplus.ID) bool) {
 
 // held reports whether some run has a lease here, or is known to have one only at the other site. It takes nil.
 func (e *entry) held(now base.Time) bool {
-	return e != nil && (now < max(e.until, e.former.until) || e.aloneAt != 0)
+	return e != nil && (now < e.leasedUntil() || e.aloneAt != 0)
 }
 
 func (r *review) standing(leaf leaflist.Leaf, e *entry, own bool) {
@@ -108,6 +110,18 @@ func (h *Host) reviewLease(e *entry) {
 	}
 	if e.member.address.IsValid() || h.MayBeMember(e.id) {
 		h.seekMember(e.id)
+	}
+}
+
+// keepSightings has the disk keep the last runs of some leaves whose leases have begun or ended, as it does a member's.
+// Any of them may be retired behind a cut. There is room only for a few, so a storm's are taken as they come.
+func (h *Host) keepSightings(ids []skipplus.ID) {
+	const mostAtOnce = 32
+	slices.Sort(ids)
+	for _, id := range ids[:min(len(ids), mostAtOnce)] {
+		if e := h.leases.find(id); e != nil && e.sightedAt != base.LongAgo {
+			h.Retirements.KeepLeaf(id, e.sightedAt, h.List.Saved().Knows)
+		}
 	}
 }
 

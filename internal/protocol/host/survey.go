@@ -33,7 +33,7 @@ func (t *table) survey(now base.Time, witness skipplus.ID) (s survey) {
 		if e == nil {
 			continue
 		}
-		leased, twinned := now < max(e.until, e.former.until), e.twin(now).IsValid()
+		leased, twinned := now < e.leasedUntil(), e.twin(now).IsValid()
 		lapsed := e.wasLeased && !leased
 		if lapsed || e.hadTwin != twinned {
 			s.lapsed = append(s.lapsed, e.id)

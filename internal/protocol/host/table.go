@@ -30,6 +30,8 @@ type lease struct {
 	former formerRun
 	// aloneAt, unless zero, is a host of the other site that holds the leaf, and says that it has lost this one.
 	aloneAt skipplus.ID
+	// strayUntil is until when a host that it ranks no more is known to hold it.
+	strayUntil base.Time
 	// member is what the members have said of this id.
 	member member
 	// sightedAt is a time at which some run of it surely ran. A retirement may come long after, as from behind a cut.
@@ -84,7 +86,7 @@ func (l *lease) displace(now base.Time, boot uint64) {
 	if now < l.former.until && !returns {
 		displaced.until, displaced.several = max(l.until, l.former.until), true
 	}
-	l.former = displaced
+	l.former, l.strayUntil = displaced, base.LongAgo
 	l.run = run{boot: boot, source: l.source, firstAt: now}
 	l.ranAt, l.spokeAt, l.until = base.LongAgo, base.LongAgo, base.LongAgo
 }
@@ -107,6 +109,9 @@ type entry struct {
 	// moves counts the keep-alives in a row that came from a new address.
 	moves uint8
 }
+
+// leasedUntil is when the last lease of any run lapses.
+func (l *lease) leasedUntil() base.Time { return max(l.until, l.former.until, l.strayUntil) }
 
 // noteRun takes in that the present run has run at a time.
 func (l *lease) noteRun(at base.Time) { l.ranAt, l.sightedAt = max(l.ranAt, at), max(l.sightedAt, at) }
@@ -207,7 +212,7 @@ func (t *table) add(id skipplus.ID, own bool) *entry {
 	intact := t.intact()
 	e := &entry{lease: lease{id: id, paidUntil: base.LongAgo}, own: own, rungAt: base.LongAgo}
 	e.until, e.former.until, e.ranAt, e.sightedAt = base.LongAgo, base.LongAgo, base.LongAgo, base.LongAgo
-	e.retiredAt = base.Never
+	e.retiredAt, e.strayUntil = base.Never, base.LongAgo
 	e.member.askedAt = base.LongAgo
 	e.seal()
 	t.byID[id] = e
@@ -324,7 +329,7 @@ func (t *table) audit(now base.Time, isOwn func(skipplus.ID) bool) {
 func (t *table) dropLapsed(now base.Time) {
 	intact := t.intact()
 	maps.DeleteFunc(t.byID, func(_ skipplus.ID, e *entry) bool {
-		return max(e.until, e.former.until) <= now && e.aloneAt == 0
+		return e.leasedUntil() <= now && e.aloneAt == 0
 	})
 	if intact {
 		t.forgive()

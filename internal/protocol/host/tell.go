@@ -32,7 +32,7 @@ func (h *Host) stateOf(e *entry, a *asker) wire.LeaseState {
 		return wire.NoLease
 	case now < e.until:
 		return e.leasedState(now, a)
-	case now < e.former.until:
+	case now < e.leasedUntil():
 		return wire.Calling
 	case e.left && !e.expelled:
 		return wire.GaveUp
@@ -67,14 +67,14 @@ func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {
 		alone := e != nil && e.own && e.aloneAt != 0 // It would come back to this host, and to no other of the site.
 		word.Sure = h.waitedOut() >= h.keepaliveOf(id) && !alone
 	}
-	if e == nil || e.boot == 0 {
-		return word
-	}
-	word.HeardMs = uint32(min((now-e.heardAt)/time.Millisecond+1, math.MaxUint32))
 	if word.State == wire.Calling || word.State == wire.Metered {
 		word.AgainMs = uint16(e.askAgainIn(now) / time.Millisecond)
 		e.awaited = e.awaited || a.watched
 	}
+	if e == nil || e.boot == 0 || now < e.strayUntil {
+		return word
+	}
+	word.HeardMs = uint32(min((now-e.heardAt)/time.Millisecond+1, math.MaxUint32))
 	// A watch shows a conflict by giving the leaf, so it must know that that runs.
 	if word.Twin = e.twin(now); !a.watched {
 		word.Twin = e.possibleTwin(now)

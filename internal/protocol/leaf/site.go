@@ -66,6 +66,8 @@ type site struct {
 	tested bool
 	// listed: the holder has said that every member knows of this leaf. enlisting: it has said that some may not.
 	listed, enlisting bool
+	// full: the holder has said that the list has no room for it.
+	full bool
 	// member, if valid, is where the holder has found a member with this leaf's id.
 	member netip.AddrPort
 	// told are the terms that the holder has confirmed, and telling those of the renewal under way.
@@ -319,7 +321,8 @@ func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
 	l.prepareFellows(s)
 	s.dueAt = s.since + period - ((s.since-l.phase)%period+period)%period
 	s.listed, s.enlisting, s.member = !m.Unlisted, m.Enlisting, m.Member
-	if !l.self.Joined && m.Unlisted && !m.Member.IsValid() {
+	s.full = m.Full
+	if !l.self.Joined && m.Unlisted && !m.Member.IsValid() && !m.Full {
 		s.dueAt = min(s.dueAt, now+unlistedGap)
 	}
 	// A host that fails just after it has learned where the leaf is may have no record of that, and so could not call.

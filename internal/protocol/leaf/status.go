@@ -49,6 +49,9 @@ func (l *Leaf) Status(now base.Time) Status {
 	if member := cmp.Or(l.sites[0].member, l.sites[1].member); member.IsValid() {
 		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnDuplicateID, Peer: member})
 	}
+	if l.sites[0].full || l.sites[1].full {
+		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnFleetTooLarge})
+	}
 	if moving {
 		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnShortBinding})
 	}

@@ -43,6 +43,12 @@ func parseLeaf(e register.Entry) Leaf {
 // Has reports whether an id is a leaf's.
 func (s Saved) Has(id skipplus.ID) bool { return stands(s.Leaves.Get(id)) }
 
+// Knows reports whether an id is a leaf's, or has been.
+func (s Saved) Knows(id skipplus.ID) bool { return s.Leaves.Get(id).Version != 0 }
+
+// Full reports whether there is no room for another id. One that has been withdrawn keeps its place.
+func (s Saved) Full() bool { return s.Leaves.Summary().Len >= MaxLeaves }
+
 // Keepalive returns a leaf's, or zero for any other id.
 func (s Saved) Keepalive(id skipplus.ID) time.Duration {
 	if e := s.Leaves.Get(id); stands(e) {

@@ -34,6 +34,10 @@ type client struct {
 	// takesLeases is as in its request. Without it, unheard are the leaves that have a lease and have not run since then.
 	takesLeases bool
 	unheard     watch.SortedIDs
+	// relistAt is when it is due another Synced, since a leaf that the last one awaited is down. Or it is never.
+	// With outdated, that time has come.
+	relistAt base.Time
+	outdated bool
 	// members is their last Synced or Stale, and told the last that the client has had.
 	// Either has the kind Up before the first.
 	members, told watch.Event
@@ -47,6 +51,7 @@ type client struct {
 // Open adds a watch, and returns the request for the members' watcher. If that refuses it, the caller must Close it.
 func (cs *Clients) Open(now base.Time, request watch.Request) watch.Request {
 	c := &client{tag: request.Tag, emit: request.Emit, tellDoubt: request.Doubt, since: now, takesLeases: request.TakesLeases}
+	c.relistAt = base.Never
 	if cs.follower == nil {
 		c.takeSight(cs.sight)
 	}
@@ -76,7 +81,10 @@ func (cs *Clients) fromMembers(c *client, event watch.Event) {
 // review tells a client if it has become synced or stale, or if its mark has changed.
 func (c *client) review(f *Follower) {
 	if f != nil && c.members.Kind == watch.Synced {
-		c.members.Leases, c.members.Unheard = new(f.leaves.listed), new(c.unheard)
+		c.members.Leases, c.members.Unheard = new(f.leaves.listed), nil
+		if len(c.unheard) > 0 {
+			c.members.Unheard = new(c.unheard)
+		}
 	}
 	if c.doubt != "" {
 		c.loseLeaves(&f.leaves.listed)
@@ -90,6 +98,9 @@ func (c *client) review(f *Follower) {
 	case c.marked && f == nil && !c.members.Partitioned:
 		c.tellState(watch.Event{Kind: watch.Synced, Partitioned: true, Apart: true}, 0)
 	case c.marked && f != nil:
+		if f.Self.Now >= c.relistAt {
+			c.relistAt, c.outdated = base.Never, true
+		}
 		c.tellMarked(f.leaves.listed)
 	default:
 		c.tellState(c.members, 0)
@@ -117,14 +128,14 @@ func (c *client) tellMarked(list leaflist.Saved) {
 
 func (c *client) tellState(want watch.Event, listed uint32) {
 	sameMark := want.Partitioned == c.told.Partitioned && want.Apart == c.told.Apart && listed == c.listed
-	if want.Kind == c.told.Kind && sameMark {
+	if want.Kind == c.told.Kind && sameMark && !c.outdated {
 		return
 	}
 	if want.Kind == watch.Synced && c.told.Kind == watch.Synced {
 		c.loseLeaves(cmp.Or[watch.IDSet](want.Leaves, c.told.Leaves, &leaflist.Saved{}))
 		c.emit(watch.Event{Kind: watch.Stale, Reason: ReasonSure})
 	}
-	c.told, c.listed = want, listed
+	c.told, c.listed, c.outdated = want, listed, false
 	c.leavesLost = c.leavesLost && want.Kind != watch.Synced
 	c.emit(want)
 }

@@ -12,8 +12,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// wordLies is the longest that a leaf's word may be on its way, and lie in a host's socket.
-const wordLies = safety.LongestRoundTrip + safety.Grace
+const (
+	// wordLies is the longest that a leaf's word may be on its way, and lie in a host's socket.
+	wordLies = safety.LongestRoundTrip + safety.Grace
+	// A watch gets no Down of a leaf that it has never had as up. Those gather for relistGathers, and it is then synced again.
+	relistGathers = 2 * time.Second
+)
 
 func runOf(lease *wire.Lease) uint32 { return uint32(lease.Boot) | 1 }
 
@@ -87,6 +91,11 @@ func (f *Follower) tellDown(l *leaf, found *leafsearch.Finding, began base.Time)
 	}
 	for _, c := range f.readersOf(l) {
 		f.showLeafGone(c, l, down)
+	}
+	for _, c := range f.clients.all {
+		if c.unheard.Has(l.id) {
+			c.relistAt = min(c.relistAt, now+relistGathers)
+		}
 	}
 	// Hosts that are out of reach, as they are to a gateway that starts in a cut, show nothing of a leaf that was never up.
 	if l.up || found.Lease.State == wire.GaveUp {

@@ -120,7 +120,7 @@ func (f *Follower) vouch(followed bool) {
 		lapsing, slow := seen.lacks(now, c)
 		c.whole = followed && f.vouchedAt == now && !c.has(seen.doubted) && !lapsing
 		c.marked, c.doubt = c.has(seen.marked) || len(slow) > 0, ""
-		if !c.takesLeases {
+		if !c.takesLeases && !lapsing {
 			c.unheard = slow
 		}
 		if listLate || c.has(seen.overdue) {

@@ -34,6 +34,8 @@ type Fellow struct {
 	// Alone are all the leaves within Range that it holds, and that have lost the receiver's site.
 	Range skipplus.Range
 	Alone []skipplus.ID
+	// Strays are leaves that it holds, though they now rank the receiver first, and the sender not at all.
+	Strays []skipplus.ID
 }
 
 func (m *Fellow) fields(c *codec) {
@@ -43,6 +45,7 @@ func (m *Fellow) fields(c *codec) {
 	integer(c, &m.WaitedOut, 2)
 	c.rangeNear(&m.Range, 0)
 	c.ascending(&m.Alone, m.Range.From)
+	c.ascending(&m.Strays, 0)
 }
 
 // Browse asks a host which leaves its list has in a range.

@@ -70,6 +70,8 @@ type Held struct {
 	// Unlisted: some member may not know of the leaf yet.
 	// Enlisting: the host is sure of that, so no other's word counts.
 	Unlisted, Enlisting bool
+	// Full: it is not listed, and the list has no room.
+	Full bool
 	// Moved: the Hold came from another address than the last.
 	Moved bool
 	// Better: the host that the leaf ranks first in this site runs, and is another.
@@ -78,13 +80,13 @@ type Held struct {
 	Stamp uint32
 	// Hosts, if there are any, replace those that the leaf knows.
 	Hosts []Pointer
-	// Member, if valid, is where a member runs with the leaf's id.
+	// Member, if valid, is where a member or another leaf runs with the leaf's id.
 	Member netip.AddrPort
 }
 
 func (m *Held) fields(c *codec) {
 	integer(c, &m.Turn, 1)
-	c.flags(&m.Unlisted, &m.Moved, &m.Better, &m.Enlisting)
+	c.flags(&m.Unlisted, &m.Moved, &m.Better, &m.Enlisting, &m.Full)
 	integer(c, &m.Stamp, 4)
 	c.pointers(&m.Hosts)
 	c.address(&m.Member)

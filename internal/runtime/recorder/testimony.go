@@ -18,7 +18,7 @@ func Testimony(l *ledger.Ledger, zero time.Time) (turns []func(base.Time, *gatew
 	for runs := range slices.Chunk(l.RunsOfRetired(), idsInATurn) {
 		turns = append(turns, func(now base.Time, core *gateway.Gateway) {
 			for _, run := range runs {
-				if core.LeafList().Leaves.Get(run.ID).Version != 0 {
+				if core.LeafList().Knows(run.ID) {
 					run.At = run.HeardAt
 				}
 				core.SawRun(now, run.ID, run.At.Sub(zero))

@@ -62,7 +62,7 @@ func (b *backlog) newsOf(event watch.Event) *news {
 }
 
 func sameEvent(a, b *watch.Event) bool {
-	return a.Kind == b.Kind && a.Gateway == b.Gateway && a.Run == b.Run && a.Returns == b.Returns && a.Twin == b.Twin &&
+	return a.Kind == b.Kind && a.Gateway == b.Gateway && a.Run == b.Run && a.Returns == b.Returns && a.Twin == b.Twin && a.Unheard == b.Unheard &&
 		a.Marks == b.Marks && a.Missed == b.Missed && a.Reason == b.Reason && a.Partitioned == b.Partitioned && a.Profile.Equal(b.Profile)
 }
 

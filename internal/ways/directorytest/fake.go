@@ -18,6 +18,8 @@ import (
 
 // Fake answers as a gateway would. Set its fields before the first request.
 type Fake struct {
+	// Unheard are the leaves that the first list of a watch awaits.
+	Unheard []fernmoor.ID
 	Revoked []fernmoor.Revocation
 	// OthersWarn is what far gateways add to a report of health.
 	OthersWarn []fernmoor.Group

@@ -58,7 +58,7 @@ func (f *Fake) listing(ranges []fernmoor.Range) (events []fernmoor.Event) {
 			return append(events, fernmoor.Event{Kind: fernmoor.EventStale, Reason: err.Error()})
 		}
 	}
-	return append(events, fernmoor.Event{Kind: fernmoor.EventSynced, Partitioned: f.Partitioned})
+	return append(events, fernmoor.Event{Kind: fernmoor.EventSynced, Partitioned: f.Partitioned, Unheard: f.Unheard})
 }
 
 // Event returns an event about a gateway's first run.

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -44,8 +45,8 @@ func TestANewWatchSaysUpOnlyOfLeavesThatHaveRunSinceItBegan(t *testing.T) {
 	f.RunFor(time.Second)
 	log := f.watchAt(f.members[0], skipplus.Range{From: firstLeaf, To: firstLeaf + 6})
 	log.expect(30*time.Second, "up 6", "synced marked")
-	// The one that runs cannot be called.
-	log.expect(longKeepalive, "up 4", "stale", "synced")
+	// The one that runs cannot be called. The list comes again as each of the others lapses.
+	log.expect(longKeepalive, "stale", "synced marked", "stale", "synced marked", "up 4", "stale", "synced")
 }
 
 func TestALeafThatIsDownComesUpOnlyByANewerWord(t *testing.T) {
@@ -325,4 +326,85 @@ func TestAHostThatHasMissedALongerKeepaliveIsNotBelievedToBeSure(t *testing.T) {
 	heal()
 	model := *RangeCall(skipplus.Only(n.ID()))
 	f.mustNeverDeny(f.leaves[:1], f.finish(f.schedule(time.Minute, 5, f.members, model)))
+}
+
+func TestAHostThatRestartsBehindACutStillKnowsThatARetiredLeafRan(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	n, center := f.leaves[0], f.members[0]
+	center.WriteRetirements(register.Retirement(1, register.Reversed(0), 1)) // so that the fleet has a timeline
+	n.PowerCut()
+	f.RunFor(2 * leaseLasts)
+	heal := f.Partition(f.members[:3])
+	f.retire(n)
+	f.RunFor(15 * time.Second)
+	f.start(n)
+	f.RunFor(20 * time.Second)
+	n.PowerCut()
+	f.RunFor(leaseLasts + 5*time.Second)
+	for _, host := range f.hosts {
+		host.Save()
+	}
+	f.start(f.hosts...)
+	f.RunFor(time.Minute)
+	heal()
+	if f.RunFor(2 * time.Minute); isRetiredAt(center, n) {
+		t.Error("it is still retired")
+	}
+}
+
+func TestManyNewHostsDenyNoSlowLeaf(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 40})
+	f.slowDown(f.leaves)
+	callable := f.leaves[:20]
+	for _, n := range callable {
+		n.nat.timeout = 2 * longKeepalive
+	}
+	f.RunFor(2 * natForgets)
+	for id := hostid.Reserved.From + 2; len(f.hosts) < 16; id++ {
+		f.start(f.addHost(id))
+	}
+	f.RunFor(45 * time.Second)
+	for i, n := range f.leaves {
+		answer := f.members[0].Lookup(n.ID())
+		if answer.Outcome == search.NotFound || i < len(callable) && answer.Outcome != search.Found {
+			t.Errorf("leaf %d gets %v", i, answer.Outcome)
+		}
+	}
+}
+
+func TestALeafForWhichTheListHasNoRoomSaysSo(t *testing.T) {
+	f := unstartedLeafFleet(t, leafShape{hostsPerSite: 1})
+	full := make([]leaflist.Leaf, leaflist.MaxLeaves)
+	for i := range full {
+		full[i] = leaflist.Leaf{ID: 2*firstLeaf + skipplus.ID(i), Keepalive: keepalive}
+	}
+	list := leaflist.Listing(nil, full)
+	for _, n := range slices.Concat(f.members, f.hosts) {
+		n.disk.leaves.list = list
+	}
+	f.must(f.warmUp(slices.Concat(f.members, f.hosts)))
+	n := f.addLeaf()
+	f.start(n)
+	f.RunFor(time.Minute)
+	f.mustWarn(n, base.WarnFleetTooLarge)
+	f.mustWarn(f.hosts[0], base.WarnFleetTooLarge)
+	if used := f.monthlyMB([]*Node{n}, 2*time.Minute); used > 40 {
+		t.Errorf("it uses %.0f MB a month meanwhile", used)
+	}
+}
+
+func TestAWatchIsSyncedAgainOnceALeafThatItAwaitsIsDown(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	f.slowDown(f.leaves[1:2])
+	f.RunFor(2 * natForgets)
+	cutPower(f.leaves[:2])
+	var awaited []int
+	f.members[0].Watch(Watch{Ranges: []skipplus.Range{firstThreeLeaves}, Told: func(_ time.Duration, e watch.Event) {
+		if e.Kind == watch.Synced && e.Unheard != nil {
+			awaited = append(awaited, len(*e.Unheard))
+		}
+	}})
+	if f.RunFor(time.Minute); !slices.Equal(awaited, []int{2, 1}) {
+		t.Errorf("its lists await %v leaves", awaited)
+	}
 }
