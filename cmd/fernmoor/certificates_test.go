@@ -26,17 +26,23 @@ func newOffice(t *testing.T) *office {
 	return &office{t: t, dir: t.TempDir()}
 }
 
-// expect runs the program, and wants an exit code and some text.
-func (o *office) expect(code int, text, format string, args ...any) string {
-	o.t.Helper()
+// try runs the program.
+func (o *office) try(format string, args ...any) (code int, said string) {
 	command := program(o.t, nil, strings.Fields(fmt.Sprintf(format, args...))...)
 	command.Path, _ = filepath.Abs(command.Path)
 	command.Dir = o.dir
 	output, _ := command.CombinedOutput()
-	if command.ProcessState.ExitCode() != code || !strings.Contains(string(output), text) {
-		o.t.Fatalf("%s: %v: %s\nwant exit code %d and %q", command.Args[1:], command.ProcessState, output, code, text)
+	return command.ProcessState.ExitCode(), string(output)
+}
+
+// expect runs the program, and wants an exit code and some text.
+func (o *office) expect(code int, text, format string, args ...any) string {
+	o.t.Helper()
+	exited, said := o.try(format, args...)
+	if exited != code || !strings.Contains(said, text) {
+		o.t.Fatalf("%s: exit code %d: %s\nwant %d and %q", fmt.Sprintf(format, args...), exited, said, code, text)
 	}
-	return string(output)
+	return said
 }
 
 func (o *office) sh(script string) string {

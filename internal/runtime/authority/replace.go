@@ -223,10 +223,13 @@ func (a *Authority) Signers() (staying, replaced []credential.Signer) {
 	return staying, replaced
 }
 
-// HasTakenOver reports whether a fleet holds its handover, and its signature on each revocation that is to last.
+// HasTakenOver reports whether a fleet holds its handover, and its signature on each revocation that is not meant to lapse.
 func (a *Authority) HasTakenOver(held []wire.Entry, list *Revoked) bool {
 	handover := skipplus.ID(a.Signer().Handover())
-	listed, _ := a.Sort(held, list)
+	listed, unlisted := a.Sort(held, list)
+	if len(unlisted) > 0 && !list.dropping {
+		return false
+	}
 	return slices.ContainsFunc(held, func(e wire.Entry) bool { return e.Key == handover }) &&
 		len(a.Renew(listed))+len(a.Missing(held, list))+len(a.LetLapse(held)) == 0
 }

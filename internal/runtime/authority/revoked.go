@@ -10,7 +10,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/base/textfile"
@@ -25,19 +27,24 @@ import (
 //	whole           it lists all that was revoked before, which a folder of release 0.6.1 does not
 //	revoked NUMBER  written before the revocation is sent
 //	refused NUMBER  takes back one such line
+//	shut ID SECOND  at that Unix time, the command found a gateway gone that it had revoked
+//	dropping        the operator has said that those which it does not list are to lapse
 //
 // Damage loses no revocation: one that the fleet holds and the file lacks is shown to the operator.
 const revokedFile = "revoked"
 
 const wholeWord, revokedWord, refusedWord = "whole", "revoked", "refused"
 
+const shutWord, droppingWord = "shut", "dropping"
+
 // Revoked is a folder's list of revocations.
 type Revoked struct {
 	// Unsaved is why some change has not reached the disk. A folder that is read-only can still revoke.
 	Unsaved error
 
-	dir   string
-	whole bool
+	dir             string
+	whole, dropping bool
+	shutAt          map[skipplus.ID]time.Time
 	// times has how often each number has been revoked and not refused.
 	times map[credential.Number]int
 }
@@ -56,6 +63,11 @@ func allRevoked(dir string) (*Revoked, error) {
 		return nil, err
 	}
 	list.Add(slices.DeleteFunc(before.numbers(), list.Has)...)
+	for id, at := range before.shutAt {
+		if at.After(list.shutAt[id]) {
+			list.NoteShutOut([]skipplus.ID{id}, at)
+		}
+	}
 	if before.whole {
 		list.markWhole()
 	}
@@ -70,18 +82,24 @@ func readRevoked(dir string) (*Revoked, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, invalid.Mark(err)
 	}
-	list := &Revoked{dir: dir, times: map[credential.Number]int{}}
+	list := &Revoked{dir: dir, times: map[credential.Number]int{}, shutAt: map[skipplus.ID]time.Time{}}
 	for line := range strings.Lines(string(text)) {
 		word, digits, _ := strings.Cut(strings.TrimSpace(line), " ")
+		digits, second, _ := strings.Cut(digits, " ")
 		key, err := skipplus.ParseID(digits)
 		switch {
 		case word == wholeWord:
 			list.whole = true
+		case word == droppingWord:
+			list.dropping = true
 		case err != nil || digits != key.String(): // It was cut short.
 		case word == revokedWord:
 			list.times[credential.Number(key)]++
 		case word == refusedWord:
 			list.takeBack(credential.Number(key))
+		case word == shutWord:
+			unix, _ := strconv.ParseInt(second, 10, 64) // One that is cut short is long ago, so a spare is expected.
+			list.shutAt[key] = time.Unix(unix, 0)
 		}
 	}
 	return list, nil
@@ -97,6 +115,9 @@ func firstRevoked(replaces string) (file, error) {
 		}
 	}
 	text := linesOf(revokedWord, list.numbers())
+	for _, id := range slices.Sorted(maps.Keys(list.shutAt)) {
+		text += shutLine(id, list.shutAt[id])
+	}
 	if list.whole {
 		text += wholeWord + "\n"
 	}
@@ -118,9 +139,6 @@ func (r *Revoked) write(lines string) {
 		r.Unsaved = err
 	}
 }
-
-// Len returns how many numbers it has.
-func (r *Revoked) Len() int { return len(r.times) }
 
 // Has reports whether it has a number.
 func (r *Revoked) Has(number credential.Number) bool { return r.times[number] > 0 }
@@ -151,6 +169,14 @@ func (r *Revoked) takeBack(number credential.Number) {
 	r.times[number]--
 	if r.times[number] <= 0 {
 		delete(r.times, number)
+	}
+}
+
+// NoteDropping records that what it does not list is meant to lapse.
+func (r *Revoked) NoteDropping() {
+	if !r.dropping {
+		r.dropping = true
+		r.write("\n" + droppingWord + "\n")
 	}
 }
 

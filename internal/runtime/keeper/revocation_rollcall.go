@@ -111,7 +111,8 @@ func (r *revocation) hearObjectors(ids []skipplus.ID, until base.Time, then func
 	r.Lookup(search.LookupRequest{ID: ids[0], Timeout: gateway.DefaultTimeout}, func(a search.Answer) {
 		number := r.k.driver.Core().CertificateAt(a.Gateway)
 		revoked := number != credential.FleetKey && slices.ContainsFunc(r.entries, revokes(number))
-		if a.Outcome == search.NotFound || revoked {
+		dark := a.Outcome == search.NotFound && !a.Partitioned
+		if dark || revoked {
 			r.hearObjectors(ids[1:], until, then)
 		} else {
 			r.finish(refusal)
@@ -123,7 +124,7 @@ func (r *revocation) hearObjectors(ids []skipplus.ID, until base.Time, then func
 func judgeRoll(roll health.Tally, known int, urgent bool) error {
 	switch {
 	case urgent:
-	case len(roll.Unlisted) > 0:
+	case len(roll.Unlisted)+len(roll.Unanswered) > 0:
 		return retry("nothing has changed: not every gateway could be asked whether it trusts this authority. Try again, or add --force")
 	case roll.Answered < quorumOf(known):
 		return retry("nothing has changed: this agent reaches only %d of %d gateways, and the others may hold further revocations. "+

@@ -100,9 +100,9 @@ func (f *authorityStatusFlags) gather(cmd *cobra.Command, agent *client.Client) 
 	if facts.Expected = inventory; f.inventory == "" {
 		facts.Expected, doubts = f.known(ctx, agent, slices.Concat(slices.Collect(maps.Keys(issued)), facts.Health.Silent))
 	}
-	gone, err := goneForGood(ctx, agent, issued, list, held)
+	gone, err := goneForGood(ctx, agent, list.ShutOut(facts.Expected, issued, held))
 	if err != nil {
-		doubts = append(doubts, "the retired gateways could not be listed: "+err.Error())
+		doubts = append(doubts, "the retired and the dark gateways could not be listed: "+err.Error())
 	}
 	facts.Expected = slices.DeleteFunc(facts.Expected, func(id fernmoor.ID) bool { return gone[id] })
 	return facts, doubts, nil
@@ -131,21 +131,43 @@ func (f *authorityStatusFlags) known(ctx context.Context, agent *client.Client, 
 	return ids, doubts
 }
 
-// goneForGood returns the gateways that are retired, or all of whose certificates are revoked.
-func goneForGood(ctx context.Context, agent *client.Client, issued map[fernmoor.ID][]credential.Number, list *authority.Revoked, held []wire.Entry) (map[fernmoor.ID]bool, error) {
-	inForce := func(number credential.Number) bool {
-		_, isHeld := slices.BinarySearchFunc(held, fernmoor.ID(number), func(e wire.Entry, key fernmoor.ID) int { return cmp.Compare(e.Key, key) })
-		return !isHeld && !list.Has(number)
-	}
+// goneForGood returns the gateways that are retired, or revoked and not known to have run since.
+func goneForGood(ctx context.Context, agent *client.Client, revoked map[fernmoor.ID]time.Time) (map[fernmoor.ID]bool, error) {
 	gone := map[fernmoor.ID]bool{}
-	for id, numbers := range issued {
-		gone[id] = !slices.ContainsFunc(numbers, inForce)
+	for id := range revoked {
+		gone[id] = true
+	}
+	outage, outageErr := agent.Outage(ctx, wholeFleet)
+	for _, dark := range outage.Dark {
+		// It then has a spare, which another copy of the folder or the utility's own CA has enrolled.
+		if at := revoked[dark.Gateway.ID]; !at.IsZero() && lastRanAt(dark).After(at.Add(watchLearnsWithin)) {
+			delete(gone, dark.Gateway.ID)
+		}
 	}
 	retired, err := agent.Retired(ctx, wholeFleet)
 	for _, dark := range retired {
 		gone[dark.Gateway.ID] = true
 	}
-	return gone, err
+	return gone, cmp.Or(err, outageErr)
+}
+
+// watchLearnsWithin is how long a watch may show a gateway as running after lookups have ceased to find it.
+const watchLearnsWithin = 6 * time.Second
+
+// lastRanAt returns the latest time at which a dark gateway is known to have run, by this machine's clock, or zero.
+func lastRanAt(dark fernmoor.Dark) time.Time {
+	date := dark.Date
+	if dark.First != nil {
+		date = dark.First.Date
+	}
+	ran := date.After
+	if date.Witnessed {
+		ran = date.Time
+	}
+	if ran.IsZero() {
+		return ran
+	}
+	return time.Now().Add(ran.Sub(dark.Time) - time.Duration(dark.Seconds)*time.Second)
 }
 
 // stepTexts have DIR for the authority's folder.
@@ -164,6 +186,7 @@ var obstacleTexts = []struct {
 	{replacement.BadFile, "Have a bad file, and may not start again (each one's log names it)"},
 	{replacement.NotReloaded, "Have changed files that they have not taken (reload each)"},
 	{replacement.Twin, "Share their id with another gateway, which could not be asked"},
+	{replacement.KeyFile, "Still admit gateways with only the key file (run 'fernmoor revoke --fleet-key' first)"},
 	{replacement.NoCertificate, "Have no certificate"},
 	{replacement.LacksAuthority, "Do not have the new authority at the top of their ca.crt"},
 	{replacement.UnknownIssuer, "Did not name their issuer, since they or the gateways that asked them run release 0.6.1"},

@@ -119,6 +119,9 @@ func (r *revoking) conclude(ctx context.Context, last renewal) error {
 			return leftToSign(err)
 		}
 	}
+	if r.drop {
+		r.list.NoteDropping()
+	}
 	return nil
 }
 

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -188,9 +188,11 @@ func (r *revoking) revoke(ctx context.Context, texts []string) ([]wire.Entry, er
 	if err != nil {
 		return nil, err
 	}
-	if err := r.confirmGone(ctx, slices.DeleteFunc(ids, func(id fernmoor.ID) bool { return r.runOn[id] })); err != nil {
+	shutOut := slices.DeleteFunc(ids, func(id fernmoor.ID) bool { return r.runOn[id] })
+	if err := r.confirmGone(ctx, shutOut); err != nil {
 		return nil, err
 	}
+	r.list.NoteShutOut(shutOut, time.Now())
 	if r.signer.Trust.SignerOf(signed[0]) != r.signer.Signer() && r.signer.HasIssuedAny(signed) {
 		return nil, errNeedsRenewal
 	}
@@ -293,6 +295,9 @@ func (r *revoking) firstRunning(ctx context.Context, ids []fernmoor.ID) (*fernmo
 		if err = cmp.Or(err, result.Err); !errors.Is(err, fernmoor.ErrNotFound) {
 			return nil, err
 		}
+		if result.Partitioned && len(r.serials) > 0 { // Only this check would show a wrong number.
+			return nil, fmt.Errorf("%v may be running out of this agent's reach", result.ID)
+		}
 	}
 	return nil, nil
 }
@@ -321,45 +326,14 @@ func (r *revoking) certificatesOf(ctx context.Context, texts []string) (ids []fe
 			}
 			r.noteReplaced(id, numbers, issued[id])
 		}
-		if len(numbers) == 0 && !r.mayHaveEnrolled(ctx, id) {
-			return nil, nil, invalid.Errorf("nothing is revoked: this authority has issued nothing for %v. For a certificate of your own CA, give --serial. "+
-				"If another copy of the folder has enrolled it, give --force", id)
+		if len(numbers) == 0 {
+			if err := r.checkEnrolled(ctx, id); err != nil {
+				return nil, nil, err
+			}
 		}
 		ids, all = append(ids, id), append(all, numbers...)
 	}
 	return ids, all, nil
-}
-
-// noteReplaced lets a gateway run on if the folder lists each of the certificates, and a later one too. Any other number may be mistyped.
-func (r *revoking) noteReplaced(id fernmoor.ID, numbers, issued []credential.Number) {
-	earlier := issued[:max(len(issued)-1, 0)]
-	replaced := r.replaced || !slices.ContainsFunc(numbers, func(number credential.Number) bool { return !slices.Contains(earlier, number) })
-	soFar, repeated := r.runOn[id]
-	r.runOn[id] = replaced && (soFar || !repeated)
-}
-
-// neighborsLearnWithin is how long a gateway's neighbors may go by its last certificate after a reload. Until then, revoking that would have them drop it.
-const neighborsLearnWithin = 2 * safety.LongestRoundTrip
-
-// checkReplaced keeps --replaced from shutting out a gateway that has yet to take its next certificate.
-func (r *revoking) checkReplaced(ctx context.Context, ids []fernmoor.ID, numbers []credential.Number) error {
-	const atOnce = 16
-	var asking errgroup.Group
-	asking.SetLimit(atOnce)
-	for i := 0; i < len(ids) && r.replaced && !r.force; i++ {
-		asking.Go(func() error {
-			far, _ := r.agent.StatusOf(ctx, ids[i]) // One that does not answer names no serial number.
-			if inUse, err := numbersOf(ids[i], []string{far.Serial}); err == nil && slices.Contains(numbers, inUse[0]) {
-				return invalid.Errorf("nothing is revoked: %v still runs with the serial number %s. Reload it first, or leave out --replaced to shut it out", ids[i], far.Serial)
-			}
-			return nil
-		})
-	}
-	err := asking.Wait()
-	if err == nil && slices.ContainsFunc(ids, func(id fernmoor.ID) bool { return r.runOn[id] }) {
-		time.Sleep(neighborsLearnWithin)
-	}
-	return err
 }
 
 func numbersOf(id fernmoor.ID, serials []string) (numbers []credential.Number, _ error) {
@@ -373,13 +347,30 @@ func numbersOf(id fernmoor.ID, serials []string) (numbers []credential.Number, _
 	return numbers, nil
 }
 
-// mayHaveEnrolled tells an id that only another copy of the folder lists from one that is mistyped, which the fleet does not know.
-func (r *revoking) mayHaveEnrolled(ctx context.Context, id fernmoor.ID) bool {
-	if !r.signer.Issues() || r.force {
-		return r.signer.Issues()
+// checkEnrolled tells an id that only another copy of the folder lists from one that is mistyped, which the fleet does not know.
+func (r *revoking) checkEnrolled(ctx context.Context, id fernmoor.ID) error {
+	mistyped := invalid.Errorf("nothing is revoked: this authority has issued nothing for %v. For a certificate of your own CA, give --serial. "+
+		"If another copy of the folder has enrolled it, give --force", id)
+	switch {
+	case !r.signer.Issues():
+		return mistyped
+	case r.force:
+		return nil
 	}
-	found, err := r.agent.Lookup(ctx, id)
-	return err == nil || errors.Is(err, fernmoor.ErrConflict) || len(found.Silent) > 0
+	found, err := r.agent.Lookup(withoutCalls(ctx), id)
+	switch {
+	case err == nil || errors.Is(err, fernmoor.ErrConflict) || len(found.Silent) > 0:
+		return nil
+	case errors.Is(err, fernmoor.ErrNotFound) && !found.Partitioned:
+		return mistyped
+	}
+	return &fernmoor.RetryError{Reason: fmt.Sprintf("nothing has changed: this folder lists no certificate of %v, "+
+		"and the agent cannot tell whether the fleet knows it (%v). Try again, or add --force", id, err)}
+}
+
+// withoutCalls has a leaf's hosts answer for it. One behind NAT may hear no call between its keep-alives.
+func withoutCalls(ctx context.Context) context.Context {
+	return fernmoor.WithMaxAge(ctx, directory.LongestMaxAge)
 }
 
 // allCertified asks every running gateway. Those with a certificate warn while the key file is in use.

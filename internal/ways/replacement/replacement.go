@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/directory"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
@@ -70,6 +71,7 @@ const (
 	BadFile        Reason = Reason(node.WarnBadFile)
 	NotReloaded    Reason = Reason(node.WarnNotReloaded)
 	Twin           Reason = directory.WarnDuplicateID
+	KeyFile        Reason = Reason(base.WarnFleetKey)
 	NoCertificate  Reason = "no_certificate"
 	LacksAuthority Reason = "lacks_new_authority"
 	UnknownIssuer  Reason = "unknown_issuer"
@@ -94,7 +96,7 @@ func Judge(f Facts) (Report, error) {
 			reasons[g.ID] = reason
 		}
 	}
-	for _, reason := range []Reason{Twin, NotReloaded, BadFile} {
+	for _, reason := range []Reason{KeyFile, Twin, NotReloaded, BadFile} {
 		for _, id := range warning(f.Health, reason) {
 			reasons[id] = reason
 		}

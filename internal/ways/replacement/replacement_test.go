@@ -74,3 +74,13 @@ func TestAReportThatMayLackGatewaysIsNotReady(t *testing.T) {
 		t.Errorf("the older authority's folder gives %v", err)
 	}
 }
+
+func TestNoStepIsReadyWhileAKeyFileIsInUse(t *testing.T) {
+	health := directory.Health{
+		Gateways: []directory.GatewaySetup{{ID: 1, Setup: directory.Setup{Trusts: []string{"new", "old"}}}},
+		Warnings: []directory.Group{{Value: "fleet_key_in_use", IDs: []directory.ID{1}}},
+	}
+	if report, _ := Judge(Facts{Staying: []string{"new"}, Replaced: []string{"old"}, Health: health}); report.Ready {
+		t.Errorf("got %+v", report)
+	}
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+)
+
+func TestReplacedRevokesNothingOfAGatewayThatHasNotShownAnotherCertificate(t *testing.T) {
+	o := enrolled(t, 3)
+	first, away := o.agents[0], o.agents[2]
+	serial := away.status(t).Serial
+	o.signal(syscall.SIGKILL, o.agents[2:])
+	nodetest.Eventually(t, "the command takes it for dark", func() bool {
+		code, said := o.try("revoke 2 --serial %s --replaced --authority old --api %s", serial, first.API)
+		if code != 2 && code != 3 {
+			t.Fatalf("exit %d: %s", code, said)
+		}
+		return code == 2 && strings.Contains(said, "does not run")
+	})
+	o.awaitRevocations(first, 0)
+}
+
+// awaitStatus repeats 'authority status' until it exits with a code, and says some text.
+func (o *office) awaitStatus(code int, text, dir string) {
+	o.t.Helper()
+	var said string
+	defer func() { o.t.Log(said) }()
+	nodetest.Eventually(o.t, "the status says "+text, func() bool {
+		var exited int
+		exited, said = o.try("authority status --dir %s --api %s", dir, o.agents[0].API)
+		return exited == code && strings.Contains(said, text)
+	})
+}
+
+func TestStepThreeStaysNextUntilTheUnlistedAreAdoptedOrDropped(t *testing.T) {
+	for _, choice := range []string{"--adopt", "--drop"} {
+		t.Run(choice, func(t *testing.T) {
+			o := enrolled(t, 2)
+			o.sh("cp -r old copy")
+			o.expect(0, "", "enroll --authority copy --id 9 --out 9")
+			o.expect(0, "", "revoke 9 --authority copy --api %s", o.agents[0].API)
+			o.expect(0, "", "authority init --dir new --replaces old")
+			o.trustBoth(0, 1)
+			o.expect(4, "--adopt", "revoke --renew --authority new --api %s", o.agents[0].API)
+			o.awaitStatus(0, "Next is step 3", "new")
+			o.expect(0, "", "revoke --renew %s --authority new --api %s", choice, o.agents[0].API)
+			o.awaitStatus(0, "Next is step 4", "new")
+		})
+	}
+}
+
+func TestAuthorityStatusExpectsTheDarkSpareOfAnotherCopy(t *testing.T) {
+	o := enrolled(t, 3)
+	o.restart(0, "--picture", "0/0")
+	center := o.agents[0]
+	o.sh("cp -r old copy")
+	o.expect(0, "", "revoke 2 --authority old --api %s", center.API)
+	revoked := time.Now()
+	o.signal(syscall.SIGKILL, o.agents[2:])
+	o.agents = o.agents[:2]
+	o.expect(0, "", "enroll --authority copy --id 2 --out spare")
+	spare := o.start("spare")
+	o.awaitFound(center, "2", spare)
+	center.await(t, "GET /v1/watch/outage?prefix=0/0", "", `"dark":[]`)
+	time.Sleep(time.Until(revoked.Add(10 * time.Second))) // A briefer run counts as the revoked one's last moments.
+	o.signal(syscall.SIGTERM, o.agents[2:])
+	o.expect(0, "", "authority init --dir new --replaces old")
+	o.awaitStatus(3, "Not ready: 1", "new")
+}
+
+func TestAuthorityStatusDoesNotWaitForAGatewayThatARevokerHasShutOut(t *testing.T) {
+	o := underOwnCA(t)
+	o.awaitFound(o.agents[0], "2", o.start("2"))
+	o.signal(syscall.SIGTERM, o.agents[2:])
+	o.agents = o.agents[:2]
+	o.expect(0, "", "revoke 2 --serial 7 --authority old --api %s", o.agents[0].API)
+	o.beginNewRevoker()
+	o.awaitStatus(0, "Next is step 3", "new")
+}
