@@ -1,11 +1,13 @@
 package main
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
@@ -80,4 +82,33 @@ func TestAuthorityStatusDoesNotWaitForAGatewayThatARevokerHasShutOut(t *testing.
 	o.expect(0, "", "revoke 2 --serial 7 --authority old --api %s", o.agents[0].API)
 	o.beginNewRevoker()
 	o.awaitStatus(0, "Next is step 3", "new")
+}
+
+func TestAGatewayThatHasMissedAWholeReplacementIsBackAfterAReload(t *testing.T) {
+	o := enrolled(t, 2)
+	o.expect(0, "", "authority init --dir new")
+	o.expect(0, "", "enroll --authority new --id 2 --out 2")
+	late := o.start("2")
+	o.awaitShutOut(o.agents[0], "2", late, "untrusted_certificate")
+	o.expect(0, "", "enroll --authority old --id 2 --out right")
+	o.sh("cp right/* 2")
+	must(t, late.Process.Signal(syscall.SIGHUP))
+	o.awaitFound(o.agents[0], "2", late)
+}
+
+func TestARowWithNoNeighborInAnotherAgentConfirmsARevocation(t *testing.T) {
+	o := enrolled(t, 1)
+	o.sh("seq -f %016.0f 1001 1060 > site.csv; (echo id,listen,api; sed 's/$/,127.0.0.1:0,127.0.0.1:0/' site.csv) > rows.csv")
+	o.expect(0, "", "enroll --authority old --inventory site.csv --out site")
+	site := &process{dir: t.TempDir()}
+	site.run(t, nil, "agent", "--gateways", o.dir+"/rows.csv", "--credentials", o.dir+"/site", "--data", site.path("data"),
+		"--log-format", "json", "--seed", o.agents[0].Listen)
+	o.expect(0, "", "enroll --authority old --id 9 --out 9")
+	inner := site.apiOf(t, 0x1060)
+	nodetest.Eventually(t, "the row is in the fleet, with only rows as its neighbors", func() bool {
+		status := inner.status(t)
+		outside := slices.ContainsFunc(status.Neighbors, func(n fernmoor.Neighbor) bool { return n.ID == 0 })
+		return status.Joined && status.Stable && !outside && len(status.Warnings) == 0
+	})
+	o.expect(0, "revoked: 1", "revoke 9 --authority old --api %s", inner.API)
 }

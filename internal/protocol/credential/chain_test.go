@@ -31,3 +31,24 @@ func TestAGatewaysCertificateIssuesNoOther(t *testing.T) {
 		t.Error("one gateway has certified another id")
 	}
 }
+
+func TestAGatewayThatTrustsItsIntermediateStillShowsIt(t *testing.T) {
+	_, rootKey, _ := ed25519.GenerateKey(nil)
+	_, issuingKey, _ := ed25519.GenerateKey(nil)
+	public, key, _ := ed25519.GenerateKey(nil)
+	ca := &x509.Certificate{SerialNumber: big.NewInt(1), IsCA: true, BasicConstraintsValid: true}
+	ca.Subject.CommonName = "root"
+	root := must(x509.ParseCertificate(must(x509.CreateCertificate(nil, ca, ca, rootKey.Public(), rootKey))))
+	ca.Subject.CommonName = "issuing"
+	issuing := must(x509.ParseCertificate(must(x509.CreateCertificate(nil, ca, root, issuingKey.Public(), rootKey))))
+	own := must(credential.Issue(issuing, issuingKey, credential.GatewayName("grid", 1), big.NewInt(7), public))
+	chain := []*x509.Certificate{own, issuing, root}
+	before := must(credential.New(must(credential.NewTrust("grid", chain[2:])), chain, key))
+	after := must(credential.New(must(credential.NewTrust("grid", chain[1:])), chain, key))
+	if _, err := before.Trust.Check(1, after.Chain); err != nil || after.Secrets[0] != before.Secrets[0] {
+		t.Errorf("a gateway with only the root cannot check it, or open its greetings: %v", err)
+	}
+	if len(after.Chain) != len(own.Raw)+len(issuing.Raw) {
+		t.Errorf("the chain has %d bytes, so it has the root", len(after.Chain))
+	}
+}

@@ -219,13 +219,7 @@ func New(trust *Trust, chain []*x509.Certificate, key crypto.Signer) (*Credentia
 	if err != nil {
 		return nil, err
 	}
-	// What every gateway has need not travel.
-	for len(chain) > 1 {
-		if _, err := trust.verify(chain[:len(chain)-1]); err != nil {
-			break
-		}
-		chain = chain[:len(chain)-1]
-	}
+	chain = trust.toTravel(id, chain)
 	c := &Credentials{Trust: trust, Chain: trust.pack(id, chain), private: key}
 	c.IssuerName, c.Serial = NameOf(chain[0].Issuer), string(chain[0].SerialNumber.Bytes())
 	if c.Holder, err = trust.Check(id, c.Chain); err != nil {
@@ -243,6 +237,24 @@ func New(trust *Trust, chain []*x509.Certificate, key crypto.Signer) (*Credentia
 	}
 	c.Secrets = slices.Compact(append(c.Secrets, trust.secrets...))
 	return c, nil
+}
+
+// toTravel leaves out a root. It keeps an intermediate CA that this gateway trusts, since others may not yet, unless there is no room for that.
+func (t *Trust) toTravel(id skipplus.ID, chain []*x509.Certificate) []*x509.Certificate {
+	for len(chain) > 1 {
+		last, rest := chain[len(chain)-1], chain[:len(chain)-1]
+		mayBeNeeded := !bytes.Equal(last.RawSubject, last.RawIssuer) && len(t.pack(id, chain)) <= MaxChainBytes
+		if _, err := t.verify(rest); err != nil || mayBeNeeded {
+			break
+		}
+		chain = rest
+	}
+	return chain
+}
+
+// SharesAuthorityWith reports whether two trust any in common.
+func (c *Credentials) SharesAuthorityWith(other *Credentials) bool {
+	return slices.ContainsFunc(c.Secrets, func(secret wire.Key) bool { return slices.Contains(other.Secrets, secret) })
 }
 
 // Equal reports whether two have the same certificate, and trust the same in the same order.

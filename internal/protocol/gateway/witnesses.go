@@ -83,6 +83,20 @@ func (g *Gateway) Witnesses() (witnesses []Witness) {
 	return witnesses
 }
 
+// Outsiders returns some members of other processes, from all over the roster, if every neighbor is a housemate.
+func (g *Gateway) Outsiders() (chosen []skipplus.ID) {
+	const most = 16
+	isOutside := func(n *overlay.Neighbor) bool { return !g.isHousemate(n.ID) }
+	if len(g.table.Neighbors) == 0 || slices.ContainsFunc(g.table.Neighbors, isOutside) {
+		return nil
+	}
+	all := slices.DeleteFunc(slices.Collect(g.Roster().Known.Within(skipplus.WholeLine)), g.isHousemate)
+	for i := range min(len(all), most) {
+		chosen = append(chosen, all[i*len(all)/min(len(all), most)])
+	}
+	return chosen
+}
+
 // IsWholeFleet reports whether this process has all of the fleet: it knows of no gateway beyond it, and waits for no seed.
 func (g *Gateway) IsWholeFleet() bool {
 	for id := range g.Roster().Known.Within(skipplus.WholeLine) {

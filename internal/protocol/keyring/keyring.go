@@ -61,6 +61,7 @@ type Keyring struct {
 
 	revocations, aside register.Register
 	asideSummary       register.Summary
+	inherited          register.Table
 	// lastStep: some gateway no longer trusts the authority that has been replaced. leftOut: the message at hand had an entry that was not taken.
 	lastStep, leftOut bool
 	// set is derived from the table that summary sums up, last at reviewedAt. It last changed at changedAt.
@@ -119,7 +120,8 @@ func (k *Keyring) takeTrust(saved Saved) {
 		}
 	}
 	k.holdRevocations(saved.Revocations)
-	k.aside = register.New(k.Parts.Parts, register.Config{Topic: asideTopic, Admits: k.Own.Trust.Admits}, saved.Aside)
+	k.holdAside(saved.Aside)
+	k.inherited = saved.Inherited
 	k.hails.sealer = wire.NewSealer(k.Self.Network, k.Own.Secrets)
 	k.public.WithPass(k.Own.Secrets[0])
 }
@@ -132,6 +134,9 @@ func (k *Keyring) SetCredentials(own *credential.Credentials, sorted Resorted) {
 	since := slices.Concat(
 		slices.Collect(k.revocations.Table().Since(sorted.Before.Revocations)), slices.Collect(k.aside.Table().Since(sorted.Before.Aside)),
 	)
+	if !own.SharesAuthorityWith(k.Own) { // The key is another fleet's, or was known to all that the old authority enrolled.
+		k.ring, k.loan = ring{}, loan{}
+	}
 	sorted.After.Key = k.ring.best()
 	sorted.After.Exposed = k.exposure.held.Get() || own.Trust.Drops(k.Own.Trust.Roots())
 	k.Own, k.lastStep, k.exposure, k.exchange.refused = own, false, exposure{}, spell{}
@@ -151,7 +156,9 @@ func (k *Keyring) drawSecret() (secret wire.Key) {
 
 // Saved returns what to keep on disk, at no cost. The next key is left out, since the others may yet drop it.
 func (k *Keyring) Saved() Saved {
-	return Saved{k.revocations.Table(), k.aside.Table(), k.ring.current, k.exposure.held.Get()}
+	return Saved{
+		Revocations: k.revocations.Table(), Aside: k.aside.Table(), Inherited: k.inherited, Key: k.ring.current, Exposed: k.exposure.held.Get(),
+	}
 }
 
 // Held sums up the revocations.
@@ -174,6 +181,7 @@ func (k *Keyring) InForce() uint32 {
 // review derives the set, and sees to it that there is a key to seal with.
 func (k *Keyring) review() {
 	k.followHandover()
+	k.followLapse()
 	table, before := k.revocations.Table(), k.set
 	if table.Summary() != k.summary {
 		k.noteProgress()

@@ -21,6 +21,8 @@ const topic, asideTopic wire.Topic = 1, 2
 type Saved struct {
 	Revocations, Aside register.Table
 	Key                Key
+	// Inherited are those of them that only a former revoker has signed.
+	Inherited register.Table
 	// Exposed: the fleet's key has not changed since this gateway trusted a further authority.
 	Exposed bool
 }
@@ -41,7 +43,7 @@ func Recall(trust *credential.Trust, former []credential.Signer, stored register
 	}
 	trusted := those(stored, func(e register.Entry) bool { return signers[e.Key] != "" })
 	inCharge, handedOver := trust.InCharge(trusted.Get)
-	if handedOver && trusted.Get(skipplus.ID(inCharge[len(inCharge)-1].Lapse())).Version != 0 {
+	if hasLetLapse(trust, trusted) {
 		former = nil
 	}
 	kept := those(stored, func(e register.Entry) bool {
@@ -51,7 +53,35 @@ func Recall(trust *credential.Trust, former []credential.Signer, stored register
 	s.Aside = those(stored, func(e register.Entry) bool {
 		return s.Revocations.Get(e.Key) != e && (kept.Get(e.Key) == e || fileEnded && credential.Number(e.Key) == credential.FleetKey)
 	})
+	s.Inherited = those(kept, func(e register.Entry) bool {
+		return signers[e.Key] == "" && credential.Number(e.Key) != credential.FleetKey
+	})
 	return s
+}
+
+// hasLetLapse reports whether the signer in charge has said that it has signed all that are to last.
+func hasLetLapse(trust *credential.Trust, held register.Table) bool {
+	inCharge, handedOver := trust.InCharge(held.Get)
+	return handedOver && held.Get(skipplus.ID(inCharge[len(inCharge)-1].Lapse())).Version != 0
+}
+
+func (k *Keyring) isInherited(e register.Entry) bool { return k.inherited.Get(e.Key) == e }
+
+// followLapse does as a start would, for a gateway that learns of the lapse only after it has dropped the former revoker.
+// With a revocation that its fleet has not, it would never get that fleet's key.
+func (k *Keyring) followLapse() {
+	if k.inherited.Summary().Len == 0 || k.Fetching() || !hasLetLapse(k.Own.Trust, k.revocations.Table()) {
+		return
+	}
+	stays := func(e register.Entry) bool { return !k.isInherited(e) }
+	if staying := those(k.revocations.Table(), stays); staying.Summary() != k.revocations.Table().Summary() {
+		k.holdRevocations(staying)
+		k.changed()
+	}
+	if staying := those(k.aside.Table(), stays); staying.Summary() != k.aside.Table().Summary() {
+		k.holdAside(staying)
+		k.changed()
+	}
 }
 
 func those(table register.Table, chosen func(register.Entry) bool) register.Table {
@@ -69,8 +99,17 @@ func (k *Keyring) holdRevocations(table register.Table) {
 	}}, table)
 }
 
+func (k *Keyring) holdAside(table register.Table) {
+	k.aside = register.New(k.Parts.Parts, register.Config{Topic: asideTopic, Admits: k.Own.Trust.Admits}, table)
+}
+
 // Revoked reports whether a certificate is. A cutoff ends only one that has been checked, and no other is believed.
-func (k *Keyring) Revoked(number credential.Number) bool { return len(k.ending(number)) > 0 }
+//
+// A gateway that only a former revoker has revoked goes on asking its fleet, where that may have lapsed.
+func (k *Keyring) Revoked(number credential.Number) bool {
+	ending := k.ending(number)
+	return len(ending) > 0 && (number != k.Own.Number || !k.isInherited(ending[0]))
+}
 
 func (k *Keyring) ending(number credential.Number) []register.Entry {
 	held := k.tables()
@@ -94,6 +133,9 @@ func (k *Keyring) tables() Saved {
 func (k *Keyring) Write(entries ...register.Entry) {
 	// The few that change the set must go as news, and not behind a bulk of new signatures.
 	entries = slices.DeleteFunc(slices.Clone(entries), k.setAside)
+	if hasLetLapse(k.Own.Trust, k.revocations.Table()) {
+		entries = slices.DeleteFunc(entries, k.isInherited) // The disk has them until the next start.
+	}
 	isHeld := func(e register.Entry) bool { return k.tables().get(credential.Number(e.Key)).Version != 0 }
 	k.revocations.Write(slices.DeleteFunc(slices.Clone(entries), isHeld)...)
 	k.revocations.Write(entries...)
@@ -103,6 +145,7 @@ func (k *Keyring) Write(entries ...register.Entry) {
 // TakeIn takes in what [Recall] has made of a disk that was read after the start.
 func (k *Keyring) TakeIn(saved Saved) {
 	k.exposure.held.Set(k.exposure.held.Get() || saved.Exposed)
+	k.inherited, _ = k.inherited.With(saved.Inherited.All())
 	untraced := func(e register.Entry) bool { return !k.Own.Trust.Admits(e) }
 	k.aside.Write(slices.Collect(those(saved.Aside, untraced).All())...)
 	k.Write(slices.AppendSeq(slices.Collect(saved.Revocations.All()), those(saved.Aside, k.Own.Trust.Admits).All())...)

@@ -8,7 +8,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/keyring"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
@@ -29,19 +28,21 @@ func (k *Keeper) CheckCredentials(own *credential.Credentials) (gateway.NewCrede
 		return next, invalid.Errorf("they are for gateway %v in the network %.80q, and this is %v in %.80q: only a restart changes that",
 			own.ID, own.Trust.Network(), old.ID, old.Trust.Network())
 	}
-	if !slices.ContainsFunc(own.Secrets, func(secret wire.Key) bool { return slices.Contains(old.Secrets, secret) }) {
-		return next, invalid.Errorf("they have no authority in common with those in use: only a restart moves a gateway to another fleet")
-	}
 	sorted, earlier := &next.Revocations, old.Trust.Revokers()
 	var shutOut, neighbors int
-	var keysEnded bool
+	var keysEnded, outside bool
 	k.driver.Hold(func() {
 		core := k.driver.Core()
 		sorted.Before, keysEnded, earlier = core.Keyring(), k.keysEnded, slices.Concat(earlier, k.revokers)
 		shutOut = core.ShutOutBy(own.Trust)
 		neighbors, _ = core.TableSize()
+		outside = recorder.CutOff(k.status())
 	})
-	if 2*shutOut > neighbors {
+	switch {
+	case outside: // It may have missed steps of replacing the authority, and so may its neighbors.
+	case !own.SharesAuthorityWith(old):
+		return next, invalid.Errorf("they have no authority in common with those in use: only a restart moves a gateway to another fleet")
+	case 2*shutOut > neighbors:
 		return next, invalid.Errorf("ca.crt lacks the authority of %d of this gateway's %d neighbors, which it would no longer hear: "+
 			"enroll those first, or restart it if that is meant", shutOut, neighbors)
 	}

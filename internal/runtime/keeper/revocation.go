@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
@@ -31,6 +32,8 @@ type revocation struct {
 	// timer is that of the present stage.
 	timer timer
 	taken bool
+	// outsiders are the witnesses of a gateway whose neighbors all run in its process.
+	outsiders []gateway.Witness
 }
 
 // revocationPlan is what follows from the signatures, which take too long to check for a turn.
@@ -159,7 +162,7 @@ func (r *revocation) take() {
 		if err != nil || onlyOwn {
 			takeOwn(err)
 		} else {
-			r.confirm(takeOwn)
+			r.seekOutsiders(func() { r.confirm(takeOwn) })
 		}
 	})
 }
@@ -177,6 +180,27 @@ func (r *revocation) store(entries []register.Entry, then func(error)) {
 	k.write(k.Folder.saveKeyring, stored)
 }
 
+// seekOutsiders looks up gateways of other machines, if no neighbor is one.
+func (r *revocation) seekOutsiders(then func()) {
+	ids := r.k.driver.Core().Outsiders()
+	if len(ids) == 0 {
+		then()
+		return
+	}
+	r.k.stopTimer(&r.timer)
+	waiting := len(ids)
+	for _, id := range ids {
+		r.Lookup(search.LookupRequest{ID: id, Timeout: recorder.WitnessAnswers}, func(a search.Answer) {
+			if a.Outcome == search.Found && a.Gateway.Address.IsValid() {
+				r.outsiders = append(r.outsiders, gateway.Witness{Pointer: a.Gateway})
+			}
+			if waiting--; waiting == 0 {
+				then()
+			}
+		})
+	}
+}
+
 // confirm goes on with nil once the gateway has reached its fleet, and others have stored all revocations that it holds.
 func (r *revocation) confirm(then func(error)) {
 	k, subject := r.k, recorder.Subject{Revocations: true}
@@ -184,7 +208,11 @@ func (r *revocation) confirm(then func(error)) {
 	var advance func()
 	advance = func() {
 		now := k.driver.Clock()
-		c.Step(now, subject.Surroundings(now, k.driver.Core()))
+		around := subject.Surroundings(now, k.driver.Core())
+		if len(r.outsiders) > 0 {
+			around.Witnesses = r.outsiders
+		}
+		c.Step(now, around)
 		ready := c.Ready()
 		if ready.Done {
 			r.cancel()

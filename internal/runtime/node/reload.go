@@ -59,6 +59,8 @@ func (n *Node) tryAtHosts(own *credential.Credentials) error {
 		}
 	}
 	switch fit {
+	case leafkey.Unanswered:
+		return invalid.Errorf("this leaf's hosts have not said whether they would take them: reload it again")
 	case leafkey.Revoked:
 		return keeper.ErrRevoked
 	case leafkey.IssuerUntrusted:

@@ -29,6 +29,7 @@ func (n *Node) saveKeyring() {
 	g.Revoke(n.clock(), slices.Collect(n.disk.keyring.All().Since(g.Keyring().All()))...)
 	held := g.Keyring()
 	n.disk.keyring = gateway.Keyring{Revocations: held.Revocations.Mended(), Aside: held.Aside.Mended(), Key: held.Key, Exposed: held.Exposed}
+	n.disk.keyring.Inherited = held.Inherited.Mended()
 }
 
 // Install gives a gateway that is off other credentials, by which its disk is judged as the agent judges it.

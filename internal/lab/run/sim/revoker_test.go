@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // outlastsItsRevoker replaces the revoker under a utility's own CA, and reports whether a revocation that step 3 has missed still holds.
@@ -69,5 +73,40 @@ func TestARevocationFromBeyondACutOutlastsItsRevoker(t *testing.T) {
 func TestAStolenRevokersWorkLapses(t *testing.T) {
 	if outlastsItsRevoker(t, false, true) {
 		t.Error("it still revokes after step 5")
+	}
+}
+
+func TestGatewaysThatMissedADropAreBackWithTheRightFiles(t *testing.T) {
+	f, nodes := newFleet(t, Settings{Seed: 1}, 12)
+	ca := issuer.NewCA(0)
+	old, next := ca.Revoker("old"), ca.Revoker("new")
+	certificates := map[*Node]issuer.Certificate{}
+	for _, n := range nodes {
+		certificates[n] = ca.Issue(n.ID())
+		n.Config.Keys, n.Config.Credentials = nil, certificates[n].Under(next.Trust(old))
+	}
+	f.must(f.Converge(nodes))
+	victim, bystander, stolen := nodes[5], nodes[7], nodes[9]
+	nodes[0].Revoke(old.Revocation(victim.Config.Credentials.Number), old.Revocation(stolen.Config.Credentials.Number))
+	f.RunFor(time.Minute)
+	bystander.Stop()
+	renewed := old.Revocation(stolen.Config.Credentials.Number)
+	nodes[0].Revoke(append(next.Renewal(slices.Values([]wire.Entry{renewed})), next.Lapse(0))...)
+	f.RunFor(time.Minute)
+	for _, n := range except(nodes, victim, bystander, stolen) {
+		n.SetCredentials(certificates[n].Under(next.Trust()))
+	}
+	f.RunFor(time.Minute)
+	victim.SetCredentials(certificates[victim].Under(next.Trust()))
+	stolen.SetCredentials(certificates[stolen].Under(next.Trust()))
+	bystander.Install(certificates[bystander].Under(next.Trust()))
+	bystander.Start(nodes[0].Address())
+	f.mustAll([]*Node{victim, bystander}, f.Now(), time.Minute, "it is found", func(n *Node) bool {
+		return nodes[0].Lookup(n.ID()).Outcome == search.Found
+	})
+	f.RunFor(time.Minute)
+	f.mustShareOneKey(except(nodes, stolen))
+	if !warns(stolen, base.WarnRevoked) {
+		t.Errorf("the one whose revocation was renewed warns %v", stolen.Status().Warnings)
 	}
 }
