@@ -97,17 +97,17 @@ func TestAGatewayThatHasMissedAWholeReplacementIsBackAfterAReload(t *testing.T) 
 }
 
 func TestARowWithNoNeighborInAnotherAgentConfirmsARevocation(t *testing.T) {
-	o := enrolled(t, 1)
+	o := enrolled(t, 2)
 	o.sh("seq -f %016.0f 1001 1060 > site.csv; (echo id,listen,api; sed 's/$/,127.0.0.1:0,127.0.0.1:0/' site.csv) > rows.csv")
 	o.expect(0, "", "enroll --authority old --inventory site.csv --out site")
 	site := &process{dir: t.TempDir()}
 	site.run(t, nil, "agent", "--gateways", o.dir+"/rows.csv", "--credentials", o.dir+"/site", "--data", site.path("data"),
 		"--log-format", "json", "--seed", o.agents[0].Listen)
 	o.expect(0, "", "enroll --authority old --id 9 --out 9")
-	inner := site.apiOf(t, 0x1060)
+	inner := site.apiOf(t, 0x1030)
 	nodetest.Eventually(t, "the row is in the fleet, with only rows as its neighbors", func() bool {
 		status := inner.status(t)
-		outside := slices.ContainsFunc(status.Neighbors, func(n fernmoor.Neighbor) bool { return n.ID == 0 })
+		outside := slices.ContainsFunc(status.Neighbors, func(n fernmoor.Neighbor) bool { return n.ID <= 1 })
 		return status.Joined && status.Stable && !outside && len(status.Warnings) == 0
 	})
 	o.expect(0, "revoked: 1", "revoke 9 --authority old --api %s", inner.API)

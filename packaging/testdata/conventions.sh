@@ -42,12 +42,22 @@ for target in /card ../../card/; do
 	for card in /card /image/card; do
 		(cd $card && touch peers roster outage outage.v2-AB outage.damaged .peers123 group.key revocations-0123abcd photos)
 		(cd $card && touch checked .checked123 hosting sightings sightings.past interim-roster interim-outage interim-history-0123abcd.9 .interim-lineage123)
+		mkdir -p $card/0102000000000007 && (cd $card/0102000000000007 && touch lock group.key peers revocations-0123abcd-1)
 	done
 	$image --purge fernmoor
 	[ "$(ls -A /image/card)" = photos ]
 	[ ! -L /image/var/lib/fernmoor ]
 	[ -e /card/outage ]
 done
+
+# The settings may be a link too, and outlast a removal.
+mkdir /image/settings
+$image --install "$deb"
+mv /image/etc/fernmoor/agent.toml /image/settings && rmdir /image/etc/fernmoor && ln -s ../settings /image/etc/fernmoor
+echo '# edited' >>/image/settings/agent.toml
+$image --remove fernmoor
+$image --install "$deb"
+grep -q edited /image/etc/fernmoor/agent.toml
 
 # policy-rc.d holds back each start and stop.
 printf '#!/bin/sh\nexit 101\n' >/usr/sbin/policy-rc.d

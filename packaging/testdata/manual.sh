@@ -104,6 +104,24 @@ systemctl enable --now fernmoor
 soon "$has_history"
 [ -z "$(find /disk/data ! -user fernmoor)" ]
 
+# A rollback that would leave it down, or have it deny leaves, is refused.
+refused() {
+	if (typed upgrading 'install the old package') >/said 2>&1; then exit 1; fi
+	grep "$1" /said
+	fernmoor status | grep -w 9.0
+	[ ! -e /etc/fernmoor/switched ]
+}
+echo 'dns_max_age = "30s"' >>/etc/fernmoor/agent.toml
+refused dns_max_age
+sed -i /^dns_max_age/d /etc/fernmoor/agent.toml
+host="fernmoor agent --id fffffffe00000000 --key-file fleet.key --data host --listen 10.1.0.7:7476 --api 127.0.0.1:0 --seed 10.1.0.7:7470"
+$host --host 2>host.log &
+soon '! fernmoor upgrade rollback --config /etc/fernmoor/agent.toml'
+refused fffffffe00000000
+kill $! && wait $!
+$host 2>host.log &
+soon 'fernmoor upgrade rollback --config /etc/fernmoor/agent.toml'
+
 typed upgrading 'install the old package'
 soon 'fernmoor status | grep 0.6.1'
 soon "$has_history && fernmoor lookup $second"

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/health"
 )
 
@@ -28,5 +29,12 @@ func TestAnUnfinishedRollCallStopsARenewalButNoRevocation(t *testing.T) {
 		if urgent && verdict != nil || !urgent && !errors.As(verdict, new(*directory.RetryError)) {
 			t.Errorf("urgent: %v: %v", urgent, verdict)
 		}
+	}
+}
+
+func TestAnUnansweredRollCallStopsARenewal(t *testing.T) {
+	roll := health.Tally{Answered: 9, Unanswered: []skipplus.ID{1}}
+	if verdict := judgeRoll(roll, 10, false); !errors.As(verdict, new(*directory.RetryError)) {
+		t.Errorf("got %v", verdict)
 	}
 }

@@ -16,6 +16,10 @@ import (
 // A leaf asks its hosts about other credentials, which may take [leafkey.TrialLasts].
 // The rest should be as at the start. Nothing changes before that call, which cannot fail. Only one reload may be under way.
 func (n *Node) CheckReload(config Config) (apply func(), _ error) {
+	// Only the start looks the names of its own addresses up.
+	n.mu.Lock()
+	config.Listen, config.Advertise, config.Leaves.HostAddress = n.coreConfig.Address.String(), "", ""
+	n.mu.Unlock()
 	core, seeds, err := config.parse()
 	if err != nil {
 		return nil, err

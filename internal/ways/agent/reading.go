@@ -3,11 +3,14 @@ package agent
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"maps"
+	"net"
 	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/textfile"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/ways/config"
 )
@@ -42,12 +45,37 @@ func (r *reloader) read() (reading, error) {
 		return reading{}, err
 	}
 	r.paths = pathsOf(settings, gateways)
-	_, dnsErr := settings.DNSServer()
 	_, logErr := settings.Logger(io.Discard)
-	if err := errors.Join(dnsErr, logErr, gateways[0].Node.Check()); err != nil {
+	if err := errors.Join(checkDNS(settings), logErr, r.checkNewSecrets(settings), settings.Check(gateways[0].Node)); err != nil {
 		return reading{}, err
 	}
 	return r.compare(settings, gateways), nil
+}
+
+// checkDNS passes a name that does not resolve, since a start waits for that.
+func checkDNS(settings *config.Settings) error {
+	server, err := settings.DNSServer()
+	if err == nil && server.Address != "" {
+		err = server.Check()
+	}
+	if errors.As(err, new(*net.DNSError)) {
+		return nil
+	}
+	return err
+}
+
+// checkNewSecrets reads the files that only a restart would take. Those in use are followed in any case, and a pipe can be read only once.
+func (r *reloader) checkNewSecrets(settings *config.Settings) error {
+	var fresh config.Settings
+	if settings.TokenFile != r.started.TokenFile && !textfile.IsPipe(settings.TokenFile) {
+		fresh.TokenFile = settings.TokenFile
+	}
+	pair := []string{settings.TLSCert, settings.TLSKey}
+	if !slices.Equal(pair, []string{r.started.TLSCert, r.started.TLSKey}) && !slices.ContainsFunc(pair, textfile.IsPipe) {
+		fresh.TLSCert, fresh.TLSKey = settings.TLSCert, settings.TLSKey
+	}
+	_, err := loadSecrets(&fresh, slog.New(slog.DiscardHandler))
+	return err
 }
 
 func (r *reloader) compare(settings *config.Settings, gateways []config.Gateway) reading {

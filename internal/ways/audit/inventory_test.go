@@ -239,3 +239,15 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestACommentMayHaveCommasWhereverTheIDsAre(t *testing.T) {
+	const rows = "name,id\nBay 1,0101000000000001\n# Checked in May, by the north crew, 2027\n# 2 pole,0101000000000002\n"
+	if entries, err := read(rows); err != nil || len(entries) != 2 {
+		t.Errorf("got %s, %v", summary(entries), err)
+	}
+	for _, spoiled := range []string{"010100000000000g", "1.01E+14", "#N/A"} {
+		if _, err := read(rows + "# 3 pole," + spoiled + "\n"); err == nil {
+			t.Errorf("a gateway with the id %s passes for a comment", spoiled)
+		}
+	}
+}

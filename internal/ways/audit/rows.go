@@ -85,8 +85,11 @@ func (v *Inventory) measureIDs() {
 
 // isRemark reports whether a row below the header is a comment. A gateway's name may begin like one, if its id follows.
 func (v *Inventory) isRemark(r row) bool {
-	noID := v.idColumn == 0 || cellAt(r.cells, v.idColumn) == ""
-	return noID && strings.HasPrefix(r.cells[0], "# ") && len(r.broken) == 0
+	if !strings.HasPrefix(r.cells[0], "# ") || len(r.broken) > 0 {
+		return false
+	}
+	cell := cellAt(r.cells, v.idColumn)
+	return v.idColumn == 0 || cell == "" || contentOf(cell) == words && !v.namesGateway(r)
 }
 
 // isTitle reports whether a row is the header or a comment, or stands above the header and is no gateway's.

@@ -3,6 +3,9 @@ package cli
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +32,7 @@ func newForwardCommand() *cobra.Command {
 			return err
 		}
 		config.Source, config.Log = agent, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		defer outlastHangups(config.Log)()
 		return forward.Run(cmd.Context(), config)
 	})
 	flags := command.Flags()
@@ -43,4 +47,19 @@ func newForwardCommand() *cobra.Command {
 	flags.Lookup("timeout").Usage = "how long the agent may be silent before it is asked again"
 	flags.Lookup("json").Hidden = true
 	return command
+}
+
+// outlastHangups keeps the signal that reloads an agent from ending the process, until stop is called.
+func outlastHangups(log *slog.Logger) (stop func()) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			log.Info("the forwarder needs no reload: it reads its files again each minute")
+		}
+	}()
+	return func() {
+		signal.Stop(hangups)
+		close(hangups)
+	}
 }

@@ -48,13 +48,11 @@ func (s *Settings) Node() (config node.Config, err error) {
 		config.Picture = append(config.Picture, ids)
 	}
 	config.Settings = s.Digest(s)
-	if !s.again {
-		if config.Inventory, err = s.InventoryFile().Read(); err != nil {
-			return config, err
-		}
-		if config.Faults, err = s.faults(); err != nil {
-			return config, err
-		}
+	if config.Inventory, err = s.inventory(); err != nil {
+		return config, err
+	}
+	if config.Faults, err = s.faults(); err != nil {
+		return config, err
 	}
 	if s.KeyFile != "" {
 		config.Keys, err = readOnce(s, s.KeyFile, &s.first.keys, fernmoor.ReadKeyFile)
@@ -86,7 +84,7 @@ func (s *Settings) faults() (node.Faults, error) {
 		return node.Faults{}, invalid.Errorf("--faults needs --allow-faults")
 	}
 	var spec node.FaultSpec
-	text, err := textfile.Read(s.FaultsFile)
+	text, err := readOnce(s, s.FaultsFile, &s.first.faults, textfile.Read)
 	if err == nil {
 		decoder := json.NewDecoder(strings.NewReader(text))
 		decoder.DisallowUnknownFields()

@@ -31,6 +31,12 @@ func (g Gateway) KeepsRecord() bool { return len(g.Node.Picture)+len(g.Node.Inve
 
 // Gateways returns the one of the flags, or those of the file.
 func (s *Settings) Gateways() ([]Gateway, error) {
+	gateways, err := s.gateways()
+	s.noteAddresses(gateways)
+	return gateways, err
+}
+
+func (s *Settings) gateways() ([]Gateway, error) {
 	if s.GatewaysFile == "" {
 		config, nodeErr := s.Node()
 		listeners, apiErr := s.Listeners()
@@ -90,7 +96,7 @@ func (s *Settings) gatewayOf(row gatewayRow, common node.Config, takesFlag bool)
 	} else {
 		g.Node.Picture, g.Node.Inventory = nil, nil // Nobody could read its record.
 	}
-	return g, cmp.Or(err, g.Node.Check())
+	return g, cmp.Or(err, s.Check(g.Node))
 }
 
 // Blame adds to an error the row of the gateway that it is about.

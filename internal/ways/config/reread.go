@@ -3,12 +3,15 @@ package config
 import (
 	"fmt"
 	"hash/crc32"
+	"net"
+	"net/netip"
 	"slices"
 
 	"github.com/spf13/pflag"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/textfile"
+	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 var (
@@ -23,9 +26,14 @@ type firstReading struct {
 	flags   map[string][]string
 	environ []string
 
-	text content[string]
-	rows content[[]gatewayRow]
-	keys content[[]fernmoor.Key]
+	text, faults content[string]
+	rows         content[[]gatewayRow]
+	keys         content[[]fernmoor.Key]
+	// inventory is how that was read, and firstID is what later checks need of it.
+	inventory InventoryFile
+	firstID   []fernmoor.ID
+	// addresses are the gateways' own, as the settings have them.
+	addresses map[string]bool
 }
 
 // content is what a file has held.
@@ -59,6 +67,50 @@ func readUnlessPiped[T any](s *Settings, path string, first *content[T], read fu
 	return readOnce(s, path, first, read)
 }
 
+// inventory reads it at the start, and later only if the settings name another file or column.
+func (s *Settings) inventory() ([]fernmoor.ID, error) {
+	file := s.InventoryFile()
+	if s.again && (file == s.first.inventory || textfile.IsPipe(file.Path)) {
+		return s.first.firstID, nil
+	}
+	ids, err := file.Read()
+	if !s.again {
+		s.first.inventory, s.first.firstID = file, slices.Clone(ids[:min(len(ids), 1)])
+	}
+	return ids, err
+}
+
+func (s *Settings) noteAddresses(gateways []Gateway) {
+	if s.again {
+		return
+	}
+	s.first.addresses = map[string]bool{}
+	for _, g := range gateways {
+		for _, address := range [...]string{g.Node.Listen, g.Node.Advertise, g.Node.Leaves.HostAddress} {
+			s.first.addresses[address] = true
+		}
+	}
+}
+
+// Check is [node.Config.Check], but it looks no name up again that the start has. A name server's trouble must not hold up a reload.
+func (s *Settings) Check(config node.Config) error {
+	for _, address := range [...]*string{&config.Advertise, &config.Leaves.HostAddress} {
+		if s.isNameInUse(*address) {
+			*address = ""
+		}
+	}
+	if s.isNameInUse(config.Listen) {
+		config.Listen = node.DefaultListen
+	}
+	return config.Check()
+}
+
+func (s *Settings) isNameInUse(address string) bool {
+	host, _, _ := net.SplitHostPort(address) // The start has taken only sound ones.
+	_, err := netip.ParseAddr(host)
+	return s.again && s.first.addresses[address] && host != "" && err != nil
+}
+
 func valuesOf(flag *pflag.Flag) []string {
 	if list, ok := flag.Value.(pflag.SliceValue); ok {
 		return slices.Clone(list.GetSlice())
@@ -66,7 +118,7 @@ func valuesOf(flag *pflag.Flag) []string {
 	return []string{flag.Value.String()}
 }
 
-// Reread returns the settings that the same flags and environment would give now. Their gateways have no inventory or faults, and the keys of the start.
+// Reread returns the settings that the same flags and environment would give now. Their gateways have the keys and faults of the start, and one id of its inventory.
 func (s *Settings) Reread() (*Settings, error) {
 	next := Declare(pflag.NewFlagSet("", pflag.ContinueOnError))
 	next.first, next.again = s.first, true

@@ -98,19 +98,33 @@ type Server struct {
 	reading sync.WaitGroup
 }
 
-// Listen starts a server.
-func Listen(config Config) (*Server, error) {
-	zone := dns.CanonicalName(cmp.Or(config.Zone, DefaultZone))
+// Check returns the error that [Listen] would for these settings, without opening anything.
+func (config Config) Check() error {
+	_, _, err := config.parse()
+	return err
+}
+
+func (config Config) parse() (zone string, _ *net.TCPAddr, _ error) {
+	zone = dns.CanonicalName(cmp.Or(config.Zone, DefaultZone))
 	if !zonePattern.MatchString(zone) || len(zone) > maxZoneBytes {
-		return nil, invalid.Errorf("DNS zone %.90q is not a domain name of under %d characters", config.Zone, maxZoneBytes)
+		return "", nil, invalid.Errorf("DNS zone %.90q is not a domain name of under %d characters", config.Zone, maxZoneBytes)
 	}
 	address, err := net.ResolveTCPAddr("tcp", config.Address)
 	if err != nil {
-		return nil, invalid.Errorf("DNS address: %w", err)
+		return "", nil, invalid.Errorf("DNS address: %w", err)
 	}
 	if !address.IP.IsLoopback() && len(config.Allow) == 0 {
-		return nil, invalid.Errorf("DNS address %s is not loopback, and DNS has no token: "+
+		return "", nil, invalid.Errorf("DNS address %s is not loopback, and DNS has no token: "+
 			"name the networks that may ask with --dns-allow", config.Address)
+	}
+	return zone, address, nil
+}
+
+// Listen starts a server.
+func Listen(config Config) (*Server, error) {
+	zone, address, err := config.parse()
+	if err != nil {
+		return nil, err
 	}
 	if address, err = door.OnInterface(address); err != nil {
 		return nil, fmt.Errorf("DNS: %w", err)
