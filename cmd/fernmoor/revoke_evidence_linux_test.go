@@ -97,18 +97,25 @@ func TestAGatewayThatHasMissedAWholeReplacementIsBackAfterAReload(t *testing.T) 
 }
 
 func TestARowWithNoNeighborInAnotherAgentConfirmsARevocation(t *testing.T) {
-	o := enrolled(t, 2)
+	o := newOffice(t)
+	o.expect(0, "", "authority init --dir old")
 	o.sh("seq -f %016.0f 1001 1060 > site.csv; (echo id,listen,api; sed 's/$/,127.0.0.1:0,127.0.0.1:0/' site.csv) > rows.csv")
 	o.expect(0, "", "enroll --authority old --inventory site.csv --out site")
 	site := &process{dir: t.TempDir()}
 	site.run(t, nil, "agent", "--gateways", o.dir+"/rows.csv", "--credentials", o.dir+"/site", "--data", site.path("data"),
-		"--log-format", "json", "--seed", o.agents[0].Listen)
-	o.expect(0, "", "enroll --authority old --id 9 --out 9")
-	inner := site.apiOf(t, 0x1030)
-	nodetest.Eventually(t, "the row is in the fleet, with only rows as its neighbors", func() bool {
+		"--log-format", "json")
+	site.await(t, "GET /readyz", "", "")
+	for _, id := range []string{"1", "9"} {
+		o.expect(0, "", "enroll --authority old --id %s --out %[1]s", id)
+	}
+	o.start("1", "--seed", site.Listen).await(t, "GET /readyz", "", "")
+	var inner *process
+	tries := fernmoor.ID(0)
+	nodetest.Eventually(t, "some row is in the fleet, with only rows as its neighbors", func() bool {
+		inner, tries = site.apiOf(t, 0x1030+tries%10), tries+1
 		status := inner.status(t)
-		outside := slices.ContainsFunc(status.Neighbors, func(n fernmoor.Neighbor) bool { return n.ID <= 1 })
-		return status.Joined && status.Stable && !outside && len(status.Warnings) == 0
+		outside := slices.ContainsFunc(status.Neighbors, func(n fernmoor.Neighbor) bool { return n.ID == 1 })
+		return status.Joined && status.Stable && !outside && status.Roster.IDs == 61
 	})
 	o.expect(0, "revoked: 1", "revoke 9 --authority old --api %s", inner.API)
 }

@@ -36,7 +36,8 @@ func (k *Keeper) CheckCredentials(own *credential.Credentials) (gateway.NewCrede
 		sorted.Before, keysEnded, earlier = core.Keyring(), k.keysEnded, slices.Concat(earlier, k.revokers)
 		shutOut = core.ShutOutBy(own.Trust)
 		neighbors, _ = core.TableSize()
-		outside = recorder.CutOff(k.status())
+		cutsOff := func(w base.Warning) bool { return w.Code.CutsOff() }
+		outside = k.driver.Role().Isolated() || slices.ContainsFunc(k.status().Warnings, cutsOff)
 	})
 	switch {
 	case outside: // It may have missed steps of replacing the authority, and so may its neighbors.
