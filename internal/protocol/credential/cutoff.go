@@ -28,8 +28,8 @@ func Serial(issued Second, random uint32) *big.Int {
 	return new(big.Int).SetUint64(datedMark<<datedAt | uint64(issued)<<serialRandomBits | uint64(random)&randomMask)
 }
 
-// issuedAt takes a serial number with no date for the earliest.
-func issuedAt(serial uint64) Second {
+// IssuedAt reads a serial number. It takes one with no date for the earliest.
+func IssuedAt(serial uint64) Second {
 	if serial>>datedAt != datedMark {
 		return 0
 	}
@@ -40,7 +40,7 @@ func issuedAtOf(c *x509.Certificate) Second {
 	if !c.NotBefore.Equal(firstDay) || !c.NotAfter.Equal(lastDay) {
 		return undatable
 	}
-	return issuedAt(c.SerialNumber.Uint64())
+	return IssuedAt(c.SerialNumber.Uint64())
 }
 
 // A Cutoff ends all certificates of an id that were issued before some second, whichever copy of the authority did that.

@@ -88,7 +88,7 @@ func (t *Trust) checkShort(id skipplus.ID, short []byte) (Holder, error) {
 			root := rootOf(secretOf(issuer.authorities[i]))
 			serial := binary.BigEndian.Uint64(short[serialAt:])
 			number := NumberOf(id, new(big.Int).SetUint64(serial))
-			return Holder{id, number, PublicKey(short[keyAt:signatureAt]), t.issuerOf(&c), issuedAt(serial), root}, nil
+			return Holder{id, number, PublicKey(short[keyAt:signatureAt]), t.issuerOf(&c), IssuedAt(serial), root}, nil
 		}
 	}
 	return Holder{}, ErrUntrusted

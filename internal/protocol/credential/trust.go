@@ -43,6 +43,9 @@ type Root uint32
 
 func rootOf(secret wire.Key) Root { return Root(binary.BigEndian.Uint32(secret[:])) }
 
+// Oldest returns the authority that is last in the list.
+func (t *Trust) Oldest() Root { return rootOf(t.secrets[len(t.secrets)-1]) }
+
 // Has reports whether an authority is among the trusted.
 func (t *Trust) Has(root Root) bool {
 	return slices.ContainsFunc(t.secrets, func(secret wire.Key) bool { return rootOf(secret) == root })

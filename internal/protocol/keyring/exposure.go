@@ -4,6 +4,10 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
@@ -25,6 +29,51 @@ type exposure struct {
 	last bool
 	// made is the last key of its own making.
 	made uint64
+}
+
+// A gateway that still trusts the old authority may die, or lose its disk, and so never call for the last change.
+// So after the handover it names that authority to its neighbors, and those that have dropped it call for one if none has followed its last word.
+const (
+	// oldestTopic is that of a Digest whose sum is that name. It has no register.
+	oldestTopic wire.Topic = 15
+	// laggardLasts outlasts the gaps between a neighbor's Syncs.
+	laggardLasts = time.Minute
+)
+
+// laggard is when a neighbor last named an authority that this gateway has dropped, and the last key that it may have had.
+type laggard struct {
+	at  base.Time
+	key uint64
+}
+
+func (k *Keyring) nameOldest() {
+	if trust := k.Own.Trust; trust.Changing() && len(trust.Revokers()) == 0 && k.successor() != "" && k.Port.Room() > session.MaxMessageBytes/8 {
+		k.Port.Put(&wire.Digest{Topic: oldestTopic, Sum: uint32(trust.Oldest())})
+	}
+}
+
+func (k *Keyring) hearOldest(m *wire.Digest) {
+	if !k.Own.Trust.Has(credential.Root(m.Sum)) {
+		k.laggard.Set(laggard{k.Self.Now, k.ring.best().ID})
+	}
+}
+
+func (k *Keyring) followLaggard() {
+	if !k.laggard.Held() {
+		return
+	}
+	last, best := k.laggard.Get(), k.ring.best().ID
+	switch age := (k.Self.Now - last.at).Abs(); {
+	case age < safety.LongestRoundTrip:
+		k.laggard.Set(laggard{last.at, best})
+	case age < laggardLasts:
+	case last.key == best:
+		k.exposure.held.Set(true)
+		k.changed()
+		fallthrough
+	default:
+		k.laggard = base.Checked[laggard]{}
+	}
 }
 
 // replaceExposed makes a better key once it is this gateway's turn, unless one has come by then.

@@ -73,6 +73,7 @@ type Keyring struct {
 	loan     loan
 	stream   stream
 	exposure exposure
+	laggard  base.Checked[laggard]
 	exchange exchange
 	desk     desk
 	hails    hails
@@ -239,6 +240,7 @@ func (k *Keyring) changed() { k.Self.Notice(base.Event{Kind: base.EventRegisterC
 
 // Advance does what is due, and returns when it is next needed.
 func (k *Keyring) Advance() base.Time {
+	k.followLaggard()
 	return min(k.withdraw(), k.advanceRevocations(), k.aside.Advance(), k.turnRing(), k.endLoan(), k.makeKey(), k.replaceExposed(), k.followLead(), k.serveFetches(), k.send())
 }
 

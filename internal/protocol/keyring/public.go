@@ -62,6 +62,9 @@ func (k *Keyring) Hear(from *session.Sender, message wire.Message) {
 	if m, ok := message.(*wire.Keying); ok && m.Step == wire.Refusal && len(m.Content) == 0 {
 		k.onRefusal(from.Address, m, true)
 	}
+	if m, ok := message.(*wire.Digest); ok && m.Topic == oldestTopic {
+		k.hearOldest(m)
+	}
 	if m, ok := message.(*wire.Fetch); ok && m.Topic == topic {
 		k.visits.visitors.Put(from.Address, visit{}, maxStrangers) // It has a group key by now.
 	}
@@ -79,6 +82,7 @@ func (k *Keyring) Accompany(n *overlay.Neighbor) {
 	if k.revocations.Accompany(n); k.Own.Trust.Changing() && k.asideSummary.Len > 0 {
 		k.aside.Accompany(n)
 	}
+	k.nameOldest()
 	if !k.Self.Joined && k.seeksFilers() {
 		k.greet(n.Address, wire.Hello)
 	}

@@ -44,8 +44,6 @@ func (m *Badge) fields(c *codec) {
 	integer(c, &m.Holds, 2)
 	c.blob(&m.Public, publicBytes)
 	c.blob(&m.Signature, maxSignatureBytes)
-	c.varying(&m.Tried)
-	optional(c, m.Tried != 0, &m.TriedIssued, 4, 0)
 	for i := range count(c, &m.Ending) {
 		e := &m.Ending[i]
 		note := []byte(e.Note)
@@ -54,5 +52,7 @@ func (m *Badge) fields(c *codec) {
 		c.blob(&note, MaxNoteBytes)
 		e.Note = Note(note)
 	}
+	c.varying(&m.Tried)
+	optional(c, m.Tried != 0, &m.TriedIssued, 4, 0)
 	c.acquaintances(&m.Met)
 }

@@ -1,6 +1,11 @@
 package wire
 
-import "fernmoor.example/fernmoor/internal/protocol/skipplus"
+import (
+	"bytes"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
 
 func leafSamples() []Message {
 	return []Message{
@@ -30,5 +35,13 @@ func leafSamples() []Message {
 			{ID: 7, State: GaveUp, Sure: true, Power: true, Boot: 8},
 			{ID: 9},
 		}},
+	}
+}
+
+func TestABadgeOfTheFirstReleaseStillEndsALeaf(t *testing.T) {
+	fields := append(make([]byte, BootBytes+4+2+2+2), 1, 0, 0, 0, 0, 0, 0, 0, 5, 2*6, 0, 1, '7')
+	want := append([]byte{79, byte(len(fields))}, fields...)
+	if got := new(Encoder).Append(nil, &Badge{Ending: []Entry{{Key: 5, Version: 6, Note: "7"}}}); !bytes.Equal(got, want) {
+		t.Errorf("got % x, want % x", got, want)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/chains"
 	"fernmoor.example/fernmoor/internal/base/textfile"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/keyring"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -90,16 +91,21 @@ func (a *Authority) Incumbent(held []wire.Entry) *Authority {
 
 // HasIssuedAny reports whether some revocations are of a certificate of its own, which outlasts the authority before it.
 func (a *Authority) HasIssuedAny(revocations []wire.Entry) bool {
-	own := map[credential.Number]bool{}
+	own := a.ownIssues()
+	return slices.ContainsFunc(revocations, func(e wire.Entry) bool { return own[credential.Number(e.Key)].serial != nil })
+}
+
+func (a *Authority) ownIssues() map[credential.Number]issue {
+	own := map[credential.Number]issue{}
 	all, _ := allIssued(a.dir) // One that only revokes has no list.
 	for _, each := range all {
-		own[each.number()] = true
+		own[each.number()] = each
 	}
 	before, _ := issuedBefore(a.dir) // Without that list, any may be its own.
 	for _, each := range before {
 		delete(own, each.number())
 	}
-	return slices.ContainsFunc(revocations, func(e wire.Entry) bool { return own[credential.Number(e.Key)] })
+	return own
 }
 
 // FirstVersion is that of its revocations. It outranks the same ones by the authorities before it, which lapse with those.
@@ -151,25 +157,36 @@ func (a *Authority) Own(held []wire.Entry) []wire.Entry {
 // crowdedAbove is how many revocations leave an authority little room for its own.
 const crowdedAbove = register.MaxWritten / 12 * 11
 
-// Renew signs those of a fleet's revocations that another has signed.
+// Renew signs some of the revocations that a fleet holds, all of which others have signed.
 //
 // An authority that issues its own certificates ends all earlier ones. So it leaves their revocations to lapse with them, if they would leave it little room.
-func (a *Authority) Renew(held []wire.Entry) (renewed []wire.Entry) {
-	lapsing := credential.LeftToLapse(a.lapseIn(held))
-	held = slices.DeleteFunc(slices.Clone(held), func(e wire.Entry) bool {
-		return e.Version >= credential.MaxVersion || a.Trust.SignerOf(e) == a.Signer()
-	})
-	crowded := a.own.IsCA && len(held) > crowdedAbove
-	for _, e := range held {
-		if crowded && credential.Number(e.Key) != credential.FleetKey && e.Version < credential.HandoverVersion {
-			continue
+func (a *Authority) Renew(listed, held []wire.Entry) (renewed []wire.Entry) {
+	lasts := a.lasting(listed, len(listed))
+	for _, e := range listed {
+		if e.Version >= credential.HandoverVersion || lasts(credential.Number(e.Key)) {
+			renewed = append(renewed, a.Revocation(credential.Number(e.Key), e.Version+1))
 		}
-		renewed = append(renewed, a.Revocation(credential.Number(e.Key), e.Version+1))
 	}
-	if left := len(held) - len(renewed); left > lapsing {
+	if left := len(listed) - len(renewed); left > credential.LeftToLapse(a.lapseIn(held)) {
 		renewed = append(renewed, a.Revocation(a.Signer().Lapse(), credential.HandoverVersion+uint64(left)))
 	}
 	return renewed
+}
+
+// lasting returns the test of whether one of some revocations must outlast the authority before, in a fleet that has so many.
+func (a *Authority) lasting(entries []wire.Entry, count int) func(credential.Number) bool {
+	if !a.own.IsCA || count <= crowdedAbove {
+		return func(credential.Number) bool { return true }
+	}
+	var saved keyring.Saved
+	saved.Revocations, _ = saved.Revocations.With(slices.Values(entries))
+	lasts := map[credential.Number]bool{credential.FleetKey: true}
+	for _, own := range a.ownIssues() {
+		for _, e := range saved.Ending(credential.Holder{ID: own.id, Number: own.number(), Issued: credential.IssuedAt(own.serial.Uint64())}) {
+			lasts[credential.Number(e.Key)] = true
+		}
+	}
+	return func(number credential.Number) bool { return lasts[number] }
 }
 
 func (a *Authority) lapseIn(held []wire.Entry) wire.Entry {
@@ -181,7 +198,7 @@ func (a *Authority) lapseIn(held []wire.Entry) wire.Entry {
 }
 
 // Missing signs the listed revocations that a fleet lacks, as those that were given beyond a cut.
-// If there is no room for them, they are of certificates that have lapsed or are about to.
+// If there is no room for all, it leaves out those of certificates that have lapsed or are about to.
 func (a *Authority) Missing(held []wire.Entry, list *Revoked) (signed []wire.Entry) {
 	holds := map[credential.Number]bool{}
 	for _, e := range held {
@@ -190,11 +207,15 @@ func (a *Authority) Missing(held []wire.Entry, list *Revoked) (signed []wire.Ent
 	missing := slices.DeleteFunc(list.numbers(), func(number credential.Number) bool {
 		return holds[number] || !a.Trust.OfCertificate(number)
 	})
-	if a.own.IsCA && len(held)+len(missing) > crowdedAbove {
-		return nil
+	unsigned := make([]wire.Entry, len(missing))
+	for i, number := range missing {
+		unsigned[i] = wire.Entry{Key: skipplus.ID(number), Version: 1}
 	}
+	lasts := a.lasting(unsigned, len(held)+len(missing))
 	for _, number := range missing {
-		signed = append(signed, a.Revocation(number, a.FirstVersion()))
+		if lasts(number) {
+			signed = append(signed, a.Revocation(number, a.FirstVersion()))
+		}
 	}
 	return signed
 }
@@ -231,5 +252,5 @@ func (a *Authority) HasTakenOver(held []wire.Entry, list *Revoked) bool {
 		return false
 	}
 	return slices.ContainsFunc(held, func(e wire.Entry) bool { return e.Key == handover }) &&
-		len(a.Renew(listed))+len(a.Missing(held, list))+len(a.LetLapse(held)) == 0
+		len(a.Renew(listed, held))+len(a.Missing(held, list))+len(a.LetLapse(held)) == 0
 }

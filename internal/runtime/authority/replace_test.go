@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -31,17 +32,17 @@ func replaced(t *testing.T) (old, next *Authority) {
 func TestARenewalLeavesAFullRegisterToLapse(t *testing.T) {
 	old, next := replaced(t)
 	held, filler := []wire.Entry{old.Revocation(credential.FleetKey, 1)}, old.Revocation(1, 1)
-	if renewed := next.Renew(append(held, filler)); len(renewed) != 2 {
+	if renewed := next.Renew(append(held, filler), nil); len(renewed) != 2 {
 		t.Errorf("%d of 2 are renewed", len(renewed))
 	}
 	for len(held) < register.MaxWritten {
 		held = append(held, filler)
 	}
 	want := []wire.Entry{next.Revocation(credential.FleetKey, 2), next.Revocation(next.Signer().Lapse(), credential.HandoverVersion+register.MaxWritten-1)}
-	if renewed := next.Renew(held); !slices.Equal(renewed, want) {
+	if renewed := next.Renew(held, held); !slices.Equal(renewed, want) {
 		t.Errorf("%d are renewed: want only that of the key file, and the count of the rest", len(renewed))
 	}
-	if again := next.Renew(append(held[1:], want...)); len(again) > 0 {
+	if again := next.Renew(held[1:], append(held[1:], want...)); len(again) > 0 {
 		t.Errorf("a second pass signs %v", again)
 	}
 }
@@ -62,5 +63,31 @@ func TestARevokerKnowsTheFolderThatItReplaces(t *testing.T) {
 	}
 	if path, _ := folderBefore(dir); err != nil || path != old.dir {
 		t.Error(path, err)
+	}
+}
+
+func TestARenewalOfAFullRegisterEndsAndKeepsTheRevocationsOfItsOwnCertificates(t *testing.T) {
+	old, next := replaced(t)
+	orders := []Order{{ID: 1, Dir: t.TempDir() + "/1"}, {ID: 2, Dir: t.TempDir() + "/2"}}
+	if err := next.Enroll(t.Context(), orders...); err != nil {
+		t.Fatal(err)
+	}
+	issued, _ := next.Issued()
+	list, _ := next.Revoked()
+	held, beyondACut := []wire.Entry{old.Revocation(issued[1][0], 1)}, issued[2][0]
+	list.Add(issued[1][0], beyondACut, 1)
+	for filler := old.Revocation(1, 1); len(held) < register.MaxWritten; {
+		held = append(held, filler)
+	}
+	next.Trust.Remember(new(sync.Map))
+	listed, _ := next.Sort(held, list)
+	signed := slices.Concat(next.Handover(false), next.Renew(listed, held), next.Missing(held, list))
+	for _, number := range []credential.Number{issued[1][0], beyondACut} {
+		if !slices.ContainsFunc(signed, func(e wire.Entry) bool { return credential.Number(e.Key) == number }) {
+			t.Errorf("the revocation of %v would lapse", number)
+		}
+	}
+	if !next.HasTakenOver(append(held[1:], signed...), list) {
+		t.Error("step 3 never ends")
 	}
 }

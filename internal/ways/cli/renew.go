@@ -93,7 +93,7 @@ func (r *revoking) renewal(ctx context.Context) (renewal, error) {
 	}
 	listed, unlisted := r.signer.Sort(held, r.list)
 	r.list.Adopt(listed) // The next authority will not know the handovers of those before.
-	return renewal{held, r.signer.Renew(listed), unlisted}, nil
+	return renewal{held, r.signer.Renew(listed, held), unlisted}, nil
 }
 
 func (r *revoking) toSend(next renewal) []wire.Entry {

@@ -237,7 +237,7 @@ func (r *revoking) send(ctx context.Context, numbers []credential.Number, held [
 	case r.force:
 		traced := slices.DeleteFunc(held, func(e wire.Entry) bool { return !r.signer.Trust.Admits(e) })
 		listed, _ := r.signer.Sort(traced, r.list)
-		return signed, r.agent.Revoke(ctx, revocationsOf(slices.Concat(r.forcing(traced), r.signer.Renew(listed), signed))...)
+		return signed, r.agent.Revoke(ctx, revocationsOf(slices.Concat(r.forcing(traced), r.signer.Renew(listed, traced), signed))...)
 	case unread != nil:
 		return signed, r.agent.Revoke(ctx, revocationsOf(signed)...)
 	}

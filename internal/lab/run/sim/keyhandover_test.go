@@ -105,3 +105,34 @@ func TestSlowGatewaysStayInWhileTheyFetchARenewal(t *testing.T) {
 	f.mustShutOut(nodes, old)
 	f.mustNeverGet(search.NotFound, f.finish(calls))
 }
+
+func TestTheOldAuthoritysKeyEndsHoweverItsLastFriendGoes(t *testing.T) {
+	t.Parallel()
+	for name, returns := range map[string]bool{"it loses its disk": true, "it dies": false} {
+		t.Run(name, func(t *testing.T) {
+			f, nodes := certifiedFleet(t, 1, 12)
+			next, last := f.handOver(), nodes[11]
+			for _, n := range nodes[:11] {
+				f.install(n, next, next.Trust())
+			}
+			f.RunFor(5 * time.Minute)
+			givenAway := keysOf(last)[0] // to any gateway of the old authority that has asked it
+			last.PowerCut()
+			if returns {
+				last.Install(next.Enroll(last.ID()))
+				last.SetDisk(nil)
+				last.Start(nodes[0].Address())
+			}
+			f.RunFor(3 * time.Minute)
+			if slices.Contains(keysOf(nodes[0]), givenAway) {
+				t.Fatal("the fleet still takes that key")
+			}
+			f.RunFor(time.Minute)
+			settled := keysOf(nodes[0])
+			f.RunFor(5 * time.Minute)
+			if f.mustShareOneKey(f.Up()); !slices.Equal(keysOf(nodes[0]), settled) {
+				t.Error("the key goes on changing")
+			}
+		})
+	}
+}
