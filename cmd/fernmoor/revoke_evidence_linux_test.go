@@ -27,13 +27,13 @@ func TestReplacedRevokesNothingOfAGatewayThatHasNotShownAnotherCertificate(t *te
 }
 
 // awaitStatus repeats 'authority status' until it exits with a code, and says some text.
-func (o *office) awaitStatus(code int, text, dir string) {
+func (o *office) awaitStatus(code int, text string) {
 	o.t.Helper()
 	var said string
 	defer func() { o.t.Log(said) }()
 	nodetest.Eventually(o.t, "the status says "+text, func() bool {
 		var exited int
-		exited, said = o.try("authority status --dir %s --api %s", dir, o.agents[0].API)
+		exited, said = o.try("authority status --dir new --api %s", o.agents[0].API)
 		return exited == code && strings.Contains(said, text)
 	})
 }
@@ -48,9 +48,9 @@ func TestStepThreeStaysNextUntilTheUnlistedAreAdoptedOrDropped(t *testing.T) {
 			o.expect(0, "", "authority init --dir new --replaces old")
 			o.trustBoth(0, 1)
 			o.expect(4, "--adopt", "revoke --renew --authority new --api %s", o.agents[0].API)
-			o.awaitStatus(0, "Next is step 3", "new")
+			o.awaitStatus(0, "Next is step 3")
 			o.expect(0, "", "revoke --renew %s --authority new --api %s", choice, o.agents[0].API)
-			o.awaitStatus(0, "Next is step 4", "new")
+			o.awaitStatus(0, "Next is step 4")
 		})
 	}
 }
@@ -71,7 +71,7 @@ func TestAuthorityStatusExpectsTheDarkSpareOfAnotherCopy(t *testing.T) {
 	time.Sleep(time.Until(revoked.Add(10 * time.Second))) // A briefer run counts as the revoked one's last moments.
 	o.signal(syscall.SIGTERM, o.agents[2:])
 	o.expect(0, "", "authority init --dir new --replaces old")
-	o.awaitStatus(3, "Not ready: 1", "new")
+	o.awaitStatus(3, "Not ready: 1")
 }
 
 func TestAuthorityStatusDoesNotWaitForAGatewayThatARevokerHasShutOut(t *testing.T) {
@@ -81,7 +81,7 @@ func TestAuthorityStatusDoesNotWaitForAGatewayThatARevokerHasShutOut(t *testing.
 	o.agents = o.agents[:2]
 	o.expect(0, "", "revoke 2 --serial 7 --authority old --api %s", o.agents[0].API)
 	o.beginNewRevoker()
-	o.awaitStatus(0, "Next is step 3", "new")
+	o.awaitStatus(0, "Next is step 3")
 }
 
 func TestAGatewayThatHasMissedAWholeReplacementIsBackAfterAReload(t *testing.T) {
