@@ -17,6 +17,8 @@ A down is released before the first event that was noted after it was due. With 
 
 The price: the length is that between the two events' `noted`. If the agent is stopped or stale when a down falls due, and finds the gateway up afterwards, both events are sent, and the `up` is not witnessed. A watch would drop them. To drop them here would lose a real outage whenever the forwarder was away too, since after a crash the history knows only to within 10 minutes how long it was watching.
 
+The delay has since come to [count from the earliest start](two-feeds.md#when-a-down-is-due).
+
 ## The id
 
 | Option | Why not, or why |

@@ -131,6 +131,12 @@ func TestAnInventoryIsTheListAndIsReloadedWhenAsked(t *testing.T) {
 	s.awaitDark(t, "1")
 	s.outageSays(t, "0/0", 0, `^0000000000000050 .*\n1 dark`)
 	s.await(t, "GET /metrics", "", `fernmoor_warning{code="bad_file"} 0`)
+
+	// An export that had paused goes on.
+	s.write(t, "inventory.csv", "id\n0000000000000010\n0000000000000050\n0000000000000777\n")
+	s.await(t, "GET /metrics", "", `fernmoor_warning{code="not_reloaded"} 1`)
+	must(t, s.Process.Signal(syscall.SIGHUP))
+	s.await(t, "GET /metrics", "", `fernmoor_warning{code="not_reloaded"} 0`)
 }
 
 func TestTheRecordSaysOnlyWhatItWitnessed(t *testing.T) {

@@ -14,11 +14,13 @@ A retirement is confirmed by one other disk, which is before it has spread.
 ## Fix
 An undoing first waits 2 s and six round trips for news, and up to 5 s while its agent is fetching. If that still is, and nothing was undone, it exits 3. It does not wait for one id that the agent has as retired.
 
+News that takes longer, as across a partition, was still passed over. So an undoing of one id is now written even if that is not retired here, unless it is seen to run or the fleet does not have it. The usual rule then settles which was the later.
+
 ## Cost
-That wait, for a range or a mistyped id. News that takes longer, as across a partition, is still passed over, and the command says that it has undone none.
+That wait, and an entry of the register for that id, whose row then has `unretired_at`. An undoing of a range still passes over what has yet to arrive, and says how many it has undone.
 
 ## Tried in vain
-On paper: to write an undoing for an id that is not known to be retired would list every mistyped id, [as it once did](n-unretired-typo-is-dark-everywhere.md).
+On paper: to write an undoing for any id would list every mistyped id, [as it once did](n-unretired-typo-is-dark-everywhere.md).
 
 ## Test
-`TestAnUndoingRightAfterAConfirmedRetirementIsNotLost` in lab/run/recorded.
+`TestAnUndoingRightAfterAConfirmedRetirementIsNotLost` and `TestAnUndoingBeyondACutEndsAnEarlierRetirementAndNoLaterOne` in lab/run/recorded.

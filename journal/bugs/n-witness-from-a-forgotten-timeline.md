@@ -1,6 +1,6 @@
 # A witness from a forgotten timeline undoes a retirement
 
-Status: open. It came with [the fix for a blackout behind a cut](n-blackout-just-after-a-heal.md). Before that, the same rule hid outages instead.
+Status: open. It is fixed while a witness of the heal still runs. It came with [the fix for a blackout behind a cut](n-blackout-just-after-a-heal.md). Before that, the same rule hid outages instead.
 
 ## Found by
 
@@ -15,10 +15,14 @@ In simulation. A gateway is retired in or just before a partition, and that is c
 The neighbor's sighting is on a timeline that the live one's past lacks: one of a side that a heal has replaced, or one from over four blackouts ago.
 So no other witness can compare its own sighting with that one. To the neighbor it looks like a run behind the retirement's own partition.
 
-## What might fix it
+## Fix
 
-The witnesses that ran through that heal knew both timelines. They could save which one they gave up, and when, and answer for sightings on it.
+The witnesses that ran through that heal know both timelines. They now answer for a sighting on the one that they gave up.
+
+## What is left
+
+They forget that at a restart, and at the next such heal.
 
 ## Test
 
-`TestAWitnessFromAForgottenTimelineCastsNoDoubt` in lab/run/recorded is marked.
+`TestAWitnessFromAForgottenTimelineCastsNoDoubt` in lab/run/recorded failed before.

@@ -39,11 +39,20 @@ func (g *Gateway) LacksMajority() bool {
 	return g.CutOff() || 2*reach.Now <= reach.Before
 }
 
+// amongNewcomers reports whether only its seeds or its settings tell of a fleet beyond those whom it reaches.
+func (g *Gateway) amongNewcomers() bool {
+	reach := g.census.Reach()
+	return reach.SeedsSilent || reach.Partitioned() && 2*g.Roster().Known.Len() < reach.Before
+}
+
 // RetirementsCaughtUp reports whether it has joined, and that copy has been compared with another or it has no neighbor.
 func (g *Gateway) RetirementsCaughtUp() bool { return g.retirements.CaughtUp() }
 
 // RetirementsCompared reports whether it has, once in this run, had all that another gateway had.
 func (g *Gateway) RetirementsCompared() bool { return g.retirements.Compared() }
+
+// HasFleetsRetirements reports whether that other cannot have been a new one, with which it was cut off.
+func (g *Gateway) HasFleetsRetirements() bool { return g.retirements.HasFleets() }
 
 // RetirementsFetching reports whether it is asking another copy for what it lacks, or is about to.
 func (g *Gateway) RetirementsFetching() bool { return g.retirements.Fetching() }

@@ -15,6 +15,11 @@ import (
 // Compared reports whether this copy has, in this run, had all that another gateway's had.
 func (r *Retirements) Compared() bool { return r.compared }
 
+// HasFleets is Compared, but not for an empty copy that was compared only among newcomers.
+func (r *Retirements) HasFleets() bool { return r.hasFleets }
+
+func (r *Retirements) amongNewcomers() bool { return r.AmongNewcomers != nil && r.AmongNewcomers() }
+
 // CaughtUp reports whether it has joined, and has been compared or has nobody to ask.
 func (r *Retirements) CaughtUp() bool {
 	alone := len(r.Overlay.Neighbors) == 0
@@ -30,11 +35,13 @@ func (r *Retirements) noteComparison(from, source netip.AddrPort, message wire.M
 		same = m.Sum == own.Sum && m.Weight == own.Weight
 	}
 	r.compared = r.compared || same
+	r.hasFleets = r.hasFleets || same && (len(r.table.pieces) > 0 || !r.amongNewcomers())
 }
 
 // askNeighbor reports whether it has begun a pull.
 func (r *Retirements) askNeighbor() bool {
-	if r.compared || r.Fetching() || !r.Self.Joined || !r.inUse() {
+	answered := r.hasFleets || r.compared && r.amongNewcomers()
+	if answered || r.Fetching() || !r.Self.Joined || !r.inUse() {
 		return false
 	}
 	i := slices.IndexFunc(r.Overlay.Neighbors, func(n *overlay.Neighbor) bool { return n.Confirmed() && !n.Doubted() })

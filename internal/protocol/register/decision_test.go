@@ -79,3 +79,31 @@ func TestACrossingThatHasLostItsNamesPassesForASuccessionOnlyByChance(t *testing
 		}
 	}
 }
+
+// Release 0.6.1 has made the first decisions, and so the last of those names no other.
+func TestNamesThatWereCutShortCastNoDoubtOnWhatCameBefore(t *testing.T) {
+	const lastNameless = 3
+	decide := func(held Entry, date int64) Entry {
+		d := Decision{Version: Reversed(held.Version), Form: Placed, Date: date, Moment: Moment{Timeline: uint32(2*date + 1)}}
+		return after(held, d.Entry())
+	}
+	line := []Entry{{}}
+	for date := int64(1); date <= 7; date++ {
+		e := decide(line[date-1], date)
+		if date <= lastNameless {
+			e.Follows = ""
+		}
+		line = append(line, e)
+	}
+	last := newItem(line[len(line)-1], 0)
+	for _, old := range line[1 : len(line)-1] {
+		if stands, _ := settleUnordered(newItem(old, 0), last); !IsRetired(stands.Version) {
+			t.Errorf("version %x undoes a retirement that has come of it", old.Version)
+		}
+	}
+	crossing := decide(line[lastNameless], 4)
+	crossing.Note = Decision{Form: Placed, Date: 2, Moment: Moment{Timeline: 99}}.Entry().Note
+	if stands, _ := settleUnordered(newItem(crossing, 0), last); IsRetired(stands.Version) {
+		t.Error("an undoing that has crossed the retirement yields to it")
+	}
+}

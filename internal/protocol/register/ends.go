@@ -54,11 +54,11 @@ func (r *Retirements) wasAdjacent(id skipplus.ID, earlier Witnessed) bool {
 	return !slices.ContainsFunc(earlier.Unended, func(s Sighting) bool { return !s.Carried && low < s.ID && s.ID < high })
 }
 
-// overBy returns a moment by which the run that made a sighting had ended, or zero. The earliest stands while the live timeline can be compared with it.
-func (r *Retirements) overBy(o outlived) Moment {
+// overBy returns a moment that follows a sighting from an earlier run or timeline, or zero. The earliest stands while the live timeline can be compared with it.
+func (r *Retirements) overBy(s Sighting) Moment {
 	t := &r.timeline
-	if _, kin := t.before(o.CarriedUntil.Timeline); !t.exists() || kin && o.CarriedUntil.Timeline != 0 {
-		return o.CarriedUntil
+	if _, kin := t.before(s.OverBy.Timeline); !t.exists() || kin && s.OverBy.Timeline != 0 {
+		return s.OverBy
 	}
 	return t.momentOf(max(r.began, t.began) + time.Second)
 }
@@ -72,7 +72,7 @@ func (r *Retirements) endOutlived(s *sighting) {
 	}
 	made, _ := momentOf(held)
 	at, known := r.timeOf(made)
-	backEarlier := made.surelyAfter(o.CarriedUntil) || r.beganAfter(made, o.CarriedUntil) || r.beganAfter(made, r.overBy(*o))
+	backEarlier := made.surelyAfter(o.OverBy) || r.beganAfter(made, o.OverBy) || r.beganAfter(made, r.overBy(o.Sighting))
 	if backEarlier || known && at-timelineMargin > r.began {
 		r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool { return o.ID == s.ID })
 		s.SawEnd = true
@@ -137,13 +137,24 @@ func (r *Retirements) onEnds(from *session.Sender, m *wire.Ends) {
 		case s == nil || s.check != s.hash():
 		case !m.Asks && r.mayBeAsLate(at, s.Moment):
 			r.takeEnd(from.ID, m, s, at)
-		case m.Asks && s.SawEnd && r.mayBeAsLate(s.Moment, at):
-			answers = withEnd(answers, s.Sighting)
+		case m.Asks && s.SawEnd:
+			if seen := r.onTimelineOf(at, s.Sighting); r.mayBeAsLate(seen.Moment, at) {
+				answers = withEnd(answers, seen)
+			}
 		}
 	}
 	for _, answer := range answers {
 		r.Pacer.Post(pacer.Chores, from.Address, answer)
 	}
+}
+
+// onTimelineOf dates a sighting on the timeline of a moment, if this run has given that up for the sighting's own.
+func (r *Retirements) onTimelineOf(m Moment, s Sighting) Sighting {
+	former := r.timeline.former
+	if at, known := r.timeOf(s.Moment); known && former.exists() && former.name == m.Timeline && at >= former.began {
+		s.Moment = former.momentOf(at)
+	}
+	return s
 }
 
 // withEnd adds a sighting to the answer that has its facts.

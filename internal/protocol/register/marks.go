@@ -1,7 +1,6 @@
 package register
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -48,31 +47,95 @@ func lacksMarks(version, other uint64) bool { return withMarks(version, other) !
 // An entry has up to mostNames. A disk that has missed more decisions about one id, and a blackout, has that gateway listed.
 const nameBytes, mostNames = 4, 32
 
+const noName = 0
+
 // nameOf returns that of an operator's decision, which is the end of its date. Any other entry has none.
-func nameOf(e Entry) []byte {
+func nameOf(e Entry) uint32 {
 	d := Read(e)
 	if d.Kind == Returned || d.Date == 0 || d.Form == Imported {
-		return nil
+		return noName
 	}
 	if d.Kind == Retired {
 		d.Date = ^d.Date // A doubt has the date of the retirement that it undoes.
 	}
-	return binary.BigEndian.AppendUint32(nil, uint32(d.Date))
+	return uint32(d.Date)
 }
 
-func hasName(names, name []byte) bool {
-	return slices.ContainsFunc(slices.Collect(slices.Chunk(names, nameBytes)), func(other []byte) bool { return bytes.Equal(other, name) })
+// ancestry is an entry's names, read.
+type ancestry struct {
+	// names are the latest first.
+	names []uint32
+	// cutAt, unless zero, is the version of an entry that had lost its names. Nothing shows what came before that.
+	cutAt uint64
 }
 
-// after returns an entry that also names another, and what that names as far as there is room.
-func after(earlier, e Entry) Entry {
-	var names []byte
-	for name := range slices.Chunk(slices.Concat(nameOf(earlier), []byte(e.Follows), []byte(earlier.Follows)), nameBytes) {
-		if len(names) < mostNames*nameBytes && !hasName(names, name) {
-			names = append(names, name...)
+// cutMark is no name, and is followed by cutAt. Release 0.7.0 passes both on as names.
+const cutMark = noName
+
+func ancestryOf(e Entry) (a ancestry) {
+	if e.Follows == "" && isCounted(e.Version) && e.Version != Reversed(0) {
+		return ancestry{cutAt: e.Version}
+	}
+	return readAncestry(e.Follows)
+}
+
+func readAncestry(follows wire.Note) (a ancestry) {
+	marked := false
+	for rest := []byte(follows); len(rest) >= nameBytes; rest = rest[nameBytes:] {
+		word := binary.BigEndian.Uint32(rest)
+		if marked {
+			a.cutAt = uint64(word)
+		} else if word != cutMark {
+			a.names = append(a.names, word)
+		}
+		marked = word == cutMark
+	}
+	return a
+}
+
+// note drops the oldest of too many. What they stood for then seems to have crossed the entry, which hides no outage.
+func (a ancestry) note() wire.Note {
+	words := slices.Clone(a.names)
+	if a.cutAt != 0 {
+		words = append(words, cutMark, uint32(a.cutAt))
+	}
+	if len(words) > mostNames {
+		words = a.names[:min(len(a.names), mostNames)]
+	}
+	var note []byte
+	for _, word := range words {
+		note = binary.BigEndian.AppendUint32(note, word)
+	}
+	return wire.Note(note)
+}
+
+// with adds an entry, and all that came before it.
+func (a ancestry) with(earlier Entry) ancestry {
+	theirs := ancestryOf(earlier)
+	all := ancestry{cutAt: max(a.cutAt, theirs.cutAt)}
+	for _, name := range slices.Concat([]uint32{nameOf(earlier)}, a.names, theirs.names) {
+		if name != noName && !slices.Contains(all.names, name) {
+			all.names = append(all.names, name)
 		}
 	}
-	e.Follows = wire.Note(names)
+	return all
+}
+
+// mayHave reports whether a decision is named, or may lie before the cut.
+func (a ancestry) mayHave(name uint32, version uint64) bool {
+	beforeCut := version&^allMarks <= a.cutAt&^allMarks && !lacksMarks(a.cutAt, version)
+	return slices.Contains(a.names, name) || beforeCut
+}
+
+// after returns a new entry that also names another, and what that names as far as there is room.
+func after(earlier, e Entry) Entry {
+	e.Follows = readAncestry(e.Follows).with(earlier).note()
+	return e
+}
+
+// overruling is [after] for an entry that is not new, and so may have lost its own names.
+func overruling(other, e Entry) Entry {
+	e.Follows = ancestryOf(e).with(other).note()
 	return e
 }
 
@@ -80,9 +143,10 @@ func after(earlier, e Entry) Entry {
 func hasCrossed(lower, higher Entry) bool {
 	name := nameOf(lower)
 	if _, placed := momentOf(lower); !placed && IsRetired(lower.Version) {
-		name = nil // It may be a copy from an outage file, whose dates follow that agent's clock.
+		name = noName // It may be a copy from an outage file, whose dates follow that agent's clock.
 	}
-	unnamed := higher.Follows != "" && name != nil && !hasName(append(nameOf(higher), higher.Follows...), name)
+	canTell := higher.Follows != "" && name != noName
+	unnamed := canTell && name != nameOf(higher) && !readAncestry(higher.Follows).mayHave(name, lower.Version)
 	return unnamed || lacksMarks(higher.Version, lower.Version)
 }
 

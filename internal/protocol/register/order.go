@@ -92,7 +92,7 @@ func proved(later, earlier, higher Entry) Entry {
 	if !onOneTimeline(later, earlier) {
 		both = pastDates(both) + 2
 	}
-	return above(Entry{Version: both}, after(earlier, later))
+	return above(Entry{Version: both}, overruling(earlier, later))
 }
 
 // settleUnordered is settle where no clock shows the order.
@@ -101,11 +101,11 @@ func settleUnordered(lower, higher item) (Entry, item) {
 	alike := IsRetired(lower.Version) == IsRetired(higher.Version)
 	switch {
 	case alike && later:
-		return above(higher.Entry, after(higher.Entry, lower.Entry)), lower
+		return above(higher.Entry, overruling(higher.Entry, lower.Entry)), lower
 	case alike:
 		e := higher.Entry
 		if crossed {
-			e = after(lower.Entry, e)
+			e = overruling(lower.Entry, e)
 		}
 		e.Version = withMarks(e.Version, lower.Version)
 		return e, higher
@@ -117,7 +117,7 @@ func settleUnordered(lower, higher item) (Entry, item) {
 		undoing, retirement = higher, lower
 	}
 	both := pastDates(withMarks(higher.Version, lower.Version))
-	return above(Entry{Version: both}, after(retirement.Entry, unordered(undoing.Entry))), undoing
+	return above(Entry{Version: both}, overruling(retirement.Entry, unordered(undoing.Entry))), undoing
 }
 
 // isLaterUnderEarlierRelease reports whether the lower of two entries is the later, where release 0.5.0 has left only dates.

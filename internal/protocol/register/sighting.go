@@ -25,6 +25,8 @@ type Retirements struct {
 	Register
 	// CutOff, if set, reports whether this gateway is on the small side of a cut. LacksMajority is true in each half too.
 	CutOff, LacksMajority func() bool
+	// AmongNewcomers, if set, reports whether it is cut off with none that has known the fleet.
+	AmongNewcomers func() bool
 
 	center bool
 	// sightings are of those that are or were neighbors.
@@ -40,8 +42,8 @@ type Retirements struct {
 	companions []skipplus.ID
 	askAt      base.Time
 	askNext    uint16
-	// compared: this copy has, in this run, had all that another had.
-	compared bool
+	// compared: this copy has, in this run, had all that another had. hasFleets: that one can speak for the fleet.
+	compared, hasFleets bool
 	// dateOffset is the Unix time in milliseconds at which this run's clock read zero, or zero if that is not known.
 	dateOffset int64
 }
@@ -61,19 +63,19 @@ type Facts struct {
 	Spent bool
 	// Apart: its witness reached no majority of the fleet just then.
 	Apart bool
+	// OverBy, unless zero, is a moment of a later timeline by which it had been made. If it is carried, its witness's run was over by then too.
+	OverBy Moment
 	// The rest is only for a disk. Answering: its gateway has been heard since any suspect was first missed.
 	// Missed, which no disk keeps, says that it is a suspect.
 	Answering, Missed bool
 	// Carried: an earlier run has left it as unended, with CarriedNextSave for its [Witnessed.NextSave], in seconds.
-	// That run was over by CarriedUntil, unless this is zero.
 	Carried         bool
 	CarriedNextSave uint16
-	CarriedUntil    Moment
 }
 
 // lasting returns those that are not only for a disk.
 func (f Facts) lasting() Facts {
-	return Facts{SawEnd: f.SawEnd, Left: f.Left, Spent: f.Spent, Apart: f.Apart}
+	return Facts{SawEnd: f.SawEnd, Left: f.Left, Spent: f.Spent, Apart: f.Apart, OverBy: f.OverBy}
 }
 
 // Witnessed is what a gateway leaves for its next run.
@@ -163,9 +165,12 @@ func (r *Retirements) Witnessed() (w Witnessed) {
 			continue
 		}
 		seen := Sighting{s.ID, s.Moment, s.lasting()}
+		if s.Timeline != r.timeline.name && !s.Spent {
+			seen.OverBy = r.overBy(seen)
+		}
 		if o := r.outlivedOf(seen); o != nil {
 			seen.Carried, seen.CarriedNextSave = true, uint16(min(o.nextSave, LongestSavePause)/time.Second)
-			seen.CarriedUntil = r.overBy(*o)
+			seen.OverBy = r.overBy(o.Sighting)
 			w.Unended = append(w.Unended, seen)
 		} else if n := r.Overlay.Neighbors.Find(s.ID); n != nil {
 			seen.Answering, seen.Missed = !n.Doubted() && !n.Probing() && n.HeardAt() > missedAt, n.Doubted()
@@ -206,7 +211,7 @@ func (r *Retirements) WriteAged(entries ...wire.AgedEntry) {
 	made := map[skipplus.ID]Entry{} // One call may have an undoing, and the retirement that follows it.
 	for i, e := range entries {
 		if Read(e.Entry).Form == Fresh {
-			entries[i].Entry = after(made[e.Key], r.placed(e.Entry, r.present()))
+			entries[i].Entry = after(made[e.Key], r.placed(e.Entry, r.momentOfNew(e)))
 			made[e.Key] = entries[i].Entry
 		} else {
 			entries[i].Age = max(e.Age, r.ageByMoment(e.Entry))
@@ -217,6 +222,16 @@ func (r *Retirements) WriteAged(entries ...wire.AgedEntry) {
 		r.spread(r.merge(r.aged(entries)))
 		r.reinstate(rivals)
 	})
+}
+
+// momentOfNew is the present, but for a return. That goes by the end of its run, however long a disk has held it up.
+func (r *Retirements) momentOfNew(e wire.AgedEntry) Moment {
+	present := r.present()
+	if Read(e.Entry).Kind != Returned {
+		return present
+	}
+	ended := r.Self.Now - base.Time(min(e.Age, maxTicks))*wire.AgeUnit
+	return r.timeline.momentOf(max(ended, r.timeline.began))
 }
 
 // Place dates a decision that is being made, and leaves any other entry as it is.
@@ -240,10 +255,14 @@ func (r *Retirements) ageByMoment(e Entry) uint64 {
 // AgeAtBirth returns the age with which an entry starts, if its maker knows that gateway to have been dark for so long.
 //
 // No clock shows whether a run came just before a retirement or just after it. If the maker has not seen that run, the gateway is to be listed.
-// So a new retirement starts as old as the timeline's margin, but younger than the outage that it ends.
+// So a new retirement starts as old as the timeline's margin, but younger than the outage that it ends. A return is as old as that outage.
 func AgeAtBirth(e Entry, darkFor time.Duration) uint64 {
-	if !IsRetired(e.Version) || Read(e).Form != Fresh {
+	d := Read(e)
+	if d.Form != Fresh || d.Kind == Unretired {
 		return 0
+	}
+	if d.Kind == Returned {
+		return uint64(max(darkFor, 0) / wire.AgeUnit)
 	}
 	// Half a second keeps it clear of the gateway's last words. Whole seconds keep the entries of one request alike.
 	age := min((darkFor - time.Second/2).Truncate(time.Second), timelineMargin)
@@ -408,7 +427,8 @@ func (r *Retirements) spend(s *sighting) {
 	}
 	at, known := r.timeOf(made)
 	afterBlackout := known && made.Timeline != s.Timeline && at-timelineMargin > heardBy
-	if afterBlackout || made.surelyAfter(s.Moment) || r.shownEarlier(*s, held) {
+	overBefore := made.surelyAfter(s.OverBy) || r.beganAfter(made, s.OverBy)
+	if afterBlackout || overBefore || made.surelyAfter(s.Moment) || r.shownEarlier(*s, held) {
 		r.markSpent(s)
 	}
 }

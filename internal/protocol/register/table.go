@@ -28,6 +28,8 @@ type Table struct {
 	// pieces are in the order of their keys.
 	pieces  [][]item
 	summary Summary
+	// TakenAt, unless zero, is when this copy was taken from a running register.
+	TakenAt Moment
 }
 
 // Summary differs between two tables that do.
@@ -249,7 +251,7 @@ func (t *Table) dropLast() (key skipplus.ID) {
 // Mended returns the table without its junk, in order, and with its true summary.
 func (t Table) Mended() Table {
 	if seen, whole := t.survey(); whole {
-		return Table{t.pieces, seen}
+		return Table{pieces: t.pieces, summary: seen}
 	}
 	mended, _ := Table{}.with(func(yield func(Entry, tick) bool) {
 		for _, i := range slices.Concat(t.pieces...) {

@@ -94,6 +94,19 @@ func (r *Retirements) timeOf(m Moment) (at base.Time, known bool) {
 	return 0, false
 }
 
+// Table returns the content, dated on the timeline.
+func (r *Retirements) Table() Table {
+	t := r.table
+	t.TakenAt = r.timeline.momentOf(r.Self.Now)
+	return t
+}
+
+// AgeOf returns how old a decision was when this copy was taken, if one steady clock shows both.
+func (t Table) AgeOf(e Entry) (age time.Duration, known bool) {
+	made, placed := momentOf(e)
+	return t.TakenAt.since(made), placed && made.Timeline != 0 && made.Timeline == t.TakenAt.Timeline
+}
+
 // seniority is coarse, so that two which began at about the same time are ordered alike everywhere, by their names.
 func seniority(reading base.Time) int { return bits.Len64(uint64(reading / time.Second)) }
 

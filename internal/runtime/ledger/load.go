@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"regexp"
 	"strings"
 	"time"
 
@@ -26,6 +27,8 @@ type loader struct {
 	// sealed: the file is not of version 1. Its first line promises so many records.
 	sealed   bool
 	promised int
+	// torn: that line is damaged only in its count and its sum, as when the power fails while it is rewritten.
+	torn bool
 	// records is the number of the last that was sound, and pending the line that awaits its seal.
 	records int
 	pending string
@@ -50,6 +53,11 @@ type loader struct {
 
 // ErrArriving says that a file which has just appeared is not whole yet.
 var ErrArriving = errors.New("the outage file is being written from outside, and is not whole yet")
+
+var (
+	errFirstLine = errors.New("the first line is damaged, or of an unknown format")
+	tornHeader   = regexp.MustCompile(`^fernmoor outage 2 \d{10} [0-9a-f]{8}\n$`)
+)
 
 // ForeignError says that a file is the record of another network.
 type ForeignError struct{ Network uint32 }
@@ -179,8 +187,10 @@ func (r *loader) read(content *bufio.Reader) error {
 	for number := 2; ; number++ {
 		line, err := content.ReadSlice('\n')
 		r.bytes += int64(len(line))
-		r.whole = damage == nil && r.sealed && r.records >= r.promised
+		r.whole = damage == nil && r.sealed && !r.torn && r.records >= r.promised
 		switch {
+		case errors.Is(err, io.EOF) && r.torn && r.records == 0:
+			return errFirstLine
 		case errors.Is(err, io.EOF) && (r.whole || len(line) == 0 && r.pending == "" && r.records >= r.promised):
 			return damage
 		case errors.Is(err, io.EOF):
@@ -208,10 +218,15 @@ func (r *loader) readHeader(content *bufio.Reader) error {
 	if r.sealed = true; first == string(header(r.promised)) {
 		return nil
 	}
+	// The records were synced before that write began. So if each is sound, none is missing.
+	if r.torn = tornHeader.MatchString(first); r.torn {
+		r.promised = 0
+		return nil
+	}
 	// Without the first line, only what follows it can show version 1.
 	rest, _ := content.Peek(content.Size())
 	r.sealed = !bytes.HasPrefix(rest, []byte("times ")) || bytes.Contains(rest, []byte("\n"+sealPrefix))
-	return errors.New("the first line is damaged, or of an unknown format")
+	return errFirstLine
 }
 
 // readLine reports whether it has found nothing wrong.

@@ -88,6 +88,28 @@ func (l *Ledger) Unretire(r skipplus.Range, t time.Time) (count int) {
 	return count
 }
 
+// UnretireUnheard is for a gateway that is not retired here. It undoes any retirement that has yet to arrive, as from beyond a cut.
+// It passes over one that is seen to run, which undoes that itself, and over an id that neither the ledger nor the fleet has, which may be mistyped.
+func (l *Ledger) UnretireUnheard(id skipplus.ID, inFleet bool, t time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	held, now := l.register.Get(id), instantOf(t)
+	i, found := l.search(id)
+	runs := found && l.members[i].living() && l.vouchedSince(skipplus.Only(id)) != nil
+	full := held.Version == 0 && l.register.Summary().Len >= register.MaxWritten
+	if runs || full || !found && !inFleet {
+		return
+	}
+	date := l.clock.unixMilli(now)
+	if !found {
+		undoing := register.Retirement(id, register.Undone(register.Reversed(held.Version), date), date)
+		l.made = append(l.made, register.Following(held, undoing))
+		return
+	}
+	m := l.members[i]
+	l.decideOn(m, register.Undone(register.Reversed(m.version), date), now)
+}
+
 // SetLagging says whether the register is known to lack some. No list is complete meanwhile.
 func (l *Ledger) SetLagging(lagging bool) {
 	l.mu.Lock()
@@ -97,15 +119,19 @@ func (l *Ledger) SetLagging(lagging bool) {
 
 // decide retires a gateway, or undoes that, for an operator.
 func (l *Ledger) decide(m *member, now instant) {
-	date, version := l.clock.unixMilli(now), register.Reversed(m.version)
+	version := register.Reversed(m.version)
 	if !register.IsRetired(version) {
-		version = register.Undone(m.version, date)
+		version = register.Undone(m.version, l.clock.unixMilli(now))
 	}
+	l.decideOn(m, version, now)
+}
+
+func (l *Ledger) decideOn(m *member, version uint64, now instant) {
 	entry := register.Retirement
 	if l.unproven(m) {
 		entry = register.Unproven
 	}
-	l.reverse(m, entry(m.ID, version, date), now)
+	l.reverse(m, entry(m.ID, version, l.clock.unixMilli(now)), now)
 }
 
 // undo follows a sighting.
@@ -166,8 +192,12 @@ func (l *Ledger) follow(m *member, e register.Entry, now instant) {
 // So a watch has time to see it up first. Where none vouches, the history restates it once one does.
 func (l *Ledger) awaitReturn(m *member, e register.Entry, now instant) {
 	heardAt, heard := l.returning[m.ID]
-	// The watch may have yet to see a run that has just begun. By a wrong clock, none has.
-	justBegun := l.clock.time(now).Sub(time.UnixMilli(register.DateOf(e))).Abs() < returnShowsWithin
+	// The watch may have yet to see a run that has just begun.
+	age, steady := l.register.AgeOf(e)
+	if !steady {
+		age = l.clock.time(now).Sub(time.UnixMilli(register.DateOf(e)))
+	}
+	justBegun := age.Abs() < returnShowsWithin
 	// A list that has only just been made would have had it.
 	justListed := (!m.witnessed || m.recheckedAt != 0) && now.since(m.darkBy()) <= returnShowsWithin
 	switch {
@@ -209,6 +239,7 @@ func (l *Ledger) Follow(table register.Table, t time.Time) {
 	// A copy gets lighter only by junk, or at its cap.
 	l.unshared = l.unshared || table.Summary().Weight <= before.Summary().Weight
 	l.dropUnproven(table.Since(before), instantOf(t))
+	l.register.TakenAt = table.TakenAt
 	for e := range table.Since(before) {
 		if i, found := l.search(e.Key); found {
 			l.follow(l.members[i], e, instantOf(t))
@@ -255,7 +286,9 @@ func (l *Ledger) Aged(entries []register.Entry, t time.Time) []wire.AgedEntry {
 			if m.witnessed && m.cause == silent && m.recheckedAt == 0 {
 				since = since.add(-safety.LongestFade) // No verdict comes of a shorter silence.
 			}
-			aged[i].Age = register.AgeAtBirth(e, instantOf(t).since(since))
+			if !m.living() {
+				aged[i].Age = register.AgeAtBirth(e, instantOf(t).since(since))
+			}
 		}
 	}
 	return aged

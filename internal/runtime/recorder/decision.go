@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -51,6 +52,8 @@ type Change struct {
 	Request
 	// unfetched: the fleet may have retirements that this gateway has not heard of.
 	unfetched bool
+	// inFleet: it is about one id, which the roster or the list of leaves has.
+	inFleet bool
 }
 
 // Apply makes it, and returns how many gateways it has changed. With an error that is none.
@@ -61,6 +64,9 @@ func (c Change) Apply(l *ledger.Ledger, now time.Time) (int, error) {
 	count := l.Unretire(c.IDs, now)
 	if count == 0 && c.unfetched {
 		return 0, ErrUnfetched
+	}
+	if count == 0 && c.IDs.From == c.IDs.To {
+		l.UnretireUnheard(c.IDs.From, c.inFleet, now)
 	}
 	return count, nil
 }
@@ -203,9 +209,16 @@ func (d *Decision) fetch(ready *DecisionReady) {
 		ready.WakeAt = d.now + LookEvery
 	case d.change.Undo:
 		d.stage, d.change.unfetched = making, !fetched.ThisRun || d.recorder.Host.Core().RetirementsFetching()
+		d.change.inFleet = d.namesOneOfFleet()
 	default:
 		d.stage = looking
 	}
+}
+
+func (d *Decision) namesOneOfFleet() bool {
+	core, ids := d.recorder.Host.Core(), d.change.IDs
+	fleet := Feed{roster: core.Roster(), leaves: core.LeafList()}
+	return ids.From == ids.To && len(slices.Collect(fleet.expected(ids))) > 0
 }
 
 // awaitsNews reports whether a retirement that another agent has confirmed may still be on its way. An undoing would pass over that, and exit 0.

@@ -76,7 +76,7 @@ func (r *Recorder) nextFeed(tick bool) *Feed {
 	knowsWhom = knowsWhom || s.Inventoried
 	feed.Trusted = core.RetirementsCaughtUp() && knowsWhom && !s.Loading && !withheld
 	f.settled = f.settled || feed.Trusted
-	f.everFetched = f.everFetched || core.RetirementsCompared()
+	f.everFetched = f.everFetched || core.HasFleetsRetirements()
 
 	if r.foldersWithheld(s) {
 		f.levelAt = base.LongAgo
@@ -151,7 +151,7 @@ func (r *Recorder) Fetched(now base.Time) Fetched {
 	neighbors, _ := core.TableSize()
 	heard := core.RetirementsCaughtUp() || core.RetirementsCompared()
 	heard = heard && !r.foldersWithheld(r.Host.Situation())
-	ever := r.feed.everFetched || core.RetirementsCompared()
+	ever := r.feed.everFetched || core.HasFleetsRetirements() || core.IsWholeFleet()
 	alone := neighbors == 0 && core.IsWholeFleet()
-	return Fetched{ThisRun: heard || alone, Ever: ever || core.IsWholeFleet(), Starting: now < r.feed.loadedAt+firstFetchTakes}
+	return Fetched{ThisRun: heard && ever || alone, Ever: ever, Starting: now < r.feed.loadedAt+firstFetchTakes}
 }

@@ -104,7 +104,7 @@ func (r *Recorder) endTick(inUse bool) {
 
 // RecordSave returns how to make a save that Ready has not asked for, as the last before a stop. It too is answered with [RecordSaved].
 func (r *Recorder) RecordSave() RecordSave {
-	return RecordSave{Fetched: r.Host.Core().RetirementsCompared()}
+	return RecordSave{Fetched: r.Host.Core().HasFleetsRetirements()}
 }
 
 func (r *Recorder) recordDue() *RecordSave {

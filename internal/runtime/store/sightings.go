@@ -38,6 +38,8 @@ const (
 	carriedBit
 	apartBit
 	leftBit
+	// overByBit only sees to it that a line of facts comes before the second line.
+	overByBit
 	carriedShift = 8
 )
 
@@ -45,7 +47,7 @@ func flagsOf(f *register.Facts) map[uint32]*bool {
 	return map[uint32]*bool{sawEndBit: &f.SawEnd, spentBit: &f.Spent, answeringBit: &f.Answering, carriedBit: &f.Carried, apartBit: &f.Apart, leftBit: &f.Left}
 }
 
-// factsLines has a second line if the sighting has a CarriedUntil. That looks like one more repeat.
+// factsLines has a second line if the sighting has an OverBy. That looks like one more repeat.
 func factsLines(s register.Sighting) (lines []register.Sighting) {
 	bits := uint32(s.CarriedNextSave) << carriedShift
 	for bit, set := range flagsOf(&s.Facts) {
@@ -53,11 +55,14 @@ func factsLines(s register.Sighting) (lines []register.Sighting) {
 			bits |= bit
 		}
 	}
+	if s.OverBy.Timeline != 0 {
+		bits |= overByBit
+	}
 	if bits != 0 {
 		lines = append(lines, register.Sighting{ID: s.ID, Moment: register.Moment{Seconds: bits}})
 	}
-	if s.Carried && s.CarriedUntil.Timeline != 0 {
-		lines = append(lines, register.Sighting{ID: s.ID, Moment: s.CarriedUntil})
+	if s.OverBy.Timeline != 0 {
+		lines = append(lines, register.Sighting{ID: s.ID, Moment: s.OverBy})
 	}
 	return lines
 }
@@ -65,7 +70,7 @@ func factsLines(s register.Sighting) (lines []register.Sighting) {
 // withLine adds what one line says.
 func withLine(f register.Facts, line register.Sighting) register.Facts {
 	if !isFactsLine(line) {
-		f.CarriedUntil = line.Moment
+		f.OverBy = line.Moment
 		return f
 	}
 	for bit, set := range flagsOf(&f) {

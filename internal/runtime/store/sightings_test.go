@@ -72,17 +72,17 @@ func TestWhatIsKnownOfASightingOutlastsAPowerCut(t *testing.T) {
 	folder := openFolder(t, t.TempDir())
 	saved := register.Witnessed{Timeline: 7}
 	for i, facts := range []register.Facts{
-		{SawEnd: true, Apart: true}, {Spent: true, Left: true}, {}, {Carried: true, CarriedNextSave: 900, CarriedUntil: register.Moment{Timeline: 9, Seconds: 40}}, {Answering: true},
+		{OverBy: register.Moment{Timeline: 9, Seconds: 1}}, {SawEnd: true, Apart: true}, {Spent: true, Left: true}, {}, {Carried: true, CarriedNextSave: 900, OverBy: register.Moment{Timeline: 9, Seconds: 40}}, {Answering: true},
 	} {
 		saved.Sightings = append(saved.Sightings, register.Sighting{ID: skipplus.ID(i), Moment: register.Moment{Timeline: 7, Seconds: uint32(i)}, Facts: facts})
 	}
-	saved.Unended = saved.Sightings[3:]
+	saved.Unended = saved.Sightings[4:]
 	must(t, folder.SaveSightings(saved, MachineClock{Boot: 1}))
 	if got := folder.LoadSightings(MachineClock{Boot: 1}); !reflect.DeepEqual(got, saved) {
 		t.Errorf("got %+v, want %+v", got, saved)
 	}
 	// Release 0.6.1 dates the disk by the last line.
-	if lines := strings.Split(string(formatSightings(saved, MachineClock{})), "\n"); lines[len(lines)-2] != "0000000000000004 00000007 4" {
+	if lines := strings.Split(string(formatSightings(saved, MachineClock{})), "\n"); lines[len(lines)-2] != "0000000000000005 00000007 5" {
 		t.Errorf("it has %q", lines)
 	}
 }

@@ -22,12 +22,11 @@ import (
 
 // agent is the process: its gateways, of which there is usually one, and their ways in.
 type agent struct {
-	log      *slog.Logger
-	members  []*member
-	secrets  *secrets
-	reloader reloader
-	// inventory has no path if there is none.
-	inventory config.InventoryFile
+	log       *slog.Logger
+	members   []*member
+	secrets   *secrets
+	reloader  reloader
+	inventory inventory
 	// scale is how many ordinary gateways' worth of requests the doors take.
 	scale int
 	// mostMemory is the soft limit for all its gateways and clients.
@@ -50,7 +49,7 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 	if err != nil {
 		return err
 	}
-	a := &agent{log: logqueue.Wrap(log), inventory: settings.InventoryFile(), doors: doors{closed: make(chan struct{})}}
+	a := &agent{log: logqueue.Wrap(log), inventory: inventory{InventoryFile: settings.InventoryFile()}, doors: doors{closed: make(chan struct{})}}
 	defer logqueue.Flush(a.log)
 	if err = a.start(settings); err != nil {
 		return err

@@ -32,8 +32,6 @@ type secrets struct {
 	files []*secretFile
 	// troubled has those that are exposed or bad, as of the last look.
 	troubled atomic.Pointer[[]base.WarningCode]
-	// badInventory: the last reload of that failed, which has the same warning as a bad secret.
-	badInventory atomic.Bool
 }
 
 func loadSecrets(settings *config.Settings, log *slog.Logger) (*secrets, error) {

@@ -56,13 +56,9 @@ func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) {
 
 // followSecrets runs apart from supervise, so that a file on a hung mount keeps nobody from stopping the agent.
 func (a *agent) followSecrets(ctx context.Context, hangups <-chan os.Signal, looks <-chan struct{}) {
-	inventories := make(chan struct{}, 1)
+	inventories, inventoryLooks := make(chan struct{}, 1), make(chan struct{}, 1)
 	defer close(inventories)
-	go func() { // A large one takes longer to read than a withdrawal may wait.
-		for range inventories {
-			a.reloadInventory()
-		}
-	}()
+	go a.followInventory(inventories, inventoryLooks) // A large one takes longer to read than a withdrawal may wait.
 	reloads, settingsLooks := make(chan struct{}, 1), make(chan struct{}, 1)
 	go a.reloader.follow(ctx, reloads, settingsLooks) // So do many revocations to check.
 	for {
@@ -76,6 +72,7 @@ func (a *agent) followSecrets(ctx context.Context, hangups <-chan os.Signal, loo
 		case <-looks:
 			a.secrets.reload(a.log, false)
 			nudge(settingsLooks)
+			nudge(inventoryLooks)
 		}
 	}
 }

@@ -31,10 +31,12 @@ func (s *secrets) noteTroubles() {
 // troublesOf returns the warnings about the whole agent's files, and about one gateway's private key.
 func (a *agent) troublesOf(m *member) (warnings []base.Warning) {
 	files, ofSecrets := a.reloader.state.Load(), *a.secrets.troubled.Load()
+	settingsWait := files.Error == "" && len(notInUse(files)) > 0
+	inventoryWaits := !a.inventory.bad.Load() && a.inventory.outdated.Load()
 	holds := map[base.WarningCode]bool{
 		node.WarnExposedSecret: m.keyExposed.Load(),
-		node.WarnBadFile:       a.secrets.badInventory.Load() || files.Error != "",
-		node.WarnNotReloaded:   files.Error == "" && len(notInUse(files)) > 0,
+		node.WarnBadFile:       a.inventory.bad.Load() || files.Error != "",
+		node.WarnNotReloaded:   settingsWait || inventoryWaits,
 	}
 	for _, code := range aboutFiles {
 		if holds[code] || slices.Contains(ofSecrets, code) {

@@ -33,7 +33,8 @@ func newOutageCommand() *cobra.Command {
 		Long: "List the dark gateways of a range, and have the agent go on watching it.\n" +
 			"The list is complete only if the exit code is 0. A whole fleet's takes some minutes at first.\n" +
 			"Retiring and undoing it need the agent's token, or the right to write its data folder.\n" +
-			"They exit 0 once another machine has stored the decision. With exit 3, the message says whether the agent has taken it.",
+			"They exit 0 once another machine has stored the decision. With exit 3, the message says whether the agent has taken it.\n" +
+			"They exit 1 if they can do nothing for one id, unless that is already as asked.",
 		Example:           "  fernmoor outage 0/0\n  fernmoor outage --retire 0101000000000007\n  fernmoor outage --retired 0/0\n  fernmoor outage --history --since 48h --csv 0/0",
 		Args:              f.checkArguments,
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -82,24 +83,13 @@ func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []strin
 	case f.retire:
 		return f.retireDark(cmd, agent, ids)
 	case f.unretire:
-		count, err := agent.Unretire(cmd.Context(), ids)
-		return f.printChange(cmd, "Retired gateways that count as dark again", count, answer.Unretired{Failed: answer.FailureOf(count, err), Count: count}, err)
+		return f.undoRetirements(cmd, agent, ids)
 	case f.history:
 		return f.listHistory(cmd, agent, ids)
 	case f.retired:
 		return f.listRetired(cmd, agent, ids)
 	}
-	deadline := time.Now().Add(f.timeout)
-	picture, err := f.awaitPicture(cmd.Context(), agent, ids, deadline)
-	if err != nil {
-		return err
-	}
-	outage, err := agent.Outage(cmd.Context(), ids)
-	// That picture was one agent's, and another's may still be filling.
-	for err == nil && !outage.Complete && outage.Lost.IsZero() && len(f.addresses) > 1 && time.Until(deadline) > fernmoor.HeartbeatEvery {
-		time.Sleep(fernmoor.HeartbeatEvery)
-		outage, err = agent.Outage(cmd.Context(), ids)
-	}
+	outage, picture, err := f.awaitOutage(cmd.Context(), agent, ids)
 	if err != nil {
 		return err
 	}
@@ -110,30 +100,6 @@ func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []strin
 	}
 	fmt.Fprint(cmd.ErrOrStderr(), remarks(fernmoor.Caveats{Partitioned: outage.Partitioned}, answer.Picture(question.Typed(), picture).Advice))
 	return cmp.Or(err, doubtOf(outage, picture))
-}
-
-func (f *outageFlags) retireDark(cmd *cobra.Command, agent *client.Client, ids fernmoor.Range) error {
-	if ids.From != ids.To && !f.yes {
-		return usageError(fmt.Errorf("this would retire every gateway from %s to %s that is dark now: add --yes if that is meant", ids.From, ids.To))
-	}
-	count, err := agent.Retire(cmd.Context(), ids)
-	if count == 0 && err == nil {
-		fmt.Fprintln(cmd.ErrOrStderr(), "Only a gateway that 'fernmoor outage' lists as dark can be retired.")
-	}
-	return f.printChange(cmd, "Dark gateways retired", count, answer.Retired{Failed: answer.FailureOf(count, err), Count: count}, err)
-}
-
-// printChange also tells of one that is not confirmed, or that only some agents have made.
-func (f *outageFlags) printChange(cmd *cobra.Command, title string, count int, body any, err error) error {
-	_, isRetry := errors.AsType[*fernmoor.RetryError](err)
-	switch {
-	case count == 0 && err != nil && !isRetry:
-	case f.json:
-		return cmp.Or(err, printJSON(cmd.OutOrStdout(), body))
-	case count > 0 || err == nil:
-		fmt.Fprintf(cmd.OutOrStdout(), "%s: %d.\n", title, count)
-	}
-	return err
 }
 
 func (f *outageFlags) listRetired(cmd *cobra.Command, agent *client.Client, ids fernmoor.Range) error {
@@ -150,6 +116,22 @@ func (f *outageFlags) listRetired(cmd *cobra.Command, agent *client.Client, ids 
 	}
 	fmt.Fprintf(lines, "%d retired.\n", len(retired))
 	return cmp.Or(lines.Flush(), err)
+}
+
+// awaitOutage has a range watched, and returns its list once that is complete, or else the last before the timeout.
+func (f *outageFlags) awaitOutage(ctx context.Context, agent *client.Client, ids fernmoor.Range) (fernmoor.Outage, fernmoor.Picture, error) {
+	deadline := time.Now().Add(f.timeout)
+	picture, err := f.awaitPicture(ctx, agent, ids, deadline)
+	if err != nil {
+		return fernmoor.Outage{}, picture, err
+	}
+	outage, err := agent.Outage(ctx, ids)
+	// That picture was one agent's, and another's may still be filling.
+	for err == nil && !outage.Complete && outage.Lost.IsZero() && len(f.addresses) > 1 && time.Until(deadline) > fernmoor.HeartbeatEvery {
+		time.Sleep(fernmoor.HeartbeatEvery)
+		outage, err = agent.Outage(ctx, ids)
+	}
+	return outage, picture, err
 }
 
 // awaitPicture returns the picture once it is complete, or else the last before the deadline.

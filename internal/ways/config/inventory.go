@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
@@ -14,6 +15,11 @@ import (
 
 // What an agent has the memory for.
 const agentIDs, agentPipedBytes = 163_840, 8 << 20
+
+// An export may write the file in place, and half of it looks like a smaller fleet. So it must have been left alone for inventoryRest.
+const inventoryRest, inventoryPatience, leastInventoryRest = time.Second, time.Minute, 100 * time.Millisecond
+
+var errInventoryChanging = errors.New("it is still being written: try again once it is whole")
 
 // InventoryFile says how to read the ids of an inventory.
 type InventoryFile struct {
@@ -34,6 +40,15 @@ func (f InventoryFile) Read() ([]fernmoor.ID, error) {
 	if f.Path == "" {
 		return nil, nil
 	}
+	for began := time.Now(); ; {
+		ids, err := f.readAtRest()
+		if !errors.Is(err, errInventoryChanging) || time.Since(began) > inventoryPatience {
+			return ids, err
+		}
+	}
+}
+
+func (f InventoryFile) readAtRest() ([]fernmoor.ID, error) {
 	file, err := os.Open(f.Path)
 	if err != nil {
 		return nil, invalid.Errorf("inventory: %w", err)
@@ -62,9 +77,11 @@ func (f InventoryFile) readOpen(file *os.File) ([]fernmoor.ID, error) {
 		}
 		return audit.ReadIDs(bytes.NewReader(saved), options, f.MostIDs)
 	}
+	// The file's date is by a clock that may be wrong either way.
+	time.Sleep(min(max(inventoryRest-time.Since(before.ModTime()), leastInventoryRest), inventoryRest))
 	ids, err := audit.ReadIDs(file, options, f.MostIDs)
 	if after, _ := file.Stat(); after != nil && (after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime())) {
-		return nil, errors.New("it changed while it was read: try again once it is written")
+		return nil, errInventoryChanging
 	}
 	return ids, err
 }

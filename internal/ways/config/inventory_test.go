@@ -2,11 +2,15 @@ package config
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"fernmoor.example/fernmoor"
 )
@@ -27,4 +31,28 @@ func TestAnInventoryIsTakenWholeOrNotAtAll(t *testing.T) {
 			t.Errorf("%q: got %v, %v", content, ids, err)
 		}
 	}
+}
+
+func TestAnInventoryThatIsBeingWrittenIsReadOnceItIsWhole(t *testing.T) {
+	const rows, pause = 50, 300 * time.Millisecond
+	path := filepath.Join(t.TempDir(), "inventory.csv")
+	synctest.Test(t, func(t *testing.T) {
+		file, err := os.Create(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var export sync.WaitGroup
+		export.Go(func() {
+			defer file.Close()
+			for id := range rows {
+				fmt.Fprintf(file, "0x%016x\n", id+1)
+				time.Sleep(pause)
+			}
+		})
+		time.Sleep(rows * pause / 2)
+		ids, err := (&Settings{Inventory: path}).InventoryFile().Read()
+		if export.Wait(); len(ids) != rows || err != nil {
+			t.Errorf("it has %d ids, and %v", len(ids), err)
+		}
+	})
 }

@@ -51,7 +51,7 @@ type Agent struct {
 func (a *Agent) TimeOfDay() time.Time { return epoch.Add(a.fleet.Now() + a.ClockError) }
 
 // Running reports whether its process does.
-func (a *Agent) Running() bool { return a.run != nil }
+func (a *Agent) Running() bool { return a.run != nil || a.Node.IsLeaf() && a.Node.Up() }
 
 // Retirements returns a running agent's copy of that register.
 func (a *Agent) Retirements() register.Table { return a.run.core.Retirements() }
@@ -81,6 +81,10 @@ func (a *Agent) Keeper() *keeper.Keeper { return a.run.keeper }
 
 // Start starts the gateway once the data folder has been read. If that takes time, the fleet runs meanwhile.
 func (a *Agent) Start() {
+	if a.Node.IsLeaf() {
+		a.Node.Start(a.fleet.Hosts...)
+		return
+	}
 	r := newRun(a)
 	a.run = r
 	read := r.begin(r.keeper.Folder.Open)
@@ -95,6 +99,9 @@ func (a *Agent) Start() {
 func (a *Agent) Stop() {
 	r := a.run
 	if r == nil {
+		if a.Running() {
+			a.Node.Stop()
+		}
 		return
 	}
 	r.leaving = true

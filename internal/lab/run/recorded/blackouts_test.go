@@ -1,17 +1,18 @@
 package recorded_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/recorded"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
+	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
 // The retirement's clock begins and ends within the cut, so the witnesses cannot date it, though they never lose power.
@@ -271,11 +272,41 @@ func TestAWitnessFromAForgottenTimelineCastsNoDoubt(t *testing.T) {
 		step()
 		p.RunFor(settles)
 	}
-	var shown error
-	if death, dark := p.has(center, ledger.Dark, g.id); dark && death.Unordered {
-		shown = errors.New("its confirmed retirement is undone")
-	} else if dark {
-		t.Error("it is listed with no reason")
+	if _, retired := p.has(center, ledger.Retired, g.id); !retired {
+		t.Error("its confirmed retirement is undone")
 	}
-	knownbug.Always(t, "n-witness-from-a-forgotten-timeline", shown)
+}
+
+// Two gateways were neighbors only on an island with a timeline of its own. Long after the heal one is retired, while the other restarts.
+func TestASightingFromAnOldIslandCastsNoDoubt(t *testing.T) {
+	t.Parallel()
+	const size = 32
+	p := &play{Fleet: recorded.NewFleet(0), t: t, truth: newTruth()}
+	for i := range skipplus.ID(size) {
+		p.Add(1+i, sim.FieldLink, i == 0)
+	}
+	center, witness := p.Agents[0], p.Agents[1]
+	p.Seeds = append(p.Seeds, center.Node.Address(), witness.Node.Address())
+	p.start(p.Agents...)
+	p.RunFor(settles)
+	hasMet := func(a *recorded.Agent) bool {
+		seen := witness.SyncedFolder().LoadSightings(store.MachineClock{}).Sightings
+		return a == witness || slices.ContainsFunc(seen, func(s register.Sighting) bool { return s.ID == a.Node.ID() })
+	}
+	g := p.Agents[slices.IndexFunc(p.Agents, func(a *recorded.Agent) bool { return !hasMet(a) })]
+	var heal func()
+	third := p.Agents[2]
+	powerCut := func() { witness.PowerCut(); g.PowerCut(); third.PowerCut() }
+	start := func() { p.start(witness, g, third) }
+	retire := func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.Node.ID())}) }
+	for _, step := range []func(){
+		func() { heal = p.Partition([]*sim.Node{witness.Node, g.Node, third.Node}) }, powerCut, start, g.PowerCut, powerCut,
+		func() { heal() }, third.Start, witness.Start, g.Start, witness.Stop, g.PowerCut, retire, witness.Start,
+	} {
+		step()
+		p.RunFor(settles)
+	}
+	if _, retired := p.has(center, ledger.Retired, g.Node.ID()); !retired {
+		t.Error("its confirmed retirement is undone")
+	}
 }

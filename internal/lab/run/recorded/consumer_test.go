@@ -17,14 +17,14 @@ import (
 type feed struct {
 	last store.Cursor
 	dark map[skipplus.ID]listed
-	// returned has the outage id of each up.
+	// returned has the outage id of each up that has ended a witnessed down.
 	returned map[string]bool
 }
 
 type listed struct {
 	outage string
-	// watched: from a fresh, witnessed down on, with no gap.
-	watched bool
+	// witnessed: it has come from such a down. watched: that was not restated, and no gap has followed.
+	witnessed, watched bool
 }
 
 func newFeed() *feed { return &feed{dark: map[skipplus.ID]listed{}, returned: map[string]bool{}} }
@@ -45,9 +45,12 @@ func (f *feed) take(e store.Event) {
 	f.last = e.Cursor
 	switch e.Kind {
 	case ledger.KindDown, ledger.KindUnretired:
-		f.dark[id] = listed{e.Outage.Of(id), e.Kind == ledger.KindDown && e.Witnessed && !e.Restated}
+		witnessed := e.Kind == ledger.KindDown && e.Witnessed
+		f.dark[id] = listed{e.Outage.Of(id), witnessed, witnessed && !e.Restated}
 	case ledger.KindUp:
-		f.returned[e.Outage.Of(id)] = true
+		if f.dark[id].witnessed {
+			f.returned[e.Outage.Of(id)] = true
+		}
 		delete(f.dark, id)
 	case ledger.KindRetired, ledger.KindUnlisted:
 		delete(f.dark, id)

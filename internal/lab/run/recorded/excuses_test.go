@@ -64,6 +64,9 @@ func newTruth() truth {
 }
 
 func (p *play) noteStart(a *recorded.Agent) {
+	if a.Node.IsLeaf() { // It keeps no timeline.
+		return
+	}
 	for center, losses := range p.clockLost {
 		if !p.apart(a, center) && p.clockBack[center] < losses[len(losses)-1] {
 			p.clockBack[center] = p.Now()
@@ -87,15 +90,15 @@ func (p *play) apart(a, b *recorded.Agent) bool {
 	return b != nil && slices.Contains(p.far, a) != slices.Contains(p.far, b)
 }
 
-// allBeside reports whether something holds for each other gateway on one's side.
+// allBeside reports whether something holds for each other member on one's side.
 func (p *play) allBeside(one *recorded.Agent, holds func(*recorded.Agent) bool) bool {
 	return !slices.ContainsFunc(p.Agents, func(a *recorded.Agent) bool {
-		return a != one && !p.apart(one, a) && !holds(a)
+		return a != one && !a.Node.IsLeaf() && !p.apart(one, a) && !holds(a)
 	})
 }
 
 func (p *play) notePowerCut(a *recorded.Agent) {
-	if !a.Running() {
+	if !a.Running() || a.Node.IsLeaf() {
 		return
 	}
 	p.noteDisks()

@@ -25,8 +25,8 @@ var epoch = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
 type Fleet struct {
 	*sim.World
 	Agents []*Agent
-	// Seeds are given to each that starts.
-	Seeds []netip.AddrPort
+	// Seeds are given to each member that starts, and Hosts to each leaf.
+	Seeds, Hosts []netip.AddrPort
 	// BeforePowerCut may be nil.
 	BeforePowerCut func(*Agent)
 	random         *rand.Rand
@@ -49,6 +49,13 @@ func (f *Fleet) Add(id skipplus.ID, profile link.Profile, center bool) *Agent {
 	a.Node.Config.Center = true
 	a.ReplaceDisk()
 	f.Agents = append(f.Agents, a)
+	return a
+}
+
+// AddLeaf is like Add. A leaf keeps no record, so it has no keeper here, and leaves its disk alone.
+func (f *Fleet) AddLeaf(id skipplus.ID, profile link.Profile, settings sim.LeafSettings) *Agent {
+	a := f.Add(id, profile, false)
+	a.Node.MakeLeaf(settings)
 	return a
 }
 

@@ -32,12 +32,16 @@ type run struct {
 	disk   disk
 	// changing is the request whose change is being made.
 	changing *Request
+	// calls are the keeper's that have yet to end.
+	calls   map[uint64]*sim.Call
+	lastTag uint64
 }
 
 func newRun(a *Agent) *run {
 	const bootTakes = time.Minute
 	now, settings := a.fleet.Now(), a.Node.Config
 	r := &run{Agent: a, seeds: a.fleet.Seeds, clockAhead: time.Millisecond - now, origin: now - a.bootedAt + bootTakes, wakeAt: base.Never}
+	r.calls = map[uint64]*sim.Call{}
 	config := keeper.Config{
 		ID: settings.ID, Network: a.network(), Keys: settings.Keys, Credentials: settings.Credentials, Inventory: a.Inventory,
 		Open: func() (*store.Folder, error) { return store.OpenOn(a.Disk, dataDir) }, Shared: true, HistoryGrown: func() {},
@@ -132,11 +136,24 @@ func (r *run) Inquire(request gateway.InquiryRequest, done func(search.Answer)) 
 	return r.ask(&sim.Call{Inquiry: &request, Timeout: request.Timeout}, done)
 }
 
-// Cancel lets the requests run out, since the keeper drops their answers.
-func (*run) Cancel([]uint64) {}
+func (r *run) Cancel(tags []uint64) {
+	var calls []*sim.Call
+	for _, tag := range tags {
+		if call := r.calls[tag]; call != nil {
+			calls = append(calls, call)
+		}
+	}
+	if !r.stopped {
+		r.Node.HangUp(calls...)
+	}
+}
 
 func (r *run) ask(call *sim.Call, done func(search.Answer)) (tag uint64) {
+	r.lastTag++
+	tag = r.lastTag
+	r.calls[tag] = call
 	call.Done = func(ended *sim.Call) {
+		delete(r.calls, tag)
 		if ended.Aborted {
 			done(search.Answer{Outcome: search.Retry, Reason: search.ReasonStopping})
 		} else {
@@ -144,5 +161,5 @@ func (r *run) ask(call *sim.Call, done func(search.Answer)) (tag uint64) {
 		}
 	}
 	r.Node.Ask(0, call)
-	return 0
+	return tag
 }

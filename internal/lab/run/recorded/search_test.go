@@ -62,6 +62,9 @@ type play struct {
 	// far is the side of the cut with the second center, and heal is nil unless there is one.
 	far  []*recorded.Agent
 	heal func()
+	// staysWith has, for each host and leaf, a member on whose side of any cut it is. steadyLeaves are no targets.
+	staysWith    map[*recorded.Agent]*recorded.Agent
+	steadyLeaves []*recorded.Agent
 	truth
 	feeds feeds
 	// faults are those that a step may draw.
@@ -73,15 +76,16 @@ type play struct {
 	log      []string
 }
 
-func newPlay(t *testing.T, seed uint64) *play {
+func newPlay(t *testing.T, seed uint64) *play { return newPlayWith(t, seed, func(*play) {}) }
+
+// newPlayWith has more added to the fleet before it starts.
+func newPlayWith(t *testing.T, seed uint64, add func(*play)) *play {
 	p := &play{Fleet: recorded.NewFleet(seed), t: t, random: rand.New(rand.NewPCG(seed, 0)), backups: map[*recorded.Agent][]map[string][]byte{}}
 	p.truth, p.BeforePowerCut, p.requestTakes = newTruth(), p.notePowerCut, apart
 	p.faults = []func(*recorded.Agent){p.restart, p.blackOut, p.fillDisk, p.backUp, p.restore, p.loseDisk, p.stepClock, p.churn}
-	inventory := []skipplus.ID{ghost}
 	for i := range fleetSize {
 		center := i == 0 || i == fleetSize-1
 		a := p.Add(skipplus.ID(1+i), sim.FieldLink, center)
-		inventory = append(inventory, a.Node.ID())
 		switch {
 		case center:
 			p.centers = append(p.centers, a)
@@ -91,6 +95,12 @@ func newPlay(t *testing.T, seed uint64) *play {
 			p.witness = append(p.witness, a)
 			p.Seeds = append(p.Seeds, a.Node.Address())
 		}
+	}
+	p.staysWith = map[*recorded.Agent]*recorded.Agent{}
+	add(p)
+	inventory := []skipplus.ID{ghost}
+	for _, a := range p.Agents {
+		inventory = append(inventory, a.Node.ID())
 	}
 	p.centers[0].Inventory, p.targets = inventory, append(p.targets, &target{id: ghost, mayBeDark: true})
 	p.start(p.Agents...)
@@ -121,6 +131,9 @@ func (p *play) start(agents ...*recorded.Agent) {
 		p.mustBeUndamaged(a)
 	}
 }
+
+// startOthers starts all but the targets.
+func (p *play) startOthers() { p.start(slices.Concat(p.centers, p.witness, p.steadyLeaves)...) }
 
 // mustBeUndamaged demands that no power cut or full disk has damaged a file.
 func (p *play) mustBeUndamaged(a *recorded.Agent) {
@@ -165,8 +178,7 @@ func (p *play) run() {
 func (p *play) step() {
 	p.noteDisks()
 	center, g := pick(p, p.centers), pick(p, p.targets)
-	p.start(p.centers...)
-	p.start(p.witness...)
+	p.startOthers()
 	kind := p.random.IntN(16 + len(p.faults))
 	runs := g.agent != nil && g.agent.Running()
 	switch {
@@ -188,7 +200,13 @@ func (p *play) comeOrGo(g *target) {
 	} else {
 		p.start(g.agent)
 	}
-	// Either way it has run until now, or from now.
+	if p.noteRun(g); g.agent.Node.IsLeaf() && !g.agent.Running() {
+		p.RunFor(pick(p, []time.Duration{0, lapsesWithin}))
+	}
+}
+
+// noteRun is for a target that has run until now, or runs from now on.
+func (p *play) noteRun(g *target) {
 	g.mayBeRetired, g.mayBeDark, g.endedAt = false, true, p.Now()
 	g.inCut.ranAfter, g.inCut.retiredBeside, g.unconfirmed.retirement = g.inCut.retired, false, false
 }
@@ -204,6 +222,11 @@ func (p *play) has(center *recorded.Agent, state ledger.State, id skipplus.ID) (
 
 func (p *play) decide(center *recorded.Agent, g *target) {
 	_, undo := p.has(center, ledger.Retired, g.id)
+	p.decideTo(center, g, undo)
+}
+
+func (p *play) decideTo(center *recorded.Agent, g *target, undo bool) {
+	_, wasDark := p.has(center, ledger.Dark, g.id)
 	if p.oneIn(5) {
 		victim := pick(p, []*recorded.Agent{center, pick(p, p.witness)})
 		victim.Disk.FailAfter(p.random.IntN(12))
@@ -214,6 +237,9 @@ func (p *play) decide(center *recorded.Agent, g *target) {
 		p.fail("a request does not end")
 	}
 	p.say("%d retires %d: %t; done: %t, count: %d, %v", center.Node.ID(), g.id, !undo, q.Done, q.Count, q.Err)
+	if undo && wasDark && !strings.HasPrefix(fmt.Sprint(q.Err), "nothing is changed") {
+		q.Count = 1 // It stands against any retirement that is on its way.
+	}
 	runs := g.agent != nil && g.agent.Running()
 	confirmed := q.Done && q.Err == nil
 	switch {
@@ -282,8 +308,17 @@ func (p *play) cutOff(count int) {
 	p.say("the last %d are cut off", count)
 	p.blackouts, p.cutAt = nil, p.Now()
 	clear(p.clockLost)
-	p.far = p.Agents[fleetSize-count:]
-	p.heal = p.Partition(p.Nodes()[fleetSize-count:])
+	p.far = slices.Clone(p.Agents[fleetSize-count : fleetSize])
+	for _, a := range p.Agents[fleetSize:] {
+		if slices.Contains(p.far, p.staysWith[a]) {
+			p.far = append(p.far, a)
+		}
+	}
+	var nodes []*sim.Node
+	for _, a := range p.far {
+		nodes = append(nodes, a.Node)
+	}
+	p.heal = p.Partition(nodes)
 }
 
 func (p *play) restart(center *recorded.Agent) {
@@ -303,8 +338,7 @@ func (p *play) blackOut(center *recorded.Agent) {
 		}
 	}
 	p.RunFor(apart)
-	p.start(p.centers...)
-	p.start(p.witness...)
+	p.startOthers()
 }
 
 func (p *play) fillDisk(center *recorded.Agent) {
@@ -382,12 +416,14 @@ func (p *play) settle() {
 		a.Disk.Capacity = memdisk.Unlimited
 		a.Disk.FailAfter(memdisk.Unlimited / 2)
 	}
-	p.start(p.centers...)
-	p.start(p.witness...)
+	p.startOthers()
 	if p.heal != nil {
 		p.cutOrHeal()
 	}
 	p.RunFor(settles)
+	if len(p.Hosts) > 0 {
+		p.RunFor(sureWithin)
+	}
 	p.lostDisk = false
 }
 

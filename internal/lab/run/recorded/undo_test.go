@@ -1,6 +1,7 @@
 package recorded_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -31,5 +32,81 @@ func TestAnUndoingRightAfterAConfirmedRetirementIsNotLost(t *testing.T) {
 		if retirement.Err != nil || undoing.Err != nil || undoing.Count != 1 || !dark {
 			t.Errorf("seed %d: it undoes %d with %v, after %v. Dark: %t", seed, undoing.Count, undoing.Err, retirement.Err, dark)
 		}
+	}
+}
+
+// Its agent has not heard of the retirement.
+func TestAnUndoingBeyondACutEndsAnEarlierRetirementAndNoLaterOne(t *testing.T) {
+	t.Parallel()
+	for _, undoesLast := range []bool{true, false} {
+		p := newPlay(t, 0)
+		g := p.targets[0]
+		g.agent.Stop()
+		p.RunFor(time.Minute)
+		p.cutOff(4)
+		for _, undo := range []bool{!undoesLast, undoesLast} {
+			p.RunFor(time.Minute)
+			center := p.centers[0]
+			if undo {
+				center = p.centers[1]
+			}
+			q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id), Undo: undo})
+			if p.RunUntil(time.Minute, func() bool { return q.Done }); !q.Done || q.Err != nil {
+				t.Fatalf("the request ends with %+v", q)
+			}
+		}
+		p.cutOrHeal()
+		if _, dark := p.has(p.centers[0], ledger.Dark, g.id); dark != undoesLast {
+			t.Errorf("the undoing was the last: %t, and it is dark: %t", undoesLast, dark)
+		}
+	}
+}
+
+// A site gets new disks, and starts before its backhaul. It holds a seed, so its gateways meet.
+func TestNewDisksDoNotVouchForEachOthersRetirements(t *testing.T) {
+	t.Parallel()
+	const site = 4
+	p := newPlay(t, 0)
+	g, far := p.targets[0], p.centers[1]
+	g.agent.Stop()
+	p.RunFor(time.Minute)
+	p.centers[0].Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+	p.RunFor(time.Minute)
+	p.cutOff(site)
+	for _, a := range p.far {
+		a.PowerCut()
+		a.ReplaceDisk()
+	}
+	p.start(p.far...)
+	p.RunFor(settles)
+	q := far.Decide(recorder.Request{IDs: skipplus.Only(g.id), Undo: true})
+	p.RunFor(apart)
+	if fetched := far.Keeper().Fetched(); fetched.ThisRun || fetched.Ever || !errors.Is(q.Err, recorder.ErrUnfetched) {
+		t.Errorf("it has fetched %+v, and an undoing ends with %v", fetched, q.Err)
+	}
+	p.cutOrHeal()
+	if _, retired := p.has(far, ledger.Retired, g.id); !retired || !far.Keeper().Fetched().ThisRun {
+		t.Errorf("after the heal it has fetched %+v, and the retirement: %t", far.Keeper().Fetched(), retired)
+	}
+}
+
+// Its center's disk hangs from before the return until after the next retirement, which is made beyond a cut.
+func TestAReturnThatAHungDiskHeldUpKeepsItsTime(t *testing.T) {
+	t.Parallel()
+	p := newPlay(t, 0)
+	slow, far, g := p.centers[0], p.centers[1], p.targets[0]
+	decide := func(undo bool) func() {
+		return func() { far.Decide(recorder.Request{IDs: skipplus.Only(g.id), Undo: undo}) }
+	}
+	hang, thaw := func() { slow.DiskWait = hung }, func() { slow.DiskWait = 0 }
+	for _, step := range []func(){
+		g.agent.Stop, decide(false), func() { p.cutOff(4) }, hang, g.agent.Start, g.agent.Stop, decide(true), decide(false), thaw,
+	} {
+		step()
+		p.RunFor(time.Minute)
+	}
+	p.settle()
+	if _, retired := p.has(slow, ledger.Retired, g.id); !retired {
+		t.Error("the second retirement is lost")
 	}
 }
