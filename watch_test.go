@@ -22,9 +22,15 @@ func TestAWatchFollowsRealGatewaysUntilItsOwnStops(t *testing.T) {
 	defer cancel()
 	pull, stop := iter.Pull2(fleet[0].Watch(ctx, fernmoor.Prefix(directorytest.FeederID(2, 1), 16)))
 	defer stop()
+	synced := false
 	next := func() (fernmoor.Event, error) {
 		for {
-			if event, err, _ := pull(); event.Kind != fernmoor.EventHeartbeat {
+			// A stall of this process may lawfully make the watch stale for a while.
+			switch event, err, _ := pull(); {
+			case event.Kind == fernmoor.EventSynced && !synced:
+				synced = true
+				return event, err
+			case err != nil, event.Kind == fernmoor.EventUp && !synced, event.Kind == fernmoor.EventDown:
 				return event, err
 			}
 		}

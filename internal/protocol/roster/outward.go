@@ -98,9 +98,10 @@ func (r *Roster) advanceOutward() base.Time {
 		r.finish()
 		return next
 	}
-	busy := r.self.Starved() || r.pacer.Flooded() || r.pacer.Backlog() > r.self.Round
+	// One that is starved still asks, as seldom as its lag has it. Others can cross its ids only through it.
+	busy := r.pacer.Flooded() || r.pacer.Backlog() > r.self.Round
 	switch {
-	case busy:
+	case busy || r.self.Starved():
 		o.grewAt = now
 	case !r.lately(o.grewAt, safety.BuildPatience(r.fleetSize())):
 		r.pull.quietSince = now // nothing shows that it is whole, so the stretches are pulled together until they stop growing

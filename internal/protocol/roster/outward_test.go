@@ -40,6 +40,16 @@ func TestStretchesThatNeverMeetArePulledTogether(t *testing.T) {
 	f.mustAllTrust(repairtest.Span(1, size, 1))
 }
 
+func TestAStarvedFleetBuildsItsFirstRoster(t *testing.T) {
+	const size = 12
+	f := newFleet(t, make([]roster.Saved, size)...)
+	for _, m := range f.members {
+		m.Self.Lag = base.LongPause
+	}
+	f.run(4 * soon)
+	f.mustAllTrust(repairtest.Span(1, size, 1))
+}
+
 func TestAColdStartSendsEachIDToEachGatewayAboutOnce(t *testing.T) {
 	t.Parallel()
 	const size = 400

@@ -28,6 +28,14 @@ func (g *grid) killFeeder(feeder int) {
 	}
 }
 
+// tripFeeder has each send a last gasp. Such a death needs no verdict, which a stall of this process may put off until its date is a span.
+func (g *grid) tripFeeder(feeder int) {
+	for _, gateway := range g.feeders[feeder] {
+		gateway.LastGasp()
+	}
+	g.killFeeder(feeder)
+}
+
 // neverSaysLive fails the test if this page, from now on, has that word for a moment. A line crew takes it for energized.
 func (p phone) neverSaysLive() {
 	p.await(`new MutationObserver(() => { window.saidLive ||= /\blive\b/i.test(document.body.innerText); })
@@ -101,7 +109,7 @@ func besideTLS(t *testing.T) []string {
 func TestARetirementNeedsTheTokenAndCanBeUndone(t *testing.T) {
 	g := startGrid(t, append(besideTLS(t), "--picture", "0/0")...)
 	g.awaitMetric("fernmoor_dark_gateways 0")
-	g.killFeeder(2)
+	g.tripFeeder(2)
 	g.awaitMetric("fernmoor_dark_gateways 3")
 
 	// No page was open, and the deaths were witnessed all the same.

@@ -138,9 +138,7 @@ func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
 
 	// The feeder dies while no page is open.
 	p.do(chromedp.Navigate("about:blank"))
-	for _, gateway := range g.feeders[2] {
-		g.must(gateway.Kill())
-	}
+	g.tripFeeder(2)
 	nodetest.Eventually(t, "the file has three dark", func() bool { return g.stored(" dark ") == 3 })
 	p.goBack()
 	p.sees("real-back", "result", "0002 0001 Coldwater")
@@ -162,7 +160,7 @@ func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
 	p.await("!" + green)
 	g.must(g.feeders[3][1].Close())
 	g.startAgent()
-	firstSeen := strings.Replace(witnessed, "The last went", "Went silent", 1) + ". It may have run unseen since"
+	firstSeen := strings.Replace(witnessed, "The last went", "Lost power", 1) + ". It may have run unseen since"
 	feederRow := witnessed + ", or ran unseen until as late as"
 	for _, want := range []string{"4 gateways dark", "Not watched from", "It went between", feederRow, firstSeen} {
 		p.sees("real-restart", "result", want)
