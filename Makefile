@@ -1,5 +1,6 @@
 GATEWAYS ?= 1000
 LEAVES ?= 200
+ROLLOUT_LEAVES ?= 20
 SEED ?= 1
 SHIFT ?= 1000
 LUCK = $(shell go list ./internal/base/luck)
@@ -57,7 +58,7 @@ out/releases/%/fernmoor:
 rollout: build $(PREVIOUS)/fernmoor ## Upgrade 200 processes from the last release under load, roll a later build out and back, and return to the release
 	rm -rf out/rollout && mkdir -p out/rollout
 	scripts/build-next.sh out/rollout/next
-	bin/fernlab rollout --previous $(PREVIOUS)/fernmoor --next out/rollout/next --seed $(SEED) --out out/rollout
+	bin/fernlab rollout --previous $(PREVIOUS)/fernmoor --next out/rollout/next --leaves $(ROLLOUT_LEAVES) --seed $(SEED) --out out/rollout
 
 old-manual: build $(PREVIOUS)/fernmoor ## Run the programs and commands in the manual of the last release against this build
 	scripts/old-manual.sh $(PREVIOUS)

@@ -29,6 +29,7 @@ func newRolloutCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&plan.Previous, "previous", "", "the fernmoor `program` of the release before, to upgrade from and go back to")
 	flags.StringVar(&plan.Next, "next", "", "a later fernmoor `program`, to roll out and back")
+	flags.IntVar(&plan.Leaves, "leaves", 0, "how many of the gateways become leaves, and members again if the previous release has none")
 	flags.IntVar(&plan.AtOnce, "at-once", 8, "how many gateways restart at the same time")
 	flags.DurationVar(&plan.Rest, "rest", 10*time.Second, "how long the load goes on after each step")
 	registerOut(command, &plan.Out, "for the gateways' settings, data and logs")

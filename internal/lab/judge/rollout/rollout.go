@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,7 +29,8 @@ type Plan struct {
 	// The steps for one that is empty are left out.
 	Previous, Current, Next string
 
-	Gateways int
+	// Leaves of the Gateways become that, beside two further gateways that are their hosts.
+	Gateways, Leaves int
 	// AtOnce is how many gateways restart at the same time.
 	AtOnce int
 	Seed   uint64
@@ -48,6 +50,8 @@ type rehearsal struct {
 	load   *load
 	random *rand.Rand
 	screen io.Writer
+	// oneHost keeps the two sites from restarting at the same time.
+	oneHost sync.Mutex
 }
 
 // Run rehearses a plan, and returns what came of the requests of each step that it began.
@@ -59,6 +63,12 @@ func Run(ctx context.Context, plan Plan, screen io.Writer) (tallies []*Tally, er
 	if plan.AtOnce < 1 || cmp.Or(plan.Previous, plan.Next) == "" {
 		return nil, invalid.Errorf("a rehearsal needs --previous or --next, and at least 1 for --at-once")
 	}
+	if plan.Leaves < 0 || plan.Leaves > plan.Gateways/2 {
+		return nil, invalid.Errorf("up to half of the gateways can be leaves")
+	}
+	if plan.Leaves > 0 {
+		s.Fleet = withHosts(s.Fleet)
+	}
 	if plan.Out, err = freshFolder(plan.Out); err != nil {
 		return nil, err
 	}
@@ -68,6 +78,7 @@ func Run(ctx context.Context, plan Plan, screen io.Writer) (tallies []*Tally, er
 	}
 	defer claim.Close()
 	r := &rehearsal{Plan: plan, sites: sites, random: rand.New(rand.NewPCG(plan.Seed, 0)), screen: screen}
+	r.assignRoles()
 	defer func() { err = errors.Join(err, r.stopAll()) }()
 	fmt.Fprintf(screen, "Starting %d gateways, with their logs in %s\n", len(sites), plan.Out)
 	if err := r.startAll(ctx, cmp.Or(plan.Previous, plan.Current)); err != nil {
@@ -75,7 +86,7 @@ func Run(ctx context.Context, plan Plan, screen io.Writer) (tallies []*Tally, er
 	}
 	r.load = startLoad(ctx, sites, plan.Seed)
 	defer r.load.stop()
-	for _, next := range r.steps() {
+	for _, next := range r.steps(ctx) {
 		fmt.Fprintln(screen, next.name)
 		tallies = append(tallies, r.load.begin(next.name))
 		if err := r.take(ctx, next); err != nil {
@@ -94,14 +105,19 @@ func freshFolder(under string) (string, error) {
 	return os.MkdirTemp(under, "gateways-")
 }
 
-// startAll starts each gateway's service, and waits until all are acknowledged.
+// startAll starts each gateway's service but the hosts', and waits until all are acknowledged.
 func (r *rehearsal) startAll(ctx context.Context, program string) error {
-	for _, s := range r.sites {
+	for _, s := range r.sites[:r.Gateways] {
 		if err := s.start(program); err != nil {
 			return err
 		}
 	}
-	return r.roll(ctx, len(r.sites), func(ctx context.Context, s *site) error { return s.awaitJoin(ctx) })
+	return r.roll(ctx, len(r.sites), func(ctx context.Context, s *site) error {
+		if s.agent == nil {
+			return nil
+		}
+		return s.awaitJoin(ctx)
+	})
 }
 
 func (r *rehearsal) stopAll() error {

@@ -41,6 +41,9 @@ type site struct {
 	ip     netip.Addr
 	dir    string
 	client *client.Client
+	// settings are those of agent.toml that no step changes. meant is the role that some step gives it.
+	settings string
+	meant    role
 	// agent is nil while none runs. Its log begins at logFrom.
 	agent   *child.Process
 	logFrom int64
@@ -56,18 +59,15 @@ func install(s *scenario.Scenario, dir string) (sites []*site, claim io.Closer, 
 		return nil, nil, err
 	}
 	ip := block.Block.Addr()
-	var seeds []string
-	for i, g := range s.Fleet {
+	for _, g := range s.Fleet {
 		ip = ip.Next()
 		sites = append(sites, &site{Gateway: g, ip: ip, dir: filepath.Join(dir, g.ID.String())})
-		if i < seedCount {
-			seeds = append(seeds, strconv.Quote(sites[i].at(listenPort).String()))
-		}
 	}
 	err = os.WriteFile(filepath.Join(dir, keyFile), []byte(fernmoor.FormatKey(fernmoor.NewKey())+"\n"), 0o600)
 	for i, at := range sites {
 		faults, jsonErr := json.Marshal(node.FaultSpec{Link: s.Links[at.Link].Profile()})
-		err = errors.Join(err, jsonErr, os.Mkdir(at.dir, 0o700), at.write("faults.json", string(faults)), at.configure(seeds, i == 0))
+		err = errors.Join(err, jsonErr, os.Mkdir(at.dir, 0o700), at.write("faults.json", string(faults)), at.configure(i == 0))
+		err = errors.Join(err, at.assume(asMember, sites[:min(len(sites), seedCount)]))
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, claim.Close())
@@ -75,20 +75,28 @@ func install(s *scenario.Scenario, dir string) (sites []*site, claim io.Closer, 
 	return sites, claim, nil
 }
 
-// configure writes agent.toml, which no step changes.
-func (s *site) configure(seeds []string, secure bool) (err error) {
-	text := fmt.Sprintf("id = %q\nkey_file = %q\ndata = \"data\"\nlisten = %q\napi = %q\nseed = [%s]\n",
-		s.ID, filepath.Join("..", keyFile), s.at(listenPort), s.at(apiPort), strings.Join(seeds, ", "))
+func (s *site) configure(secure bool) (err error) {
+	s.settings = fmt.Sprintf("id = %q\nkey_file = %q\ndata = \"data\"\nlisten = %q\napi = %q\n",
+		s.ID, filepath.Join("..", keyFile), s.at(listenPort), s.at(apiPort))
 	reach := client.Config{Address: s.at(apiPort).String()}
 	if secure {
-		text += "token_file = \"api.token\"\ntls_cert = \"api.crt\"\ntls_key = \"api.key\"\n"
+		s.settings += "token_file = \"api.token\"\ntls_cert = \"api.crt\"\ntls_key = \"api.key\"\n"
 		reach.TokenFile, reach.CAFile, err = s.path("api.token"), s.path("api.crt"), s.writeSecrets()
 	}
-	if err = errors.Join(err, s.write("agent.toml", text)); err != nil {
+	if err != nil {
 		return err
 	}
 	s.client, err = client.New(reach)
 	return err
+}
+
+// assume writes agent.toml.
+func (s *site) assume(next role, seeds []*site) error {
+	var addresses []string
+	for _, seed := range seeds {
+		addresses = append(addresses, strconv.Quote(seed.at(listenPort).String()))
+	}
+	return s.write("agent.toml", fmt.Sprintf("%s%sseed = [%s]\n", s.settings, next, strings.Join(addresses, ", ")))
 }
 
 func (s *site) at(port uint16) netip.AddrPort { return netip.AddrPortFrom(s.ip, port) }

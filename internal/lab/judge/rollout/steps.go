@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,13 +17,24 @@ type step struct {
 }
 
 // steps follow docs/upgrading.md.
-func (r *rehearsal) steps() []step {
+func (r *rehearsal) steps(ctx context.Context) []step {
 	steps := []step{{"Before any change", func(context.Context, *site) error { return nil }}}
+	first := cmp.Or(r.Previous, r.Current)
+	leavesWait := r.Leaves > 0 && !knowsLeaves(ctx, first)
+	if r.Leaves > 0 && !leavesWait {
+		steps = append(steps, r.addLeaves(first)...)
+	}
 	if r.Previous != "" {
 		steps = append(steps, step{"This build rolls out", r.restartAs(r.Current)})
 	}
+	if leavesWait {
+		steps = append(steps, r.addLeaves(r.Current)...)
+	}
 	if r.Next != "" {
 		steps = append(steps, step{"The next build rolls out", r.restartAs(r.Next)}, step{"It is rolled back", r.restartAs(r.Current)})
+	}
+	if leavesWait {
+		steps = append(steps, r.removeLeaves()...)
 	}
 	if r.Previous != "" {
 		steps = append(steps, step{"The previous release is installed again", r.restartAs(r.Previous)})
@@ -33,14 +45,25 @@ func (r *rehearsal) steps() []step {
 // restartAs does what installing a package does.
 func (r *rehearsal) restartAs(program string) func(context.Context, *site) error {
 	return func(ctx context.Context, s *site) error {
-		skipped := s.unknownMessages(ctx)
-		r.load.count(func(t *Tally) { t.Skipped += skipped })
-		s.turns.Add(1)
-		if err := errors.Join(s.stop(), s.start(program)); err != nil {
-			return err
+		if s.agent == nil {
+			return nil
 		}
-		return s.awaitJoin(ctx)
+		return r.restart(ctx, s, program)
 	}
+}
+
+func (r *rehearsal) restart(ctx context.Context, s *site, program string) error {
+	if s.meant == asHost {
+		r.oneHost.Lock()
+		defer r.oneHost.Unlock()
+	}
+	skipped := s.unknownMessages(ctx)
+	r.load.count(func(t *Tally) { t.Skipped += skipped })
+	s.turns.Or(1)
+	if err := errors.Join(s.stop(), s.start(program)); err != nil {
+		return err
+	}
+	return s.awaitJoin(ctx)
 }
 
 // unknownMessages returns how many the agent has skipped, or 0 if it does not say so over plain HTTP.
