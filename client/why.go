@@ -45,13 +45,26 @@ func (c *Client) Why(ctx context.Context, request directory.WhyRequest) (directo
 	return why, silenceAsRetry(err)
 }
 
-// fullestWhy takes the one with most evidence among the best replies. A center knows more than a leaf.
+// fullestWhy takes the one that knows most among the best replies.
 func fullestWhy(replies []reply[directory.Why]) directory.Why {
 	best := replies[0]
 	for _, r := range replies[1:] {
-		if r.worth == best.worth && r.err == nil && len(r.value.Evidence) > len(best.value.Evidence) {
+		if r.worth == best.worth && r.err == nil && knowsMore(r.value, best.value) {
 			best = r
 		}
 	}
 	return best.value
+}
+
+// knowsMore goes by the evidence first. A leaf's own agent has none, and asks nobody. Of two that ask, one may have a record of the id that the other lacks.
+func knowsMore(a, b directory.Why) bool {
+	switch {
+	case len(a.Evidence) != len(b.Evidence):
+		return len(a.Evidence) > len(b.Evidence)
+	case (a.Asked > 0) != (b.Asked > 0):
+		return a.Asked > 0
+	case a.Asked == 0:
+		return a.State == directory.PresenceNeverSeen
+	}
+	return b.State == directory.PresenceNeverSeen
 }

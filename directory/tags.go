@@ -3,7 +3,6 @@ package directory
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
@@ -49,6 +48,7 @@ type RecordLister interface {
 
 // CountByTag lists a range page by page, which calls each leaf unless the context is [WithMaxAge].
 // Progress, unless nil, gets the count so far after each page. The counts hold all that was learned, also after an error.
+// If two gateways use one id, only one is counted, and the error is [ErrConflict].
 func CountByTag(ctx context.Context, from RecordLister, r Range, tag string, progress func(answered int)) (TagCounts, error) {
 	counts := TagCounts{Tag: tag, Values: []Group{}, Without: []ID{}, Unlisted: []Stretch{}}
 	if err := cmp.Or(CheckRange(r), CheckTagName(tag)); err != nil {
@@ -59,7 +59,7 @@ func CountByTag(ctx context.Context, from RecordLister, r Range, tag string, pro
 	for next := &r.From; next != nil; {
 		r.From = *next
 		page, err := from.Records(ctx, r, DefaultLimit)
-		if failure = cmp.Or(err, failure); err != nil && !errors.Is(err, ErrConflict) {
+		if failure = cmp.Or(err, page.Contested(), failure); err != nil {
 			counts.Unlisted = append(counts.Unlisted, Stretch(r))
 			break
 		}

@@ -2,7 +2,9 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 )
 
@@ -14,6 +16,9 @@ func (p pagedTags) Records(_ context.Context, r Range, _ int, _ ...string) (page
 		return page, &RetryError{Reason: "timeout"}
 	}
 	page.Gateways = []Record{{Peer: Peer{ID: r.From}, Profile: Profile{Tags: p[r.From]}}}
+	if slices.Contains(p[r.From], "twin") {
+		page.Conflict = []Peer{{ID: r.From}, {ID: r.From}}
+	}
 	if int(r.From) < len(p)-1 {
 		page.Next = new(r.From + 1)
 	}
@@ -28,6 +33,13 @@ func TestCountingByATagKeepsWhatItHasLearned(t *testing.T) {
 		Values: []Group{{Value: "1", Count: 3}, {Value: "", Count: 1, IDs: []ID{4}}, {Value: "a=b", Count: 1, IDs: []ID{2}}},
 	}
 	if err == nil || fmt.Sprint(counts) != fmt.Sprint(want) {
+		t.Errorf("got %+v and %v", counts, err)
+	}
+}
+
+func TestCountingByATagGoesOnPastATwinAndReportsIt(t *testing.T) {
+	counts, err := CountByTag(t.Context(), pagedTags{{"fw=1", "twin"}, {"fw=1"}}, Range{To: 9}, "fw", nil)
+	if !errors.Is(err, ErrConflict) || counts.Answered != 2 {
 		t.Errorf("got %+v and %v", counts, err)
 	}
 }

@@ -66,12 +66,16 @@ groups:
           summary: "{{ $labels.instance }} cannot tell who is dark. 'fernmoor outage 0/0' there says why."
 
       # In the worst storms the counts are absent. Then the gateways in reach, which are known to a fifth, are set against the last total.
+      # Only members are in reach, and the total has the leaves too. So the reach must also be short of the roster, and must have fallen.
       - alert: FernmoorManyGatewaysDark
         expr: >
           sum by (job, instance) (last_over_time(fernmoor_dark_gateways[10m]))
             > 0.1 * last_over_time(sum by (job, instance) (fernmoor_district_gateways{state!="retired"})[10m:1m])
           or sum by (job, instance) (last_over_time(fernmoor_reachable_gateways[10m]) and last_over_time(fernmoor_picture_complete[10m]) == 0)
             < 0.75 * last_over_time(sum by (job, instance) (fernmoor_district_gateways{state!="retired"})[3d:5m])
+            unless on (job, instance) last_over_time(fernmoor_reachable_gateways[10m]) >= 0.75 * last_over_time(fernmoor_roster_ids[10m])
+            unless on (job, instance) last_over_time(fernmoor_reachable_gateways[10m])
+              >= 0.9 * max_over_time(fernmoor_reachable_gateways[3d])
         for: 5m
         labels: {severity: page}
         annotations:

@@ -73,8 +73,8 @@ class Feeder:
             gateway = line.get("gateway", line)
             states[gateway["id"]] = line["state"]
             reclosers.pop(gateway["id"], None)
-            # Of two gateways with one id, either may be the copy.
-            if "dnp3" in gateway.get("ports", {}) and not line.get("conflict"):
+            # Of two gateways with one id, either may be the copy. A leaf behind NAT has no address to read it at.
+            if "dnp3" in gateway.get("ports", {}) and not line.get("conflict") and gateway.get("address"):
                 reclosers[gateway["id"]] = f"{gateway['address'].rpartition(':')[0]}:{gateway['ports']['dnp3']}"
             if line["state"] == "waiting" and self.missing.get(gateway["id"]) is False:
                 report(gateway["id"], "is not answering", reclosers)

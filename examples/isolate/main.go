@@ -89,8 +89,8 @@ func (f *feeder) survey(lines iter.Seq2[directory.Line, error]) {
 		}
 		delete(reclosers, gateway.ID)
 		down[gateway.ID] = line.State == directory.StateDown
-		// Of two gateways with one id, either may be the copy.
-		if port := gateway.Ports["dnp3"]; line.State == directory.StateUp && port != 0 && len(line.Conflict) == 0 {
+		// Of two gateways with one id, either may be the copy. A leaf behind NAT has no address to read it at.
+		if port := gateway.Ports["dnp3"]; line.State == directory.StateUp && port != 0 && len(line.Conflict) == 0 && gateway.Address.IsValid() {
 			reclosers[gateway.ID] = netip.AddrPortFrom(gateway.Address.Addr(), port)
 		}
 		if reported, missing := f.missing[gateway.ID]; line.State == directory.StateWaiting && missing && !reported {

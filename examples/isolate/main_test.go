@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net/netip"
 	"regexp"
 	"strings"
 	"testing"
@@ -62,5 +63,21 @@ func TestOnlyACleanVerdictReportsALossAndOnlyOnce(t *testing.T) {
 		if got := play(t, script); got != want {
 			t.Errorf("%s: got %q, want %q", script, got, want)
 		}
+	}
+}
+
+func TestARecloserWithNoAddressIsPassedOver(t *testing.T) {
+	line := func(state fernmoor.State, id fernmoor.ID, address netip.AddrPort) fernmoor.Line {
+		profile := fernmoor.Profile{Ports: map[string]uint16{"dnp3": 20000}}
+		return fernmoor.Line{State: state, Gateway: fernmoor.Record{Peer: fernmoor.Peer{ID: id, Address: address}, Profile: profile}}
+	}
+	var printed strings.Builder
+	f, pole := newFeeder(&printed), netip.MustParseAddrPort("10.0.0.1:7470")
+	f.missing[3] = false
+	f.survey(func(yield func(fernmoor.Line, error) bool) {
+		_ = yield(line("up", 1, pole), nil) && yield(line("up", 2, netip.AddrPort{}), nil) && yield(line("down", 3, pole), nil)
+	})
+	if !strings.HasSuffix(printed.String(), "0001, DNP3 at 10.0.0.1:20000\n") {
+		t.Errorf("got %q", &printed)
 	}
 }

@@ -108,10 +108,22 @@ tests:
       - {series: 'fernmoor_district_gateways{instance="low estimate",state="running"}', values: 100x4 stale}
       - {series: 'fernmoor_picture_complete{instance="low estimate"}', values: 1x4 0x9}
       - {series: 'fernmoor_reachable_gateways{instance="low estimate"}', values: 80x14}
+      - {series: 'fernmoor_district_gateways{instance="leaves",state="running"}', values: 1000x4 stale}
+      - {series: 'fernmoor_picture_complete{instance="leaves"}', values: 1x4 0x9}
+      - {series: 'fernmoor_roster_ids{instance="leaves"}', values: 100x14}
+      - {series: 'fernmoor_reachable_gateways{instance="leaves"}', values: 115x4 85x9}
+      - {series: 'fernmoor_district_gateways{instance="leaves and many retired",state="running"}', values: 1000x4 stale}
+      - {series: 'fernmoor_picture_complete{instance="leaves and many retired"}', values: 1x4 0x9}
+      - {series: 'fernmoor_roster_ids{instance="leaves and many retired"}', values: 200x14}
+      - {series: 'fernmoor_reachable_gateways{instance="leaves and many retired"}', values: 100x14}
+      - {series: 'fernmoor_district_gateways{instance="most, with leaves",state="running"}', values: 1000x4 stale}
+      - {series: 'fernmoor_picture_complete{instance="most, with leaves"}', values: 1x4 0x9}
+      - {series: 'fernmoor_roster_ids{instance="most, with leaves"}', values: 100x14}
+      - {series: 'fernmoor_reachable_gateways{instance="most, with leaves"}', values: 100x4 55x9}
     promql_expr_test:
       - eval_time: 16m
         expr: 'count by (instance) (ALERTS{alertstate="firing",severity="page"})'
-        exp_samples: [{labels: '{instance="many"}', value: 1}, {labels: '{instance="most"}', value: 1}]
+        exp_samples: [{labels: '{instance="many"}', value: 1}, {labels: '{instance="most"}', value: 1}, {labels: '{instance="most, with leaves"}', value: 1}]
   - name: a passing trouble at one gateway after another is no alert
     interval: 2m
     input_series:

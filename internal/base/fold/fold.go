@@ -55,19 +55,27 @@ func (f *Finder) fold(r rune) string {
 	if !known {
 		// Folding can give characters that come apart, and parting can give capitals.
 		parted := norm.NFKD.String(strings.Map(plain, string(r)))
-		folded = strings.Map(plain, norm.NFKD.String(cases.Fold().String(parted)))
+		folded = bareLetters.Replace(strings.Map(plain, norm.NFKD.String(cases.Fold().String(parted))))
 		f.folded[r] = folded
 	}
 	return folded
 }
 
+// bareLetters spells the small letters that Unicode does not take apart as people do who lack the key.
+var bareLetters = strings.NewReplacer(
+	"ø", "o", "ł", "l", "đ", "d", "ð", "d", "ħ", "h", "ŧ", "t", "ı", "i", "ɨ", "i", "ʉ", "u", "ƀ", "b", "ǥ", "g", "ƶ", "z", "ŋ", "n",
+	"æ", "ae", "œ", "oe", "þ", "th",
+)
+
 // plain undoes what phones make of quotes and dashes. It drops accents, and characters that show nothing.
 func plain(r rune) rune {
 	switch r {
-	case '‘', '’', '‚', 'ʼ', '´', '`':
+	case '‘', '’', '‚', 'ʼ', 'ʻ', '´', '`', '‹', '›', '′':
 		return '\''
-	case '“', '”', '„':
+	case '“', '”', '„', '«', '»', '″':
 		return '"'
+	case '−':
+		return '-'
 	}
 	switch {
 	case unicode.IsSpace(r):

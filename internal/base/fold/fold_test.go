@@ -7,6 +7,8 @@ func TestTextsThatReadAlikeFoldAlike(t *testing.T) {
 		{"St Mary’s  Road ", "st mary's road"}, {"STRASSE", "Straße"}, {"Café", "Cafe\u0301"}, {"cafe", "CAFÉ"},
 		{"ΟΔΟΣ", "οδός"}, {"İzmir", "izmir"}, {"Ｆ１３", "f13"}, {"North–South", "north-south"}, {"a\u00a0b", "a b"},
 		{"\u200fשלום", "שלום"}, {"Подстанция", "подстанция"},
+		{"Søndre", "SONDRE"}, {"Łódź", "lodz"}, {"Đakovo", "dakovo"}, {"Kadıköy", "KADIKÖY"}, {"Ħamrun", "hamrun"}, {"Ǿ", "o"},
+		{"Næstved", "naestved"}, {"Œuvre", "oeuvre"}, {"Þórshöfn", "thorshofn"}, {"Suðuroy", "suduroy"}, {"«A−1»", `"a-1"`}, {"Hawaiʻi", "hawai'i"},
 	} {
 		for i, text := range pair {
 			if !NewFinder(text).IsIn([]byte("\xc3" + pair[1-i] + "\x80")) {

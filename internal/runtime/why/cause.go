@@ -41,10 +41,13 @@ type trial struct {
 	since signs
 	// loss is nil if nothing is known of any other on its feeder.
 	loss *directory.FeederLoss
+	// mayHaveOutlived counts the others there that have fallen silent, and perhaps only after it.
+	mayHaveOutlived int
 }
 
 func newTrial(f *Facts) *trial {
-	t := &trial{Facts: f, all: f.signs(), loss: f.feederLoss()}
+	t := &trial{Facts: f, all: f.signs()}
+	t.loss, t.mayHaveOutlived = f.feederLoss()
 	word := t.all.newest(isWord)
 	t.lastRun, t.lastMember = t.all.ofRun(t.all.newest(isProved)), t.all.ofRun(word)
 	t.since = t.all.those(func(s *sign) bool { return word == nil || s.at.After(word.at) })
@@ -78,7 +81,7 @@ func (t *trial) mayBeBeyondACut() bool {
 	if t.Feeder.Partitioned && !t.HostsHeard {
 		return true
 	}
-	return t.loss != nil && t.loss.SilentSince > 0 && t.loss.SilentSince >= min(cutOffTogether, t.loss.Running)
+	return t.mayHaveOutlived > 0 && t.mayHaveOutlived >= min(cutOffTogether, t.loss.Running)
 }
 
 // listShowsRunAfter reports whether the outage list has seen the gateway run well after a time. A death is noticed up to some time late.

@@ -138,7 +138,7 @@ func (t *trial) addWords(e *evidence) {
 	switch {
 	case word == nil:
 		word = t.lastMember.newest(isWord)
-		e.seen(directory.EvidenceHeard, word, "It was last heard in the fleet.")
+		e.seen(directory.EvidenceHeard, word, "It was last heard by those that were asked. It may have run for longer.")
 	case word.Kind == wire.SignLastGasp:
 		e.seen(directory.EvidenceLastGasp, word, "It sent a last gasp, since its power was failing.")
 	default:
@@ -192,8 +192,10 @@ func (t *trial) addRecords(e *evidence) {
 	}
 	switch o := t.Outage; {
 	case o.Gateway.NeverSeen && t.Retired:
+	case o.Gateway.NeverSeen && len(t.lastRun) > 0:
+		e.known(directory.EvidenceOutage, time.Time{}, "The outage list has it as dark, with no date.")
 	case o.Gateway.NeverSeen:
-		e.known(directory.EvidenceOutage, time.Time{}, "The outage list has it as dark, though this agent has never seen it run.")
+		e.known(directory.EvidenceOutage, time.Time{}, "The outage list has it as dark, with no record of a run.")
 	case o.First != nil:
 		e.known(directory.EvidenceOutage, o.First.Time, outageTexts[o.First.Reason]+", but has had a gap since.")
 	case o.Witnessed:

@@ -35,18 +35,15 @@ const (
 	withIt
 )
 
-// feederLoss returns nil if nothing is known of any other.
-func (f *Facts) feederLoss() *directory.FeederLoss {
+// feederLoss returns nil if nothing is known of any other. It states only what is proved, and counts apart those that may have outlived it.
+func (f *Facts) feederLoss() (_ *directory.FeederLoss, mayHaveOutlived int) {
 	feeder, dark := &f.Feeder, f.timings()
 	loss := &directory.FeederLoss{Span: directory.Span(feeder.Range), Complete: feeder.Complete}
 	for _, id := range slices.Concat(feeder.Running, feeder.Retired, []skipplus.ID{f.ID}) {
 		delete(dark, id)
 	}
-	for id, silent := range f.silentSince() {
-		if _, isDark := dark[id]; isDark && silent {
-			loss.SilentSince++
-		}
-	}
+	loss.SilentSince, mayHaveOutlived = f.countSilent(dark, f.outlived()), f.countSilent(dark, f.missedLater())
+	mayHaveOutlived = max(mayHaveOutlived, loss.SilentSince)
 	if loss.Running, loss.Dark = len(feeder.Running), len(dark); slices.Contains(feeder.Running, f.ID) {
 		loss.Running--
 	}
@@ -60,9 +57,9 @@ func (f *Facts) feederLoss() *directory.FeederLoss {
 		}
 	}
 	if loss.Running+loss.Dark == 0 {
-		return nil
+		return nil, 0
 	}
-	return loss
+	return loss, mayHaveOutlived
 }
 
 // timings has all that may be dark. The outage list comes first, since one that a witness lost may have returned and gone again.
@@ -75,7 +72,10 @@ func (f *Facts) timings() map[skipplus.ID]timing {
 		dark[id] = undated
 	}
 	for _, outage := range f.Feeder.Outages {
-		if dark[outage.Gateway.ID] = undated; f.Outage != nil {
+		switch dark[outage.Gateway.ID] = undated; {
+		case outage.Reason == watch.ReasonLeft:
+			dark[outage.Gateway.ID] = apart
+		case f.Outage != nil:
 			dark[outage.Gateway.ID] = compare(outage.Date, f.Outage.Date)
 		}
 	}
@@ -90,8 +90,23 @@ func (f *Facts) timings() map[skipplus.ID]timing {
 	return dark
 }
 
-// lastRunEnd is zero if that is unknown.
-func (f *Facts) lastRunEnd() time.Time {
+// countSilent counts those of some that are dark, and have given no reason.
+func (f *Facts) countSilent(dark map[skipplus.ID]timing, some map[skipplus.ID]bool) (count int) {
+	for _, outage := range f.Feeder.Outages {
+		if outage.Reason != watch.ReasonSilent {
+			delete(some, outage.Gateway.ID)
+		}
+	}
+	for id, chosen := range some {
+		if _, isDark := dark[id]; isDark && chosen {
+			count++
+		}
+	}
+	return count
+}
+
+// lastKnownAt is the last time at which the gateway is known to have run, or else its listed death. It is zero if there is neither.
+func (f *Facts) lastKnownAt() time.Time {
 	if word := f.signs().newest(isWord); word != nil && !f.listShowsRunAfter(word.at, directory.NoticeWithin) {
 		return word.at
 	}
@@ -101,12 +116,51 @@ func (f *Facts) lastRunEnd() time.Time {
 	return time.Time{}
 }
 
-// silentSince has the others that outlived the gateway's last known run, and then gave no reason. Some may have returned.
-// That takes a later word, or else that even the first to miss one did so too late for the same event.
-func (f *Facts) silentSince() map[skipplus.ID]bool {
-	silent, end := map[skipplus.ID]bool{}, f.lastRunEnd()
+// endedBy is a time by which its last known run was over, or zero. A last word gives none unless it is a farewell, since a neighbor may hear it seldom.
+func (f *Facts) endedBy() time.Time {
+	all := f.signs()
+	lastRun := all.ofRun(all.newest(isWord))
+	if said := lastRun.newest(isFarewell); said != nil && !f.listShowsRunAfter(said.at, directory.NoticeWithin) {
+		return said.at
+	}
+	if f.Outage == nil || f.Outage.Gateway.NeverSeen || len(lastRun) > 0 && lastRun[0].at.After(f.Outage.Time.Add(skew)) {
+		return time.Time{}
+	}
+	return f.Outage.Time
+}
+
+// outlived has the others that are proved to have run after its end.
+func (f *Facts) outlived() map[skipplus.ID]bool {
+	end := f.endedBy()
+	later := f.heardAfter(end)
+	for _, outage := range f.Feeder.Outages {
+		// The time of a verdict proves nothing: that on a leaf may come an hour late.
+		if !end.IsZero() && !outage.Witnessed && outage.After.Sub(end) > skew {
+			later[outage.Gateway.ID] = true
+		}
+	}
+	return later
+}
+
+// heardAfter has none if the time is zero.
+func (f *Facts) heardAfter(at time.Time) map[skipplus.ID]bool {
+	heard := map[skipplus.ID]bool{}
+	for _, told := range f.Testimonies {
+		for _, other := range told.Silences {
+			if !at.IsZero() && told.At.Add(-millis(other.HeardMs)).Sub(at) > skew {
+				heard[other.ID] = true
+			}
+		}
+	}
+	return heard
+}
+
+// missedLater has the others that were heard after it, or that even the first to miss them missed too late for the same event.
+// That is reason to fear a cut, and no proof of one.
+func (f *Facts) missedLater() map[skipplus.ID]bool {
+	end := f.lastKnownAt()
 	if end.IsZero() {
-		return silent
+		return nil
 	}
 	firstMissed := map[skipplus.ID]time.Duration{}
 	noteMissed := func(id skipplus.ID, at time.Time) {
@@ -117,22 +171,17 @@ func (f *Facts) silentSince() map[skipplus.ID]bool {
 	}
 	for _, told := range f.Testimonies {
 		for _, other := range told.Silences {
-			silent[other.ID] = silent[other.ID] || told.At.Add(-millis(other.HeardMs)).Sub(end) > skew
 			noteMissed(other.ID, told.At.Add(-millis(other.LostMs)))
 		}
 	}
 	for _, outage := range f.Feeder.Outages {
 		noteMissed(outage.Gateway.ID, earliest(outage.Date))
 	}
+	later := f.heardAfter(end)
 	for id, after := range firstMissed {
-		silent[id] = silent[id] || after > missedWithin
+		later[id] = later[id] || after > missedWithin
 	}
-	for _, outage := range f.Feeder.Outages {
-		if outage.Reason != watch.ReasonSilent {
-			delete(silent, outage.Gateway.ID)
-		}
-	}
-	return silent
+	return later
 }
 
 // earliest is zero if no bound is known.

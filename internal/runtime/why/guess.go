@@ -79,7 +79,7 @@ func (t *trial) guessAtLastWord(g *guesses) {
 	default:
 	}
 	if t.endMayBeOutdated() {
-		g.add(directory.CauseCutOff, "Others on its feeder have fallen silent since, or may be cut off. A later run would be as silent as they are.")
+		g.add(directory.CauseCutOff, "Others on its feeder are silent, and may have been cut off since. A later run would be as silent as they are.")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,10 +207,54 @@ func TestOnlyThoseThatOutlivedItAndGaveNoReasonAreSilentSince(t *testing.T) {
 	lose(0, wire.SignHeard, 150, 152)
 	witness := near()
 	witness.Recollection, _ = m.Recall(time.Hour, 1, skipplus.Range{To: 5})
-	// 0 has returned, 2 went with it, 4 said why, and 6 is on another feeder.
+	// 0 has returned, 2 went with it, 4 said why, 5 may only have been missed late, and 6 is on another feeder.
 	f := Facts{ID: 1, Testimonies: []Testimony{witness}, Feeder: Feeder{Complete: true, Known: []skipplus.ID{0, 1, 2, 3, 4, 5}, Running: []skipplus.ID{0}}}
-	if loss := Explain(&f).Feeder; loss.SilentSince != 2 {
+	if loss := Explain(&f).Feeder; loss.SilentSince != 1 {
 		t.Errorf("got %+v from %+v", loss, witness)
+	}
+}
+
+func TestNoneIsSaidToOutliveAGatewayThatMayHaveDiedWithIt(t *testing.T) {
+	witness := far()
+	witness.Silences = []wire.Silence{{ID: 100, HeardMs: 601_000, LostMs: 580_000}}
+	heardEarly, gasp := told(far(ago(625, wire.SignHeard, 1)), witness), told(near(ago(600, wire.SignLastGasp, 1)), witness)
+	for name, c := range map[string]struct {
+		facts Facts
+		want  int
+	}{
+		"its last word is old":         {heardEarly, 0},
+		"and it is listed":             {heardEarly.with(listed(596, "silent", true)), 0},
+		"the other was missed late":    {gasp, 0},
+		"the other's verdict was late": {told().with(listedWith(10, "silent")), 0},
+		"heard after its verdict":      {heardEarly.with(listed(620, "silent", true)), 1},
+	} {
+		c.facts.Now, c.facts.Feeder.Complete, c.facts.Feeder.Known = now, true, []skipplus.ID{100}
+		if loss := Explain(&c.facts).Feeder; loss.SilentSince != c.want {
+			t.Errorf("%s: got %+v", name, loss)
+		}
+	}
+}
+
+func TestACleanStopNearbyDidNotFallSilentWithIt(t *testing.T) {
+	var m Memory
+	m.Note(time.Second, gateway.Seen{ID: 2, Lost: true, Sign: wire.Sign{Kind: wire.SignGoodbye}})
+	m.Note(24*time.Second, gateway.Seen{ID: 0, Lost: true})
+	witness := near()
+	witness.Recollection, _ = m.Recall(time.Minute, 0, skipplus.WholeLine)
+	f := told(witness).with(listedWith(-24, "left"))
+	f.Feeder.Complete, f.Feeder.Known = true, []skipplus.ID{2, 100}
+	if loss := Explain(&f).Feeder; loss.Dark != 2 || loss.WithIt != 0 {
+		t.Errorf("got %+v", loss)
+	}
+}
+
+func TestAGatewayThatWasHeardIsNotCalledNeverSeen(t *testing.T) {
+	f := told(near(ago(60, wire.SignHeard, 1))).with(listed(0, "silent", true))
+	f.Outage.Gateway.NeverSeen = true
+	for _, evidence := range Explain(&f).Evidence {
+		if strings.Contains(evidence.Text, "never") {
+			t.Errorf("got %q", evidence.Text)
+		}
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxValues are named of the versions, and of the warnings. The rest are added up as otherValue.
+	// maxValues are named of the versions, and of the warnings that only a later build knows. The rest are added up as otherValue.
 	maxValues, otherValue = 32, "other"
 	// A survey is followed by a rest of restPerSurvey times its length, within limits. So 60,000 gateways are asked about every 8 minutes.
 	restPerSurvey, shortestRest, longestRest = 10, 30 * time.Second, 10 * time.Minute
@@ -146,12 +146,22 @@ func (p metricsPage) fleet(found fleetCounts) {
 		return
 	}
 	writeCommonest(found.versions, p.family("fernmoor_fleet_versions", "gauge", "version", "Gateways of the standing picture that run this build, as of the last survey."))
-	writeCommonest(found.warnings, p.family("fernmoor_fleet_warnings", "gauge", "code", "Gateways of the standing picture that have this trouble, as of the last survey."))
-	writeCommonest(found.lasting, p.family("fernmoor_fleet_lasting_warnings", "gauge", "code", "Gateways of the standing picture that had this trouble in both of the last two surveys."))
+	writeWarnings(found.warnings, p.family("fernmoor_fleet_warnings", "gauge", "code", "Gateways of the standing picture that have this trouble, as of the last survey."))
+	writeWarnings(found.lasting, p.family("fernmoor_fleet_lasting_warnings", "gauge", "code", "Gateways of the standing picture that had this trouble in both of the last two surveys."))
 	writeCommonest(found.keys, p.family("fernmoor_fleet_keys", "gauge", "fingerprint", "Gateways of the standing picture that seal with this key, as of the last survey."))
 	p.gauge("fernmoor_fleet_unstable", "Gateways of the standing picture that were not stable in both of the last two surveys.", float64(len(found.stuck)))
 	p.gauge("fernmoor_fleet_survey_complete", "1 if every running gateway answered the last survey.", float64(oneIf(found.complete)))
 	p.gauge("fernmoor_fleet_survey_age_seconds", "Time since the last survey ended.", time.Since(found.endedAt).Seconds())
+}
+
+// writeWarnings gives each known code its series, since an alert keeps the last value of one that is absent.
+func writeWarnings(counts map[string]int, write func(labelValue string, value uint64)) {
+	unknown := maps.Clone(counts)
+	for _, code := range warningCodes {
+		write(string(code), uint64(counts[string(code)]))
+		delete(unknown, string(code))
+	}
+	writeCommonest(unknown, write)
 }
 
 func writeCommonest(counts map[string]int, write func(labelValue string, value uint64)) {
