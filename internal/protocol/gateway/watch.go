@@ -22,6 +22,14 @@ func (g *Gateway) CountReturns(now base.Time, id skipplus.ID, run, returns uint3
 	g.watcher.CountReturns(id, run, returns)
 }
 
+// DoubtLease says that a leaf has been down since a word that came by a time. Its Up is given again once it has run since.
+func (g *Gateway) DoubtLease(now base.Time, id skipplus.ID, heardBy base.Time) {
+	g.setClock(now)
+	if g.leaves != nil {
+		g.leaves.follower.DoubtLease(id, heardBy)
+	}
+}
+
 // Unwatch closes the watch with this tag.
 func (g *Gateway) Unwatch(now base.Time, tag uint64) {
 	g.setClock(now)

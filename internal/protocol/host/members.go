@@ -41,9 +41,9 @@ type memberLookups struct {
 	serial uint64
 }
 
-// memberTwin returns a member's address once the leaf has been heard beside it. Until then the one may have become the other.
+// memberTwin returns a member's address once the leaf has surely run beside it. Until then the one may have become the other.
 func (l *lease) memberTwin() netip.AddrPort {
-	if l.heardAt > l.member.foundAt {
+	if l.ranAt >= l.member.foundAt.Truncate(time.Microsecond) {
 		return l.member.address
 	}
 	return netip.AddrPort{}

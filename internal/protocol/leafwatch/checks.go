@@ -54,13 +54,13 @@ func (f *Follower) callOf(l *leaf, newest base.Time) (at, since base.Time) {
 	if len(l.withheld) > 0 {
 		return f.Self.Now, l.since
 	}
-	if !l.up || l.suspect || l.ranAt >= newest {
+	if l.suspect || !l.unproved(newest) {
 		return base.Never, base.LongAgo
 	}
 	at, since = base.Never, base.LongAgo
 	for _, c := range f.clients.all {
-		if !c.takesLeases && c.since > l.ranAt && c.ranges.Contains(l.id) {
-			at, since = l.callAt, max(since, c.since)
+		if l.neededBy(c) > l.ranAt && c.ranges.Contains(l.id) {
+			at, since = l.callAt, max(since, l.neededBy(c))
 		}
 	}
 	return at, since

@@ -143,10 +143,14 @@ func (c *client) tellState(want watch.Event, listed uint32) {
 // tellDown has a synced client marked before a Down that is marked for a leaf.
 // That then says nothing of this gateway's own reach.
 func (c *client) tellDown(event watch.Event, list leaflist.Saved) {
-	if event.Partitioned && c.told.Kind == watch.Synced {
+	switch {
+	case !event.Partitioned:
+	case c.told.Kind == watch.Synced:
 		c.marked = true
 		c.tellMarked(list)
 		event.Leaves = c.told.Leaves
+	case c.members.Kind == watch.Synced && !c.members.Partitioned:
+		event.Leaves = &list
 	}
 	c.emit(event)
 }

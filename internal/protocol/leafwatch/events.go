@@ -101,7 +101,7 @@ func (f *Follower) tellDown(l *leaf, found *leafsearch.Finding, began base.Time)
 	if l.up || found.Lease.State == wire.GaveUp {
 		l.since = max(l.since, began)
 	}
-	l.up, l.suspect, l.marked, l.checkedAt = false, false, found.Marked && !f.isMember(l.id), began
+	l.up, l.suspect, l.marked, l.checkedAt = false, false, found.Marked, began
 }
 
 func (f *Follower) tellSuspect(l *leaf) {

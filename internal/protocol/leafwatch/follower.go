@@ -68,6 +68,14 @@ func (f *Follower) noteClients() {
 	}
 }
 
+// DoubtLease has the clients that go by leases lack a leaf, until it has run after a time.
+func (f *Follower) DoubtLease(id skipplus.ID, heardBy base.Time) {
+	if l := f.leaves.find(id); l != nil && l.up {
+		l.leaseCountsAt, l.callAt = max(heardBy, l.ranAt)+time.Millisecond, f.Self.Now
+		f.wake()
+	}
+}
+
 func (f *Follower) wake() { f.dueAt = min(f.dueAt, f.Self.Now) }
 
 // DueAt returns when Advance is next needed.

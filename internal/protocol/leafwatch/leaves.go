@@ -38,6 +38,8 @@ type leaf struct {
 	since base.Time
 	// It has surely run at ranAt or later. If some client began after that, it is next called at callAt.
 	ranAt, callAt base.Time
+	// leaseCountsAt is when it must have run for the clients that go by leases. It is mostly long ago.
+	leaseCountsAt base.Time
 	// silentAt, with silent, is when the first check began that has found it so: with a lease, and not answering.
 	silentAt base.Time
 	// tellers are the hosts that have sent news of it since the last check that found it up began.
@@ -57,8 +59,19 @@ func (l *leaf) doubt(now base.Time) {
 
 // isUpFor reports whether a client has it as up.
 func (l *leaf) isUpFor(c *client) bool {
-	return l.up && c.since <= l.checkedAt && (c.takesLeases || c.since <= l.ranAt) && c.ranges.Contains(l.id)
+	return l.up && c.since <= l.checkedAt && l.neededBy(c) <= l.ranAt && c.ranges.Contains(l.id)
 }
+
+// neededBy returns when it must have run, to be up for a client.
+func (l *leaf) neededBy(c *client) base.Time {
+	if c.takesLeases {
+		return l.leaseCountsAt
+	}
+	return c.since
+}
+
+// unproved reports whether it is up, and may not be for some client. None with a reader began after newest.
+func (l *leaf) unproved(newest base.Time) bool { return l.up && l.ranAt < max(newest, l.leaseCountsAt) }
 
 func (l *leaf) noteTellers(hosts ...skipplus.ID) {
 	for _, host := range hosts {
@@ -86,7 +99,7 @@ func (ls *leaves) enter(id skipplus.ID) *leaf {
 		return ls.all[i]
 	}
 	l := &leaf{id: id, doubtedAt: base.Never, checkAt: base.Never, checkedAt: base.LongAgo, heardAt: base.LongAgo}
-	l.since, l.ranAt = base.LongAgo, base.LongAgo
+	l.since, l.ranAt, l.leaseCountsAt = base.LongAgo, base.LongAgo, base.LongAgo
 	if len(ls.all) < watch.MaxMembers {
 		ls.all = slices.Insert(ls.all, i, l)
 	}

@@ -31,6 +31,11 @@ func (f *Follower) showMember(c *client, event watch.Event) {
 	if f != nil {
 		l = f.leaves.find(event.Gateway.ID)
 	}
+	if l != nil && !l.up && event.Kind == watch.Down && (l.marked || l.silent) {
+		event.Partitioned = true // The leaf may run.
+		c.tellDown(event, f.leaves.listed)
+		return
+	}
 	if l == nil || !l.up {
 		c.emit(event)
 		return

@@ -28,7 +28,7 @@ type leased struct {
 func (f *Follower) survey() (s survey) {
 	now, newest := f.Self.Now, f.clients.newestReader()
 	for _, l := range f.leaves.all {
-		doubted, unproved := l.doubtedAt != base.Never, l.up && l.ranAt < newest
+		doubted, unproved := l.doubtedAt != base.Never, l.unproved(newest)
 		// An id that a member has is up, whatever has become of the leaf.
 		if plain := !doubted && !l.marked && !l.silent && !unproved; plain || f.isMember(l.id) {
 			continue

@@ -23,9 +23,22 @@ func TestALeafsLeaseEndsNoRetirement(t *testing.T) {
 	b.run(60)
 	_, _ = b.Retire(all, b.now)
 	b.Decisions()
-	b.watch.Note(leafUp(5*time.Minute), b.now)
+	b.watch.Note(leafUp(30*time.Second), b.now)
 	if slices.ContainsFunc(b.Decisions(), func(e register.Entry) bool { return !register.IsRetired(e.Version) }) {
 		t.Error("its retirement is undone")
+	}
+}
+
+func TestALeaseFromBeforeAnOutageDoesNotEndIt(t *testing.T) {
+	b := newBench(t, 1)
+	b.run(60)
+	b.note(watch.Down, 1)
+	b.run(60)
+	if b.watch.Note(leafUp(90*time.Second), b.now); b.IsLiving(1) {
+		t.Error("a word from before its outage has ended that")
+	}
+	if b.watch.Note(leafUp(30*time.Second), b.now); !b.IsLiving(1) {
+		t.Error("a later word has not")
 	}
 }
 

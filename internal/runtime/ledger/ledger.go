@@ -154,6 +154,9 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	if m.phase == unknown {
 		l.follow(m, l.register.Get(m.ID), now)
 	}
+	if l.outlasts(m, &event, now) {
+		return
+	}
 	// Any other up may only be told again, to a new watch.
 	returned := m.phase != up || m.run != event.Run
 	undoes := m.endsRetirement(&event, returned)
@@ -201,6 +204,20 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 		}
 		l.chronicle.add(e, now)
 	}
+}
+
+// outlasts reports whether an outage is newer than the word behind a leaf's up. A new process knows of that only here.
+func (l *Ledger) outlasts(m *member, up *watch.Event, now instant) bool {
+	isOut := (m.phase == dark || m.phase == retired) && !m.neverSeen()
+	return isOut && up.HeardAgo > safety.LongestRoundTrip && l.clock.fixed(now.add(-up.HeardAgo)) <= l.clock.fixed(m.at)
+}
+
+// IsLiving reports whether a gateway is up or a suspect.
+func (l *Ledger) IsLiving(id skipplus.ID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i, found := l.search(id)
+	return found && l.members[i].living()
 }
 
 // endsRetirement is false for a leaf's up, whose word may be the older. The register holds the two against each other.

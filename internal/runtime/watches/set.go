@@ -120,12 +120,17 @@ func (s *Set) call(call func(base.Time, *gateway.Gateway)) {
 	s.driver.Turn(func() { s.driver.Drive(call) })
 }
 
-// outageOf is the scribe's, for an event that it has just entered. Only the ledger knows that an up is a return, so it tells the core.
+// outageOf is the scribe's, for an event that it has just entered. Only the ledger knows that an up is a return, or is too old, so it tells the core.
 func (s *Set) outageOf(event *watch.Event) ledger.OutageID {
 	if event.Kind != watch.Up && event.Kind != watch.Down {
 		return ledger.OutageID{}
 	}
 	id, run := event.Gateway.ID, event.Run
+	if event.HeardAgo > 0 && !s.ledger.IsLiving(id) {
+		heardBy := s.driver.Clock() - event.HeardAgo
+		s.driver.Go(func() { s.call(func(now base.Time, core *gateway.Gateway) { core.DoubtLease(now, id, heardBy) }) })
+		return ledger.OutageID{}
+	}
 	outage, returns := s.ledger.OutageOf(id)
 	if event.Kind == watch.Up && returns != event.Returns {
 		s.driver.Go(func() { // The scribe must not wait for a turn.

@@ -91,6 +91,24 @@ func TestACarriersLossGetsLeavesDeniedOnlyUntilHalfAreLost(t *testing.T) {
 	knownbug.AtMost(t, "n-carrier-loses-some-leaves", knownbug.Rate{Most: 14, Of: len(f.leaves)}, shown)
 }
 
+// The disks have hung since before the leaf joined, so each comes back with the list as it was then.
+func TestALeafThatNoDiskListsIsDeniedAfterABlackoutUntilItSpeaks(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+	before, all := f.members[0].LeafList(), slices.Concat(f.members, f.hosts)
+	n := f.addLeaf()
+	f.slowDown([]*Node{n})
+	f.RunFor(2 * natForgets)
+	cutPower(all)
+	for _, each := range all {
+		each.disk.leaves = leafDisk{list: before}
+	}
+	f.start(all...)
+	f.RunFor(time.Minute)
+	knownbug.Always(t, "s-leaf-that-no-disk-lists", errors.Join(f.deniedUnmarked([]*Node{n})...))
+	f.RunFor(longKeepalive)
+	f.must(errors.Join(f.deniedUnmarked([]*Node{n})...))
+}
+
 // newSleepyFleet has six leaves with a long keep-alive, whose NAT does not forget them.
 func newSleepyFleet(t *testing.T, authority *issuer.Authority, hostsPerSite int) *leafFleet {
 	t.Helper()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -406,5 +407,44 @@ func TestAWatchIsSyncedAgainOnceALeafThatItAwaitsIsDown(t *testing.T) {
 	}})
 	if f.RunFor(time.Minute); !slices.Equal(awaited, []int{2, 1}) {
 		t.Errorf("its lists await %v leaves", awaited)
+	}
+}
+
+func TestAMembersDownIsMarkedWhileALeafWithItsIDMayRun(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	f.slowDown(f.leaves[:1])
+	last := f.followAt(f.members[0], firstThreeLeaves)
+	member := f.Add(f.leaves[0].ID(), FieldLink)
+	f.start(member)
+	f.RunFor(time.Minute)
+	f.sever(f.leaves[:1], f.hosts)
+	f.wipe(f.hosts)
+	f.RunFor(time.Minute)
+	member.Stop()
+	if f.RunFor(10 * time.Second); last[member.ID()].Kind != watch.Down || !last[member.ID()].Partitioned {
+		t.Errorf("it ends with %+v", last[member.ID()])
+	}
+}
+
+func TestADoubtedLeaseIsUpAgainOnlyOnceItsLeafHasRun(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	f.slowDown(f.leaves[:1])
+	var ups []skipplus.ID
+	request := watch.Request{Ranges: []skipplus.Range{{From: firstLeaf, To: firstLeaf + 2}}, TakesLeases: true, Emit: func(e watch.Event) {
+		if e.Kind == watch.Up {
+			ups = append(ups, e.Gateway.ID)
+		}
+	}}
+	f.leaves[0].PowerCut()
+	f.members[0].Drive(func(now base.Time, g *gateway.Gateway) { f.must(g.Watch(now, request)) })
+	if f.RunFor(5 * time.Second); len(ups) != 2 {
+		t.Fatalf("by their leases, %v are up", ups)
+	}
+	ups = nil
+	for _, n := range f.leaves[:2] {
+		f.members[0].Drive(func(now base.Time, g *gateway.Gateway) { g.DoubtLease(now, n.ID(), now) })
+	}
+	if f.RunFor(time.Minute); !slices.Equal(ups, []skipplus.ID{f.leaves[1].ID()}) {
+		t.Errorf("%v are up again", ups)
 	}
 }
