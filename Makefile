@@ -4,8 +4,9 @@ ROLLOUT_LEAVES ?= 20
 SEED ?= 1
 SHIFT ?= 1000
 LUCK = $(shell go list ./internal/base/luck)
-# The last release, which is the only one that may share a fleet with this build.
+# Release 0.6.1, and all releases that may share a fleet with this build.
 RELEASED := b19cef47
+RELEASES ?= $(RELEASED) e2010fdb
 BASE ?= $(RELEASED)
 BASE_COMMIT := $(shell git rev-parse --short=12 $(BASE) 2>/dev/null)
 SCORES ?= out/scores
@@ -31,8 +32,8 @@ scoreboard: build out/builds/$(BASE_COMMIT)/fernlab ## Simulate storms and searc
 mixed: ## Build fernlab programs in out/_mixed whose simulated fleets run the last release on a share of their gateways
 	scripts/build-mixed.sh $(RELEASED) 10 50 90 100
 
-rollback: ## Play the outage record's random histories with the last release's own code
-	scripts/test-rollback.sh $(RELEASED) -seeds 2000
+rollback: ## Play the outage record's random histories with each release's own code
+	set -e; for release in $(RELEASES); do scripts/test-rollback.sh $$release -seeds 2000; done
 
 out/builds/%/fernlab:
 	mkdir -p $(@D)/source
@@ -55,10 +56,12 @@ out/releases/%/fernmoor:
 	git archive $* | tar -x -C $(@D)
 	cd $(@D) && go build -buildvcs=false -o fernmoor ./cmd/fernmoor
 
-rollout: build $(PREVIOUS)/fernmoor ## Upgrade 200 processes from the last release under load, roll a later build out and back, and return to the release
+rollout: build $(RELEASES:%=out/releases/%/fernmoor) ## Upgrade 200 processes with leaves from each release under load, roll a later build out and back, and return to the release
 	rm -rf out/rollout && mkdir -p out/rollout
 	scripts/build-next.sh out/rollout/next
-	bin/fernlab rollout --previous $(PREVIOUS)/fernmoor --next out/rollout/next --leaves $(ROLLOUT_LEAVES) --seed $(SEED) --out out/rollout
+	set -e; for release in $(RELEASES); do \
+		bin/fernlab rollout --previous out/releases/$$release/fernmoor --next out/rollout/next --leaves $(ROLLOUT_LEAVES) --seed $(SEED) --out out/rollout; \
+	done
 
 old-manual: build $(PREVIOUS)/fernmoor ## Run the programs and commands in the manual of the last release against this build
 	scripts/old-manual.sh $(PREVIOUS)

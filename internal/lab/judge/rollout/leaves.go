@@ -4,11 +4,16 @@ import (
 	"context"
 	"os/exec"
 	"strings"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/run/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/leaf"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
+
+// leavesReturnWithin is the manual's pause between the restarts of two sites.
+const leavesReturnWithin = leaf.DefaultKeepalive + 5*time.Second
 
 // role is a line of agent.toml.
 type role string

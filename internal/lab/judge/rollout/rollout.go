@@ -50,8 +50,9 @@ type rehearsal struct {
 	load   *load
 	random *rand.Rand
 	screen io.Writer
-	// oneHost keeps the two sites from restarting at the same time.
-	oneHost sync.Mutex
+	// oneHost keeps a site from restarting before nextHostAt, when the other has its leaves back.
+	oneHost    sync.Mutex
+	nextHostAt time.Time
 }
 
 // Run rehearses a plan, and returns what came of the requests of each step that it began.

@@ -8,6 +8,9 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/run/fleet"
 )
 
 // step is done to every gateway.
@@ -56,6 +59,12 @@ func (r *rehearsal) restart(ctx context.Context, s *site, program string) error 
 	if s.meant == asHost {
 		r.oneHost.Lock()
 		defer r.oneHost.Unlock()
+		if err := fleet.Sleep(ctx, time.Until(r.nextHostAt)); err != nil {
+			return err
+		}
+		if s.agent != nil {
+			defer func() { r.nextHostAt = time.Now().Add(leavesReturnWithin) }()
+		}
 	}
 	skipped := s.unknownMessages(ctx)
 	r.load.count(func(t *Tally) { t.Skipped += skipped })
