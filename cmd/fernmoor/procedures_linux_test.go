@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	beside         = flag.String("procedures-beside", "", "the program of release 0.6.0, with which to play the manual's procedures. That takes a quarter of an hour")
+	beside         = flag.String("procedures-beside", "", "the program of release 0.6.1, with which to play the manual's procedures. That takes a quarter of an hour")
 	proceduresSeed = flag.Uint64("procedures-seed", 1, "the order of their faults")
 )
 
@@ -218,7 +218,7 @@ func (o *operator) replaceAuthority() {
 		o.expect(0, "", "authority init --dir new --replaces old")
 	}
 	o.step("replace: trust both", o.trusts("new/ca.crt"), o.theft("old"), o.theft("new"))
-	o.step("replace: renew", nil, o.revoke("--renew --authority new"), o.theft("new"))
+	o.step("replace: renew", nil, o.revoke("--renew --adopt --authority new"), o.theft("new"))
 	if !o.ownCA {
 		o.step("replace: enroll", o.enrolls("new"), o.theft("new"))
 	}
@@ -255,7 +255,8 @@ func TestRealAgentsOfTwoReleasesBearFaultsAtEachStepOfTheManual(t *testing.T) {
 			o.step("move: give credentials", o.enrolls("old"))
 			o.rotate(key)
 			o.step("move: end the key", nil, o.revoke("--fleet-key --authority old"))
-			o.step("a stolen gateway", nil, o.theft("old"))
+			o.sh("cp -r old copy")
+			o.step("a stolen gateway", nil, o.theft("old"), o.theft("copy"))
 			o.replaceAuthority()
 			o.step("move: remove the key file", func(h *host) {
 				h.keyFile = false

@@ -114,6 +114,7 @@ func TestAReloadTakesNoCredentialsThatWouldCutTheGatewayOff(t *testing.T) {
 		"cp 2/* 1":         "for gateway 0000000000000002",
 		"cp early/*.key 1": "not for the private key",
 		"cp revoked/* 1":   "has been revoked",
+		"cp early/* 1":     "neighbors do not trust",
 		"cp early/* 1; sed -i '/END CERTIFICATE/q' 1/ca.crt": "2 of this gateway's 2 neighbors",
 	} {
 		o.sh("cp kept/* 1; " + script)

@@ -14,8 +14,8 @@ After 30 s of refusals with no neighbor, a gateway gave up its key and stopped k
 ## Fix
 Only refusals under the group key begin that. Others count once it has given that key up, until it has a fleet's key again.
 
-## What is left
-By reading: a thief with the key that a cut-off gateway still has can begin that too, and keep it up after the heal. The manual grants that a member can hold up joins, and to that gateway the thief still is one.
+## A thief with its key
+A thief with the key that a cut-off gateway still had could begin that too, and keep it up after the heal. A refused gateway now greets one of its seeds or remembered peers every 5 s, whatever others draw from it.
 
 ## Test
-`TestAStrangersRefusalsKeepNoGatewayOut` in lab/run/sim.
+`TestAStrangersRefusalsKeepNoGatewayOut` and `TestAThiefWithItsKeyKeepsNoGatewayOutAfterAHeal` in lab/run/sim.

@@ -99,6 +99,8 @@ type Config struct {
 	Lineage func() (tags []uint32, displaced bool)
 	// Withholds, if set, reports whether the driver holds the disk back until Gateway.AdoptRoster. Nor may it call the gateway.
 	Withholds func() bool
+	// ChecksRevocations, if set, reports whether the driver has read some that it has yet to give to Gateway.RecallKeyring.
+	ChecksRevocations func() bool
 	// Commissioned, if set, takes requests for findings, to be answered by Gateway.Fulfill. Nor may it call the gateway.
 	Commissioned func(Commission)
 	// Memory, if set, keeps what the gateway sees of others, for [Gateway.Recall].

@@ -45,8 +45,16 @@ func (g *Gateway) wireIdentity() {
 	})
 	id.keyring.Init(keyring.Parts{
 		Parts: register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, Own: own, Certificates: &id.guard.Certificates,
-		Rekeyed: func() { g.Reconnect(g.self.Now) },
-		Revised: g.followRevocations,
+		Rekeyed:  func() { g.Reconnect(g.self.Now) },
+		Revised:  g.followRevocations,
+		Checking: func() bool { return g.config.ChecksRevocations != nil && g.config.ChecksRevocations() },
+		Acquaintances: func() []netip.AddrPort {
+			addresses := slices.Collect(g.contacts.Knocks.SeedAddresses)
+			for _, p := range g.Remembered() {
+				addresses = append(addresses, p.Address)
+			}
+			return addresses
+		},
 		Hailed:  g.merge.OnFleet,
 		Outside: g.merge.OnOutsider,
 		Met: func(other wire.Pointer, canRead bool) {

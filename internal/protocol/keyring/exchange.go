@@ -42,7 +42,7 @@ type exchange struct {
 	greeted proof.Cache[netip.AddrPort, base.Time]
 	repeats base.Repeats[netip.AddrPort]
 	// Greetings to neighbors have a pace of their own, since any junk draws one to a stranger.
-	greetings, nearGreetings, invited, referred, despite pace
+	greetings, nearGreetings, invited, referred, despite, unasked pace
 	// members are the last that referrals have named, the latest at referredAt.
 	members    [4]netip.AddrPort
 	referredAt base.Time
@@ -332,6 +332,17 @@ func (k *Keyring) heedRefusals() {
 	k.exchange.refused.lasts(k.Self.Now, k.ring.best().ID)
 	if k.Refused() {
 		k.giveKeyUp()
+	}
+}
+
+// greetDespiteRefusals takes the place of knocks. The refusals may be a thief's, who also draws all other greetings to itself.
+func (k *Keyring) greetDespiteRefusals() {
+	if !k.Refused() || k.Revoked(k.Own.Number) || !k.exchange.unasked.allows(k.Self.Now, refusedGap, 1) {
+		return
+	}
+	known := slices.DeleteFunc(k.Acquaintances(), func(a netip.AddrPort) bool { return !a.IsValid() })
+	if len(known) > 0 {
+		k.sendGreeting(known[k.Self.Random.IntN(len(known))], wire.Hello, nil) // Its chain is asked for.
 	}
 }
 

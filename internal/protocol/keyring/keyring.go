@@ -10,6 +10,7 @@ import (
 	"crypto/hpke"
 	"crypto/sha256"
 	"encoding/binary"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -28,6 +29,10 @@ type Parts struct {
 	Certificates *proof.Certificates
 	// Rekeyed is told when the gateway has just become able to talk to others, and Revised when its revocations have changed.
 	Rekeyed, Revised func()
+	// Checking reports whether the disk's revocations are still being checked.
+	Checking func() bool
+	// Acquaintances returns the addresses of the seeds, and of the gateways that are remembered.
+	Acquaintances func() []netip.AddrPort
 	// Met is told of a gateway that had no key in common with this one, and whether it has by now. Only then is its id known.
 	Met func(other wire.Pointer, canRead bool)
 	// Hailed is told of the fleet of such a gateway.
@@ -241,6 +246,7 @@ func (k *Keyring) changed() { k.Self.Notice(base.Event{Kind: base.EventRegisterC
 // Advance does what is due, and returns when it is next needed.
 func (k *Keyring) Advance() base.Time {
 	k.followLaggard()
+	k.greetDespiteRefusals()
 	return min(k.withdraw(), k.advanceRevocations(), k.aside.Advance(), k.turnRing(), k.endLoan(), k.makeKey(), k.replaceExposed(), k.followLead(), k.serveFetches(), k.send())
 }
 

@@ -11,6 +11,9 @@ import (
 
 // OnUnopened takes a datagram that no group key opens, and reports whether it was under the public key or a visit's. The sender of any other is greeted.
 func (k *Keyring) OnUnopened(source netip.AddrPort, datagram []byte) (public bool) {
+	if k.ring.current.Rank == lone && k.Checking() {
+		return true // Any caller may be among them. After a blackout no other gateway would know better.
+	}
 	sealer, header, payload := k.open(source, datagram)
 	if sealer == nil {
 		// An empty one answers a greeting. A greeting may have its receiver fetch, so it waits while the desk is busy.

@@ -36,8 +36,7 @@ func (k *Keeper) CheckCredentials(own *credential.Credentials) (gateway.NewCrede
 		sorted.Before, keysEnded, earlier = core.Keyring(), k.keysEnded, slices.Concat(earlier, k.revokers)
 		shutOut = core.ShutOutBy(own.Trust)
 		neighbors, _ = core.TableSize()
-		cutsOff := func(w base.Warning) bool { return w.Code.CutsOff() }
-		outside = k.driver.Role().Isolated() || slices.ContainsFunc(k.status().Warnings, cutsOff)
+		outside = k.IsOutsideFleet()
 	})
 	switch {
 	case outside: // It may have missed steps of replacing the authority, and so may its neighbors.
@@ -53,6 +52,11 @@ func (k *Keeper) CheckCredentials(own *credential.Credentials) (gateway.NewCrede
 		return next, ErrRevoked
 	}
 	return next, nil
+}
+
+// IsOutsideFleet reports whether the gateway has no place in its fleet that a reload could cost it. One that is joining has.
+func (k *Keeper) IsOutsideFleet() bool {
+	return k.driver.Role().Isolated() || slices.ContainsFunc(k.status().Warnings, func(w base.Warning) bool { return w.Code.CutsOff() })
 }
 
 // SetCredentials gives the gateway those that [Keeper.CheckCredentials] has returned. The disk follows with its next save.

@@ -94,6 +94,8 @@ type Keeper struct {
 	// keys are the key file's. keysEnded is known long before many revocations have been checked.
 	keys      []wire.Key
 	keysEnded bool
+	// checking: the disk has revocations, which the core has yet to get.
+	checking bool
 	// fleet is the latest word on the fleet's size.
 	fleet gateway.FleetMemory
 	// leafListSum is that of the core's list of leaves, when last noticed.

@@ -52,6 +52,7 @@ func (f *Folder) recallKeyring() recalledKeyring {
 		f.k.log.Warn("some revocations are lost: fetching them from the fleet", "error", err)
 	}
 	trust, stored := own.Trust, s.revocations.Table()
+	f.k.driver.Hold(func() { f.k.checking = stored.Summary().Len > 0 })
 	saved := keyring.Recall(trust, f.recallRevokers(trust), stored, keysEnded)
 	s.authorities = folder.LoadAuthorities()
 	saved.Key, saved.Exposed = s.key, trust.Drops(s.authorities)
@@ -76,6 +77,7 @@ func (k *Keeper) takeInKeyring(recalled recalledKeyring) {
 		k.driver.Write(k.Folder.rereadKeyring)
 		return
 	}
+	k.checking = false
 	k.driver.Drive(func(now base.Time, core *gateway.Gateway) { core.RecallKeyring(now, recalled.Keyring) })
 }
 

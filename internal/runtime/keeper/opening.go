@@ -142,7 +142,7 @@ func (f *Folder) handOver(l legacy) {
 	k.driver.Hold(func() {
 		late = k.started
 		if !late {
-			k.opening.found = l
+			k.opening.found, k.checking = l, false
 		}
 	})
 	if late {
@@ -171,6 +171,7 @@ func (k *Keeper) equip(config *gateway.Config) {
 	config.Lineage, config.Keys = k.Heritage, k.usableKeys()
 	if k.HasFolder() {
 		config.Withholds = func() bool { return k.heritage.doubt != nil }
+		config.ChecksRevocations = func() bool { return k.checking }
 	}
 	if k.opening.standInSeed {
 		config.Seeds = []netip.AddrPort{{}}

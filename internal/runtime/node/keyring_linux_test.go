@@ -1,15 +1,21 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
@@ -108,4 +114,57 @@ func TestALeafLearnsThatItsKeyFileIsEndedAndRemembersThat(t *testing.T) {
 	must(t, leaf.Close())
 	leaf = nodetest.Start(t, config)
 	nodetest.Eventually(t, "it has no key", func() bool { return len(leaf.KeyFingerprints()) == 0 })
+}
+
+// besideAThief starts a gateway whose data folder has another's revocation, and hangs at one file. It then starts that other.
+func besideAThief(t *testing.T, hangsAt string) (thief *node.Node, thaw func()) {
+	t.Parallel()
+	authority := issuer.New("fleet")
+	stolen := authority.Enroll(2)
+	config := node.Config{ID: 1, Credentials: authority.Enroll(1), Keys: []wire.Key{}, DataDir: t.TempDir()}
+	n := nodetest.Start(t, config)
+	_ = n.Revoke(authority.Revocation(credential.FleetKey), authority.Revocation(stolen.Number)) // It has nobody to confirm that.
+	must(t, n.Close())
+	slow := filepath.Join(config.DataDir, hangsAt)
+	must(t, errors.Join(os.RemoveAll(slow), syscall.Mkfifo(slow, 0o600)))
+	thaw = sync.OnceFunc(func() {
+		pipe, err := os.OpenFile(slow, os.O_WRONLY, 0)
+		must(t, errors.Join(err, os.Remove(slow), pipe.Close()))
+	})
+	n = nodetest.Start(t, config)
+	t.Cleanup(thaw)
+	return nodetest.Start(t, node.Config{ID: 2, Credentials: stolen, Keys: []wire.Key{}, Seeds: nodetest.Seeds(n)}), thaw
+}
+
+func isToldOfItsRevocation(n *node.Node) bool {
+	return slices.Contains(n.Status().Warnings, base.Warning{Code: base.WarnRevoked})
+}
+
+// Thousands of signatures take a small gateway longer than a start waits. The list of revokers is read just before they are checked.
+func TestAGatewayThatIsStillCheckingItsRevocationsLetsNobodyIn(t *testing.T) {
+	thief, thaw := besideAThief(t, "revokers")
+	nodetest.Eventually(t, "the thief has tried for a while", func() bool {
+		status := thief.Status()
+		if len(status.Neighbors) > 0 {
+			t.Fatal("it is in")
+		}
+		return status.Counters.SentDatagrams > 10
+	})
+	thaw()
+	nodetest.Eventually(t, "it is told", func() bool { return isToldOfItsRevocation(thief) })
+}
+
+func TestAGatewayWhoseDiskHangsLetsTheRevokedInOnlyUntilItAnswers(t *testing.T) {
+	thief, thaw := besideAThief(t, "peers")
+	var shown error
+	nodetest.Eventually(t, "the thief is in, or has long tried", func() bool {
+		status := thief.Status()
+		if len(status.Neighbors) > 0 {
+			shown = errors.New("it is in")
+		}
+		return shown != nil || status.Counters.SentDatagrams > 100
+	})
+	knownbug.Sometimes(t, "s-hung-disks-let-the-revoked-in", shown)
+	thaw()
+	nodetest.Eventually(t, "it is told", func() bool { return isToldOfItsRevocation(thief) })
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,8 +9,10 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/leafkey"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/keeper"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 // CheckReload checks the Profile, Settings, Seeds and Credentials of a config, and returns what puts them into use.
@@ -30,7 +33,7 @@ func (n *Node) CheckReload(config Config) (apply func(), _ error) {
 		return nil, invalid.Errorf("only a restart gives a gateway its first credentials, or takes them away")
 	case own != nil && !own.Equal(old):
 		if next, err = n.keeper.CheckCredentials(own); err == nil {
-			err = n.tryAtHosts(own)
+			err = cmp.Or(n.tryAtHosts(own), n.tryAtNeighbors(own, old))
 		}
 		if err != nil {
 			return nil, invalid.Errorf("credentials: %w", err)
@@ -45,6 +48,41 @@ func (n *Node) CheckReload(config Config) (apply func(), _ error) {
 			}
 		})
 	}, nil
+}
+
+// tryAtNeighbors refuses a certificate of another authority unless most neighbors that answer already trust that.
+// Other rows of this process may be taking it in the same reload.
+func (n *Node) tryAtNeighbors(own, old *credential.Credentials) error {
+	if own.Issuer == "" || own.Root == old.Root {
+		return nil
+	}
+	var neighbors []gateway.Witness
+	n.call(func() {
+		if !n.keeper.IsOutsideFleet() {
+			neighbors = slices.DeleteFunc(n.core.Witnesses(), func(w gateway.Witness) bool { return !w.Neighbor || w.Housemate })
+		}
+	})
+	answers := make(chan *wire.Condition, len(neighbors))
+	for _, each := range neighbors {
+		n.Inquire(gateway.InquiryRequest{Gateway: each.Pointer, Timeout: recorder.WitnessAnswers}, func(a search.Answer) { answers <- a.Condition })
+	}
+	var answered, distrusting int
+	for range neighbors {
+		if c := <-answers; c != nil {
+			answered++
+			if len(c.Signers) > 0 && !slices.Contains(c.Signers, own.Issuer.Tag()) {
+				distrusting++
+			}
+		}
+	}
+	switch {
+	case answered == 0 && len(neighbors) > 0:
+		return invalid.Errorf("no neighbor has said whether it trusts their authority: reload it again")
+	case 2*distrusting > answered:
+		return invalid.Errorf("%d of this gateway's %d neighbors do not trust their authority: "+
+			"give those the new ca.crt and reload them first, or restart it if that is meant", distrusting, len(neighbors))
+	}
+	return nil
 }
 
 // tryAtHosts refuses credentials with which a leaf would lose its hosts. One that hears no host has none to lose.

@@ -127,7 +127,7 @@ func TestSixRevocationsASecondKeepNoKeyInUse(t *testing.T) {
 }
 
 // flooded returns an error if 8,000 datagrams a second keep a newcomer from its seed. They have each step, a chain's piece and a true greeting.
-func flooded(t *testing.T, chain int, source func(i uint16) netip.AddrPort) error {
+func flooded(t *testing.T, chain int, source func(i uint16) netip.AddrPort, knowsAuthority bool) error {
 	t.Helper()
 	f, nodes := certifiedFleet(t, 1, 12)
 	seed, overheard := nodes[0], f.Add(2, FieldLink)
@@ -140,6 +140,9 @@ func flooded(t *testing.T, chain int, source func(i uint16) netip.AddrPort) erro
 		_, _, err := public.Open(nil, datagram)
 		return err != nil
 	})
+	if knowsAuthority {
+		public.WithPass(seed.Config.Credentials.Secrets[0])
+	}
 	for i := range uint16(48_000) {
 		if i == 8000 {
 			newcomer.Start(seed.Address())
@@ -164,20 +167,25 @@ func TestStrangersCannotKeepANewcomerFromItsSeed(t *testing.T) {
 	t.Parallel()
 	for _, chain := range []int{0, rsaChainBytes} {
 		t.Run(fmt.Sprint(chain), func(t *testing.T) {
-			if err := flooded(t, chain, func(i uint16) netip.AddrPort { return netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), i+1) }); err != nil {
+			if err := flooded(t, chain, func(i uint16) netip.AddrPort { return netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), i+1) }, false); err != nil {
 				t.Error(err)
 			}
 		})
 	}
 }
 
+func forgedAddress(i uint16) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 7470)
+}
+
+func TestAFloodThatKnowsTheAuthorityKeepsNoNewcomerOut(t *testing.T) {
+	knownbug.Sometimes(t, "s-flood-with-ca-crt", flooded(t, 0, forgedAddress, true))
+}
+
 func TestAFloodFromForgedAddressesKeepsNoNewcomerOut(t *testing.T) {
-	forged := func(i uint16) netip.AddrPort {
-		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(i >> 8), byte(i)}), 7470)
-	}
 	for _, chain := range []int{0, rsaChainBytes} {
 		t.Run(fmt.Sprint(chain), func(t *testing.T) {
-			if err := flooded(t, chain, forged); err != nil {
+			if err := flooded(t, chain, forgedAddress, false); err != nil {
 				t.Error(err)
 			}
 		})

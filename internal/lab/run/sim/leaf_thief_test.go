@@ -2,12 +2,14 @@ package sim
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -298,4 +300,40 @@ func TestANewHostInStepFiveTakesNoLeafWhoseRevocationLapses(t *testing.T) {
 		t.Errorf("the thief is held by %v", thief.LeafStatus().Holders)
 	}
 	f.mustJoin(host)
+}
+
+func TestALeafsCertificateGetsNoGroupKey(t *testing.T) {
+	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 2)
+	thief := f.Add(f.leaves[0].ID(), FieldLink)
+	thief.Config.Credentials = f.leaves[0].Config.Credentials
+	f.start(thief)
+	var shown error
+	if f.RunUntil(time.Minute, func() bool { return slices.Contains(keysOf(thief), keysOf(f.members[0])[0]) }) {
+		shown = errors.New("it has the key")
+	}
+	knownbug.Always(t, "s-leafs-certificate-is-a-members", shown)
+}
+
+func TestReplayedTriesBringNoDeadLeafUpInAWatch(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+	n, host := f.leaves[0], f.hosts[0]
+	mend := f.Block(f.hosts, []*Node{n})
+	deaf := f.tapRun(n, host)
+	mend()
+	f.tapRun(n, host)
+	f.RunFor(listensAfter)
+	log := f.watchAt(f.members[0], skipplus.Only(n.ID()))
+	log.expect(10*time.Second, "synced")
+	for _, each := range f.hosts {
+		f.replay(each, deaf[:len(deaf)-2]...) // less its goodbyes
+	}
+	f.RunFor(10 * time.Second)
+	if slices.Contains(log.words, "up 0") {
+		t.Error("it comes up in a watch that had it down")
+	}
+	log = f.watchAt(f.members[1], skipplus.Only(n.ID()))
+	f.RunFor(5 * time.Second)
+	if slices.Contains(log.words, "up 0") {
+		t.Error("it is up in a new watch")
+	}
 }
