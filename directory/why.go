@@ -159,7 +159,8 @@ type FeederLoss struct {
 	Span
 	Running int `json:"running"`
 	Dark    int `json:"dark"`
-	// WithIt are those of the dark that went within a minute of the gateway, other than by a clean stop. For the Undated, that is not known.
+	// WithIt are those of the dark that went within a minute of the gateway. A clean stop counts only beside another.
+	// For the Undated, that is not known.
 	WithIt  int `json:"with_it"`
 	Undated int `json:"undated"`
 	// SilentSince are those of the dark that are known to have outlived its last known run, and gave no reason. They may be beyond a cut.

@@ -73,7 +73,7 @@ func (f *Facts) timings() map[skipplus.ID]timing {
 	}
 	for _, outage := range f.Feeder.Outages {
 		switch dark[outage.Gateway.ID] = undated; {
-		case outage.Reason == watch.ReasonLeft:
+		case outage.Reason == watch.ReasonLeft && f.Outage != nil && f.Outage.Reason != watch.ReasonLeft:
 			dark[outage.Gateway.ID] = apart
 		case f.Outage != nil:
 			dark[outage.Gateway.ID] = compare(outage.Date, f.Outage.Date)

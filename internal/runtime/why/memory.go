@@ -98,7 +98,8 @@ func (m *Memory) Recall(now base.Time, id skipplus.ID, with skipplus.Range) (r w
 		lost := m.lost[i]
 		r.Signs, holder = append(r.Signs, series{lost.Sign, lost.At, lost.At}.asOf(now)), lost.Holder
 		for _, other := range m.lost {
-			if other.ID != id && with.Contains(other.ID) && other.Kind != wire.SignGoodbye && (other.lostAt-lost.lostAt).Abs() <= together {
+			stoppedApart := other.Kind == wire.SignGoodbye && lost.Kind != wire.SignGoodbye
+			if other.ID != id && with.Contains(other.ID) && !stoppedApart && (other.lostAt-lost.lostAt).Abs() <= together {
 				r.LostWith = append(r.LostWith, other.ID)
 			}
 		}
