@@ -35,7 +35,7 @@ type QuietHistory struct {
 	Read func(context.Context, HistoryRequest) iter.Seq2[StoredEvent, error]
 	// DownAfter lies from 0 to [MaxDownAfter]. With 0, only the downs that a cursor still held are added.
 	DownAfter time.Duration
-	// Room, if set, is asked after each stored event, with how many downs are held. Its error ends the history.
+	// Room, if set, is asked after each stored event, and told after each release, with how many downs are held. Its error ends the history.
 	Room func(held int) error
 }
 
@@ -248,6 +248,7 @@ func (r *quietRead) isDue(now time.Time) bool {
 func (r *quietRead) release(now time.Time) {
 	for !r.ended && r.isDue(now) {
 		r.tell(r.held.release())
+		_ = r.askForRoom() // Fewer always fit.
 	}
 }
 

@@ -10,10 +10,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// backlog is the events that wait for all readers together. Many watches are told the same, so each
-// piece of news is held once, and an event that waits takes only two pointers. It is under the driver's mutex.
+// backlog is the events that wait for all readers together. Many watches are told the same in the same order, so the events
+// form one chain, and each reader has only its stretches of that. It is under the driver's mutex.
 type backlog struct {
-	count int
+	// count is the links that wait for some reader, and stretches those of all readers.
+	count, stretches int
+	last             *link
 	// newest is the latest news of each gateway, for as long as it waits for any reader.
 	newest map[skipplus.ID]*news
 	latest *moment
@@ -26,7 +28,7 @@ type news struct {
 	// gist is the rest, which most events have in common.
 	gist unique.Handle[watch.Event]
 	run  uint32
-	// holders counts the queues that have it.
+	// holders counts the links that have it.
 	holders int32
 }
 
@@ -44,11 +46,37 @@ type moment struct {
 	dating *entry
 }
 
-// queued is an event that waits for one reader.
+// queued is an event that waits.
 type queued struct {
 	*news
 	*moment
 }
+
+// link is one in the chain.
+type link struct {
+	queued
+	// next is nil once nobody holds this one, so that a slow reader does not keep all that has come since.
+	next    *link
+	readers int
+}
+
+// stretch is links in a row that wait for one reader.
+type stretch struct {
+	first *link
+	count int
+}
+
+// queue is all that waits for one reader.
+type queue struct {
+	stretches []stretch
+	last      *link
+	count     int
+}
+
+// oldest is for one that is not empty.
+func (q *queue) oldest() queued { return q.stretches[0].first.queued }
+
+func (b *backlog) full() bool { return max(b.count, b.stretches) >= maxBacklog }
 
 // newsOf returns the copy that waits already, if there is one.
 func (b *backlog) newsOf(event watch.Event) *news {
@@ -66,29 +94,76 @@ func sameEvent(a, b *watch.Event) bool {
 		a.Marks == b.Marks && a.Missed == b.Missed && a.Reason == b.Reason && a.Partitioned == b.Partitioned && a.Profile.Equal(b.Profile)
 }
 
-// hold counts an event until it is released.
-func (b *backlog) hold(said *news, at moment) queued {
+// offer lets readers who are told later share some news that waits.
+func (b *backlog) offer(said *news) {
 	if b.newest == nil {
 		b.newest = map[skipplus.ID]*news{}
+	}
+	b.newest[said.gateway.ID] = said
+}
+
+// push adds an event to a reader's.
+func (b *backlog) push(q *queue, said *news, at moment) {
+	added := b.linkOf(said, at)
+	added.readers++
+	if q.count > 0 && q.last.next == added {
+		q.stretches[len(q.stretches)-1].count++
+	} else {
+		q.stretches = append(q.stretches, stretch{added, 1})
+		b.stretches++
+	}
+	q.last = added
+	q.count++
+}
+
+// linkOf returns the last one if other readers have just been told the same, and else adds one.
+func (b *backlog) linkOf(said *news, at moment) *link {
+	if last := b.last; last != nil && last.news == said && last.queuedAt == at.queuedAt {
+		if last.dating == nil && at.dating != nil {
+			last.moment = &moment{last.time, last.queuedAt, at.dating}
+		}
+		return last
 	}
 	if b.latest == nil || *b.latest != at {
 		b.latest = new(at)
 	}
+	added := &link{queued: queued{said, b.latest}}
+	if b.last != nil {
+		b.last.next = added
+	}
+	b.last = added
 	b.count++
 	said.holders++
-	b.newest[said.gateway.ID] = said
-	return queued{said, b.latest}
+	return added
 }
 
-// release also clears the events, so that the queue that they were cut from does not keep them.
-func (b *backlog) release(events []queued) {
-	for _, e := range events {
-		if e.holders--; e.holders == 0 && b.newest[e.gateway.ID] == e.news {
-			delete(b.newest, e.gateway.ID)
-		}
+// pop removes a reader's oldest event. There must be one.
+func (b *backlog) pop(q *queue) queued {
+	from := &q.stretches[0]
+	taken := from.first
+	from.first = taken.next
+	if from.count--; from.count == 0 {
+		from.first, q.stretches = nil, q.stretches[1:]
+		b.stretches--
 	}
-	clear(events)
-	if b.count -= len(events); b.count == 0 {
+	if q.count--; q.count == 0 {
+		*q = queue{}
+	}
+	event := taken.queued
+	if taken.readers--; taken.readers == 0 {
+		b.unlink(taken)
+	}
+	return event
+}
+
+func (b *backlog) unlink(l *link) {
+	if l.holders--; l.holders == 0 && b.newest[l.gateway.ID] == l.news {
+		delete(b.newest, l.gateway.ID)
+	}
+	if *l = (link{}); b.last == l {
+		b.last = nil
+	}
+	if b.count--; b.count == 0 {
 		*b = backlog{} // A map never shrinks.
 	}
 }

@@ -1,6 +1,7 @@
 package watches
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"testing"
 	"time"
@@ -47,6 +48,63 @@ func TestAFullBacklogOfManyReadersTakesLittleMemory(t *testing.T) {
 		t.Errorf("the waiting events take %d MiB", held>>20)
 	}
 	runtime.KeepAlive(taken)
+}
+
+func TestReadersThatAreToldTheSameShareAWholePartition(t *testing.T) {
+	const readers, gateways = 100, 20_000
+	n, open := idleFeeds(readers)
+	for id := range gateways {
+		down := upOf(id, 1)
+		down.Kind = watch.Down
+		for i, f := range open {
+			if f.add(down); i == readers/2 {
+				n.Flush() // as another core may
+			}
+		}
+	}
+	for i, f := range open {
+		if taken, err := f.Take(); len(taken) != maxTaken || err != nil {
+			t.Fatalf("reader %d was cut off: %v", i, err)
+		}
+	}
+}
+
+func TestReadersOfDifferentEventsEachGetTheirOwn(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	n, open := idleFeeds(4)
+	owed := make([][]watch.Event, len(open))
+	take := func(i int) {
+		taken, _ := open[i].Take()
+		for _, e := range taken {
+			if !sameEvent(&e.Event, &owed[i][0]) {
+				t.Fatalf("reader %d got %+v in place of %+v", i, e, owed[i][0])
+			}
+			owed[i] = owed[i][1:]
+		}
+		if len(taken) == 0 && len(owed[i]) > 0 {
+			t.Fatalf("reader %d has lost %d", i, len(owed[i]))
+		}
+	}
+	for range 20_000 {
+		event := upOf(random.IntN(3), random.IntN(2))
+		for i, f := range open {
+			if random.IntN(4) <= i {
+				f.add(event)
+				owed[i] = append(owed[i], event)
+			}
+			if random.IntN(10) == 0 {
+				take(i)
+			}
+		}
+	}
+	for i := range open {
+		for len(owed[i]) > 0 {
+			take(i)
+		}
+	}
+	if n.backlog.count != 0 {
+		t.Errorf("the backlog still has %+v", n.backlog)
+	}
 }
 
 func TestEachReaderGetsAllItsEventsInOrder(t *testing.T) {

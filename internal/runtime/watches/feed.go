@@ -18,7 +18,7 @@ import (
 const (
 	// MaxUnread is how long events may wait for their reader.
 	MaxUnread = 30 * time.Second
-	// maxBacklog bounds the events that wait for all readers together. It holds the widest range twice.
+	// maxBacklog bounds the different events that wait for all readers together, and their stretches. It holds the widest range twice.
 	maxBacklog = 2 * watch.MaxMembers
 	// maxTaken is how many a reader gets at a time. Those are in no backlog, however long it keeps them.
 	maxTaken = 8
@@ -57,12 +57,13 @@ type Feed struct {
 	Filled chan struct{}
 
 	// The rest is under the driver's mutex.
-	waiting []queued
+	waiting queue
 	err     error
 	// searched: since it was last synced, its list has been compared with the roster.
 	synced, searched bool
 	// toldDown: an up may end an outage that it has told of. The ups of a first list need not wait for the ledger.
-	toldDown bool
+	// tookDown is the same as far as its reader has come, since another reader may have had an up dated.
+	toldDown, tookDown bool
 }
 
 func (f *Feed) add(event watch.Event) {
@@ -86,15 +87,19 @@ func (f *Feed) add(event watch.Event) {
 	if f.Filled == nil {
 		return
 	}
-	if len(f.waiting) > 0 && queuedAt-f.waiting[0].queuedAt > MaxUnread {
+	if f.waiting.count > 0 && queuedAt-f.waiting.oldest().queuedAt > MaxUnread {
 		f.end(ErrSlowReader)
-	} else if all.backlog.count >= maxBacklog {
+	} else if all.backlog.full() {
 		all.longest().end(ErrSlowReader)
 	}
-	if f.err == nil {
-		f.waiting = append(f.waiting, all.backlog.hold(said, at))
-		f.signal()
+	if f.err != nil {
+		return
 	}
+	all.backlog.push(&f.waiting, said, at)
+	if len(all.open) > 1 {
+		all.backlog.offer(said)
+	}
+	f.signal()
 }
 
 func (f *Feed) doubt(doubt watch.Doubt) {
@@ -113,8 +118,10 @@ func (f *Feed) signal() {
 // end drops the events that wait: after a gap, the rest would only mislead.
 func (f *Feed) end(err error) {
 	if f.err == nil {
-		f.set.backlog.release(f.waiting)
-		f.waiting, f.err = nil, err
+		for f.waiting.count > 0 {
+			f.set.backlog.pop(&f.waiting)
+		}
+		f.err = err
 		f.set.open = slices.DeleteFunc(f.set.open, func(other *Feed) bool { return other == f })
 		now := f.set.now()
 		f.set.Post(func() { f.notes.Close(now) })
@@ -152,14 +159,15 @@ func (f *Feed) CatchUp() time.Time {
 
 func (f *Feed) dequeue() (taken []queued, err error) {
 	f.set.driver.Hold(func() {
-		first := f.waiting[:min(len(f.waiting), maxTaken)]
-		taken, err = slices.Clone(first), f.err
-		f.set.backlog.release(first)
-		f.waiting = f.waiting[len(first):]
-		if len(f.waiting) > 0 {
+		taken, err = make([]queued, min(f.waiting.count, maxTaken)), f.err
+		for i := range taken {
+			taken[i] = f.set.backlog.pop(&f.waiting)
+			if f.tookDown = f.tookDown || taken[i].gist.Value().Kind == watch.Down; !f.tookDown && taken[i].dating != nil {
+				taken[i].moment = &moment{time: taken[i].time, queuedAt: taken[i].queuedAt}
+			}
+		}
+		if f.waiting.count > 0 {
 			f.signal()
-		} else {
-			f.waiting = nil
 		}
 	})
 	return taken, err

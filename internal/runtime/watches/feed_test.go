@@ -11,7 +11,7 @@ import (
 func TestOnlyTheReaderThatFallsBehindIsCutOff(t *testing.T) {
 	for name, fallBehind := range map[string]func(slow *Feed){
 		"in time": func(slow *Feed) {
-			slow.waiting[0].queuedAt -= MaxUnread + 1
+			slow.waiting.oldest().queuedAt -= MaxUnread + 1
 			slow.add(watch.Event{})
 		},
 		"in memory": func(slow *Feed) {

@@ -111,7 +111,7 @@ func (s *Set) CloseAll() {
 }
 
 func (s *Set) longest() *Feed {
-	return slices.MaxFunc(s.open, func(a, b *Feed) int { return cmp.Compare(len(a.waiting), len(b.waiting)) })
+	return slices.MaxFunc(s.open, func(a, b *Feed) int { return cmp.Compare(a.waiting.count, b.waiting.count) })
 }
 
 func (s *Set) now() time.Time { return s.driver.Steady(s.driver.Clock()) }

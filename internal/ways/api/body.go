@@ -21,7 +21,7 @@ const (
 
 // decode reads a JSON body of up to so many bytes. If it cannot, it has answered.
 func decode(w http.ResponseWriter, r *http.Request, maxBytes int64, value any) bool {
-	body := &upload{request: r, control: http.NewResponseController(w), began: time.Now(), text: http.MaxBytesReader(w, r.Body, maxBytes)}
+	body := &upload{memory: charge{ctx: r.Context()}, control: http.NewResponseController(w), began: time.Now(), text: http.MaxBytesReader(w, r.Body, maxBytes)}
 	switch err := body.decode(min(r.ContentLength, maxBytes), value); {
 	case err == nil:
 		_ = body.control.SetReadDeadline(time.Time{}) // The answer may outlast the time allowed for the body.
@@ -40,11 +40,11 @@ func decode(w http.ResponseWriter, r *http.Request, maxBytes int64, value any) b
 
 // upload is a body that is given time and memory as it arrives, since its length may not be known beforehand.
 type upload struct {
-	request              *http.Request
-	control              *http.ResponseController
-	began                time.Time
-	text                 io.Reader
-	readBytes, paidBytes int64
+	memory    charge
+	control   *http.ResponseController
+	began     time.Time
+	text      io.Reader
+	readBytes int64
 }
 
 func (u *upload) decode(statedBytes int64, value any) error {
@@ -80,10 +80,5 @@ func (u *upload) Read(into []byte) (int, error) {
 }
 
 func (u *upload) reserveFor(bytes int64) error {
-	cost := min(bodyGrowth*bytes, maxBodyCostBytes)
-	if cost > u.paidBytes && !door.Reserve(u.request.Context(), int(cost-u.paidBytes)) {
-		return errTooMany
-	}
-	u.paidBytes = max(u.paidBytes, cost)
-	return nil
+	return u.memory.raise(int(min(bodyGrowth*bytes, maxBodyCostBytes)))
 }

@@ -28,11 +28,10 @@ func (h *handler) find(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
-	if !door.Reserve(r.Context(), limit*matchBytes) {
-		fail(w, errTooMany)
-		return
-	}
 	matches, err := h.Directory.Find(request)
+	if err == nil && !door.Reserve(r.Context(), len(matches.Gateways)*matchBytes) {
+		err = errTooMany
+	}
 	if err != nil {
 		fail(w, err)
 		return

@@ -11,12 +11,13 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/ways/answer"
-	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 const (
-	// healthBytes is about what the report on 60,000 gateways comes to halfway through a rollout, as ids and as text.
-	healthBytes = 10 << 20
+	// A report holds reportBytes for the line that is being written, and reportedBytes for each gateway, up to mostReportBytes.
+	reportBytes, reportedBytes, mostReportBytes = 128 << 10, 100, maxBodyCostBytes
+	// A count by a tag holds one page, and the id of each gateway in a list that grows.
+	countBytes, countedBytes = fernmoor.DefaultLimit * recordBytes, 32
 	// setupsPerLine keeps each line far below what a client takes.
 	setupsPerLine = 1024
 	tagsPath      = "/v1/health/tags"
@@ -29,7 +30,8 @@ func (h *handler) health(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
-	h.survey(w, r, func(ctx context.Context, progress func(int)) (lines []any) {
+	bytesFor := func(gateways int) int { return min(reportBytes+gateways*reportedBytes, mostReportBytes) }
+	h.survey(w, r, ids, bytesFor, func(ctx context.Context, progress func(int)) (lines []any) {
 		report, err := h.Directory.Health(ctx, ids, progress)
 		for gateways := range slices.Chunk(report.Gateways, setupsPerLine) {
 			lines = append(lines, answer.Progress(report.Answered, gateways...))
@@ -47,7 +49,8 @@ func (h *handler) tags(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
-	h.survey(w, r, func(ctx context.Context, progress func(int)) []any {
+	bytesFor := func(gateways int) int { return countBytes + gateways*countedBytes }
+	h.survey(w, r, ids, bytesFor, func(ctx context.Context, progress func(int)) []any {
 		return []any{answer.Tags(directory.CountByTag(ctx, patientLister{h.Directory}, ids, tag, progress))}
 	})
 }
@@ -62,10 +65,15 @@ func (l patientLister) Records(ctx context.Context, r fernmoor.Range, limit int,
 	return l.RecordLister.Records(ctx, r, limit, tags...)
 }
 
+// gatherer asks the fleet, and returns the lines of its result.
+type gatherer func(ctx context.Context, progress func(answered int)) []any
+
 // survey streams a line of progress each second, which also tells proxies and clients that the agent lives, and then the result.
-func (h *handler) survey(w http.ResponseWriter, r *http.Request, gather func(ctx context.Context, progress func(answered int)) []any) {
-	if !door.Reserve(r.Context(), healthBytes) {
-		fail(w, errTooMany)
+// It is charged for the gateways that are expected, and for any more as they answer.
+func (h *handler) survey(w http.ResponseWriter, r *http.Request, ids fernmoor.Range, bytesFor func(gateways int) int, gather gatherer) {
+	memory := charge{ctx: r.Context()}
+	if err := memory.raise(bytesFor(h.expected(ids))); err != nil {
+		fail(w, err)
 		return
 	}
 	ctx, cancel := context.WithCancel(r.Context())
@@ -74,6 +82,9 @@ func (h *handler) survey(w http.ResponseWriter, r *http.Request, gather func(ctx
 	control, lines := http.NewResponseController(w), json.NewEncoder(w)
 	var toldAt time.Time
 	progress := func(answered int) {
+		if memory.raise(bytesFor(answered)) != nil {
+			cancel()
+		}
 		if time.Since(toldAt) < time.Second {
 			return
 		}

@@ -28,6 +28,10 @@ const maxHistoryReaders = 24
 
 var errManyReaders = &fernmoor.RetryError{Reason: fmt.Sprintf("the history has its most of %d readers", maxHistoryReaders)}
 
+var errManyDowns = &fernmoor.RetryError{
+	Reason: "this gateway is overloaded, with too little memory for the downs that down_after holds back: if that lasts, ask a control center",
+}
+
 // history streams stored events. As for a watch, the status waits for the first, and a later error is the last event.
 func (h *handler) history(w http.ResponseWriter, r *http.Request) {
 	request, downAfter, err := historyRequest(r)
@@ -77,17 +81,13 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// roomForDowns charges a reader for the most downs that it has held.
+// roomForDowns charges a reader for the downs that it holds now.
 func roomForDowns(ctx context.Context) func(held int) error {
-	paidFor := 0
+	memory := charge{ctx: ctx}
 	return func(held int) error {
-		if held <= paidFor {
-			return nil
+		if memory.set(held*heldDownBytes) != nil {
+			return errManyDowns
 		}
-		if !door.Reserve(ctx, heldDownBytes) {
-			return errTooMany
-		}
-		paidFor++
 		return nil
 	}
 }

@@ -46,6 +46,19 @@ func (q query) bits(name string) (int, error) {
 	return bits, nil
 }
 
+var errLeafRetires = invalid.Errorf("this agent is a leaf, so it keeps no retirements: ask a gateway that is not one")
+
+// unlessLeaf refuses a change of the retirements at a leaf, where no later try would confirm it.
+func (h *handler) unlessLeaf(change http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if h.Directory.Status().Leaf != nil {
+			fail(w, errLeafRetires)
+			return
+		}
+		change(w, r)
+	}
+}
+
 func (h *handler) retire(w http.ResponseWriter, r *http.Request) {
 	changeRange(w, r, unlessHungUp(r.Context(), h.Directory.RetireUnless), func(count int, failed *answer.Failed) any {
 		return answer.Retired{Failed: failed, Count: count}

@@ -28,6 +28,7 @@ var classes = []struct {
 }{
 	{[]byte("/v1/gateways"), door.Question},
 	{[]byte("/v1/picture"), door.Report},
+	{[]byte(findPath), door.Report},
 	{[]byte("/v1/watch/outage"), door.Report},
 	{[]byte("/v1/watch"), door.Watch},
 	{[]byte("/v1/events"), door.Watch},

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -83,7 +82,7 @@ const listedBytes = 24
 
 func (h *handler) watched(ctx context.Context, ranges []fernmoor.Range, tags []string, delay time.Duration) iter.Seq2[fernmoor.Event, error] {
 	for _, ids := range ranges {
-		if len(tags) > 0 && h.Node != nil && !door.Reserve(ctx, listedBytes*h.Node.Expected(ids, math.MaxInt)) {
+		if len(tags) > 0 && !door.Reserve(ctx, listedBytes*h.expected(ids)) {
 			return func(yield func(fernmoor.Event, error) bool) { yield(fernmoor.Event{}, errTooMany) }
 		}
 	}

@@ -40,7 +40,7 @@ func (l *ledger) charged() int64 {
 }
 
 func (l *ledger) classHolds(class Class) int64 {
-	return classBytes[class] - l.accounts[class].free.Load()
+	return class.bytesAt(l.scale) - l.accounts[class].free.Load()
 }
 
 func (l *ledger) connectionsHold() int64 {

@@ -141,17 +141,22 @@ func TestFormsOfRequest(t *testing.T) {
 		text  string
 		wants []string
 	}{
-		"two":             {get("/a") + "\r\n" + get("/b", "Connection: Keep-Alive"), []string{"200 /a", "200 /b"}},
-		"bare line feeds": {"GET /a HTTP/1.1\nHost: h\n\n" + get("/b"), []string{"200 /a", "200 /b"}},
-		"a long head":     {get("/a", "Cookie: "+strings.Repeat("c", 30000)) + get("/b"), []string{"200 /a", "200 /b"}},
-		"close":           {get("/a", "Connection: close") + hidden, []string{"200 /a", "closed"}},
-		"HTTP/1.0":        {"GET /a HTTP/1.0\r\n\r\n", []string{"200 /a", "closed"}},
-		"a body":          {get("/a", fmt.Sprint("content-LENGTH: ", len(hidden))) + hidden, []string{"200 /aGET /hidden", "closed"}},
-		"chunks":          {get("/a") + "PUT" + get("/b", "Transfer-Encoding: chunked")[3:] + "1\r\n!\r\n0\r\n\r\n", []string{"200 /a", "200 /b!", "closed"}},
-		"a bad header":    {get("/a", "no colon") + hidden, []string{"400", "closed"}},
-		"too long a head": {get("/a", "Cookie: "+strings.Repeat("c", MaxHeadBytes)), []string{"431 door", "closed"}},
-		"TLS":             {"\x16\x03\x01\x02\x00", []string{"400 door", "closed"}},
-		"a huge answer":   {get("/ask/huge") + get("/ask"), []string{"503", "200 /ask"}},
+		"two":                    {get("/a") + "\r\n" + get("/b", "Connection: Keep-Alive"), []string{"200 /a", "200 /b"}},
+		"bare line feeds":        {"GET /a HTTP/1.1\nHost: h\n\n" + get("/b"), []string{"200 /a", "200 /b"}},
+		"a long head":            {get("/a", "Cookie: "+strings.Repeat("c", 30000)) + get("/b"), []string{"200 /a", "200 /b"}},
+		"close":                  {get("/a", "Connection: close") + hidden, []string{"200 /a", "closed"}},
+		"an empty body":          {get("/a", "Content-Length: 0") + get("/b"), []string{"200 /a", "200 /b"}},
+		"other options":          {get("/a", "Connection: Upgrade, HTTP2-Settings", "Upgrade: h2c") + get("/ask", "Connection: keep-alive, TE") + get("/b"), []string{"200 /a", "200 /ask", "200 /b"}},
+		"close among others":     {get("/a", "Connection: TE, Close") + hidden, []string{"200 /a", "closed"}},
+		"close on a folded line": {get("/a", "Connection: TE,", " close") + hidden, []string{"200 /a", "closed"}},
+		"two lengths":            {get("/a", "Content-Length: 0", fmt.Sprint("Content-Length: ", len(hidden))) + hidden, []string{"400", "closed"}},
+		"HTTP/1.0":               {"GET /a HTTP/1.0\r\n\r\n", []string{"200 /a", "closed"}},
+		"a body":                 {get("/a", fmt.Sprint("content-LENGTH: ", len(hidden))) + hidden, []string{"200 /aGET /hidden", "closed"}},
+		"chunks":                 {get("/a") + "PUT" + get("/b", "Transfer-Encoding: chunked")[3:] + "1\r\n!\r\n0\r\n\r\n", []string{"200 /a", "200 /b!", "closed"}},
+		"a bad header":           {get("/a", "no colon") + hidden, []string{"400", "closed"}},
+		"too long a head":        {get("/a", "Cookie: "+strings.Repeat("c", MaxHeadBytes)), []string{"431 door", "closed"}},
+		"TLS":                    {"\x16\x03\x01\x02\x00", []string{"400 door", "closed"}},
+		"a huge answer":          {get("/ask/huge") + get("/ask"), []string{"503", "200 /ask"}},
 	} {
 		t.Run(name, func(t *testing.T) { h.visit(t, c.text).expect(c.wants...) })
 	}
@@ -285,6 +290,7 @@ func FuzzScanHeadAgreesWithNetHTTP(f *testing.F) {
 	f.Add(get("/a") + get("/b"))
 	f.Add(get("/a", "X: y", " Content-Length: 3"))
 	f.Add(get("/a", "Transfer-Encoding : chunked"))
+	f.Add(get("/a", "Content-Length: 0", "Connection: TE,", "\tclose"))
 	f.Fuzz(func(t *testing.T, text string) {
 		h, source := scanHead([]byte(text)), strings.NewReader(text)
 		reader := bufio.NewReader(source)

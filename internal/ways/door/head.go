@@ -35,16 +35,29 @@ func scanHead(text []byte) (h head) {
 			return h
 		case h.lines == 0:
 			h.simple = bytes.HasPrefix(line, []byte("GET ")) && bytes.HasSuffix(line, []byte(" HTTP/1.1"))
+		case h.simple && bytes.EqualFold(line, []byte("content-length: 0")):
 		case hasPrefixFold(line, "content-length"), hasPrefixFold(line, "transfer-encoding"):
 			h.simple, h.mayHaveBody = false, true
+		case line[0] == ' ' || line[0] == '\t':
+			// It may go on with any of these headers.
+			h.simple = false
 		case hasPrefixFold(line, "connection"):
-			h.simple = h.simple && bytes.EqualFold(line, []byte("connection: keep-alive"))
+			h.simple = h.simple && !hasFold(line, "close")
 		}
 	}
 }
 
 func hasPrefixFold(line []byte, prefix string) bool {
 	return len(line) >= len(prefix) && bytes.EqualFold(line[:len(prefix)], []byte(prefix))
+}
+
+func hasFold(line []byte, word string) bool {
+	for i := range line {
+		if hasPrefixFold(line[i:], word) {
+			return true
+		}
+	}
+	return false
 }
 
 // costBytes is the most memory that net/http will hold for the request.

@@ -26,8 +26,16 @@ const (
 	classes
 )
 
-// classBytes is what all requests of a class may hold together.
-var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Report: 3 << 20, Watch: 12 << 20, Bulk: 12 << 20, arriving: 2 << 20}
+// classBytes is what all requests of a class may hold together, at an ordinary agent. Each has room for its largest request.
+var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Report: 5 << 20, Watch: 12 << 20, Bulk: 12 << 20, arriving: 2 << 20}
+
+// bytesAt is what they may hold with a [Config.Scale].
+func (c Class) bytesAt(scale int) int64 {
+	if c == Local || c == arriving {
+		return classBytes[c]
+	}
+	return classBytes[c] * int64(scale)
+}
 
 // keptFromPipelines of the memory for questions is for connections that have none under way.
 // Otherwise one client that asks and does not read would hold it all.
@@ -107,8 +115,8 @@ func (s *Server) release(class Class, bytes int) {
 	}
 }
 
-// Reserve charges a request for memory that it will hold until its answer is
-// written. If there is too little, it returns false, and the handler must refuse.
+// Reserve charges a request for memory that it will hold until its handler
+// returns. If there is too little, it returns false, and the handler must refuse.
 // It is true for a request that came through no Server.
 func Reserve(ctx context.Context, bytes int) bool {
 	e, ok := ctx.Value(exchangeKey{}).(*exchange)
@@ -127,4 +135,16 @@ func Reserve(ctx context.Context, bytes int) bool {
 	e.heldBytes.Add(int64(bytes))
 	e.caller.server.shedIdle()
 	return true
+}
+
+// Release gives back some of what [Reserve] has taken.
+func Release(ctx context.Context, bytes int) {
+	if e, ok := ctx.Value(exchangeKey{}).(*exchange); ok {
+		e.holdOnly(e.heldBytes.Load() - int64(bytes))
+	}
+}
+
+// holdOnly is for the request's own handler.
+func (e *exchange) holdOnly(bytes int64) {
+	e.caller.server.accounts[e.class].release(int(e.heldBytes.Swap(bytes) - bytes))
 }

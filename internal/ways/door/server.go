@@ -43,7 +43,7 @@ type Config struct {
 	Explain func(code int, reason string) []byte
 	// PutOff, if set, may return a body that a refused watch gets with the code 200, in place of 503.
 	PutOff func(head []byte) (contentType string, body []byte)
-	// Scale multiplies the connections and the memory for questions, for a gateway whose budget carries more of them.
+	// Scale multiplies the connections and the memory for requests, for a gateway whose budget carries more of them.
 	Scale int
 	// Tally, if set, counts the requests that the Server refuses.
 	Tally *Tally
@@ -81,6 +81,7 @@ type Server struct {
 
 // ledger is what Servers beside one another have in common.
 type ledger struct {
+	scale         int
 	accounts      [classes]account
 	elsewhere     atomic.Int64
 	plain, sealed *hall
@@ -114,13 +115,12 @@ func newHall(connections, scale int) *hall {
 }
 
 func newLedger(scale int) *ledger {
-	l := &ledger{plain: newHall(MaxConnections, scale), sealed: newHall(MaxTLSConnections, scale), handshaking: make(chan struct{}, 1)}
+	l := &ledger{scale: scale, plain: newHall(MaxConnections, scale), sealed: newHall(MaxTLSConnections, scale), handshaking: make(chan struct{}, 1)}
 	l.plain.places.full, l.sealed.places.full = l.overcrowded, l.overcrowded
 	l.desks = make(chan struct{}, localDesks*scale)
-	for class, bytes := range classBytes {
-		l.accounts[class].free.Store(bytes)
+	for class := range classes {
+		l.accounts[class].free.Store(class.bytesAt(scale))
 	}
-	l.accounts[Question].free.Store(classBytes[Question] * int64(scale))
 	l.usualBytes = allBytes * int64(scale)
 	l.spareBytes = l.usualBytes
 	for class := range l.accounts {
@@ -186,9 +186,12 @@ func (s *Server) inner() *http.Server {
 			}
 		},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Context().Value(exchangeKey{}).(*exchange).last {
+			e := r.Context().Value(exchangeKey{}).(*exchange)
+			if e.last {
 				w.Header().Set("Connection", "close")
 			}
+			// The client's next request may come as soon as this answer ends, and needs the same memory.
+			defer e.holdOnly(e.heldBytes.Load())
 			defer func() {
 				if s.noteFailure(recover()) {
 					panic(http.ErrAbortHandler)
