@@ -1,9 +1,11 @@
 package fernmoor
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -15,12 +17,17 @@ import (
 func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeoutOf(ctx))
 	defer cancel()
-	answer, err := g.awaitLookup(ctx, id, false)
+	answer, err := g.awaitLookup(withLeavesUncalled(ctx), id, false)
 	found := foundOf(answer)
 	if err != nil {
 		return Condition{Caveats: found.Caveats}, err
 	}
 	return g.conditionOf(ctx, found)
+}
+
+// withLeavesUncalled has any leaf with a lease found at no cost in data, unless the caller has set a limit.
+func withLeavesUncalled(ctx context.Context) context.Context {
+	return directory.WithMaxAge(ctx, cmp.Or(directory.MaxAgeOf(ctx), directory.LongestMaxAge))
 }
 
 func (g *Gateway) conditionOf(ctx context.Context, found Found) (Condition, error) {

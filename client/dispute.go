@@ -17,7 +17,7 @@ import (
 func (a *agent) atWork(ctx context.Context) bool {
 	for start := time.Now(); ; {
 		if health, _ := a.pulse.health(); health != working || time.Since(start) >= grace+probeEvery || !sleep(ctx, reviewEvery) {
-			return health == working || health == adrift && a.pulse.mayFindOthers(start)
+			return health == working || health == adrift && (a.pulse.mayFindOthers(start) || a.pulse.mayFindLeaves())
 		}
 	}
 }

@@ -130,7 +130,11 @@ func (r *roll) lastRan(m *member) time.Time {
 	ran := m.ranAt
 	for i, w := range m.words {
 		if w.Event != nil && w.Kind != directory.EventDown && !w.carried {
-			ran = later(later(w.Time, r.views[i].heardAt).Add(-mayLag), ran)
+			upAt := w.Time
+			if len(w.Leaves) == 0 { // A dead leaf stays on a list until its lease has lapsed.
+				upAt = later(upAt, r.views[i].heardAt)
+			}
+			ran = later(upAt.Add(-mayLag), ran)
 		}
 	}
 	return ran

@@ -26,6 +26,8 @@ type panel[News any] struct {
 	reports chan report[News]
 	seats   []seat
 	began   time.Time
+	// lasting: its attempts have no deadline.
+	lasting bool
 }
 
 // errand is what a panel has each agent do.
@@ -64,6 +66,7 @@ const (
 // convene starts an errand. No attempt begins after the context has ended.
 func convene[News any](ctx context.Context, agents []*agent, e errand[News]) *panel[News] {
 	p := &panel[News]{agents: agents, reports: make(chan report[News], e.queue), seats: make([]seat, len(agents)), began: time.Now()}
+	p.lasting = e.deadline().IsZero()
 	for i := range agents {
 		go p.keepAsking(ctx, i, e)
 	}
@@ -140,6 +143,10 @@ func (p *panel[News]) excused(i int, cutOff bool) bool {
 	_, patience := pulse.ownGateway()
 	if health == silent { // Its link may be back while the probe still hangs, which only this request's own attempt shows.
 		return time.Since(p.began) > min(patience, longestRetrial) || !pulse.isFar()
+	}
+	// A host's refusal has the leaves that it found. A watch gets none, and has its downs looked up.
+	if !p.lasting && pulse.mayFindLeaves() && s.stage == trying && s.err == nil {
+		return false
 	}
 	return health == adrift && !cutOff && time.Since(p.began) > patience && !pulse.mayFindOthers(p.began)
 }

@@ -61,6 +61,8 @@ type pulse struct {
 	took, roundTrip time.Duration
 	// cutOff says that its latest status had it on the small side of a split.
 	cutOff bool
+	// hasLeaves says that it is a host with leases. It may reach those leaves though it is isolated.
+	hasLeaves bool
 	// known says that it has answered one of the present run of probes.
 	known bool
 	// neighborAt is when its status last listed a neighbor.
@@ -160,6 +162,12 @@ func (p *pulse) mayFindOthers(began time.Time) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.neighborAt.After(began.Add(-patience)) && time.Since(began) < patience+longestRoundTrip
+}
+
+func (p *pulse) mayFindLeaves() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.hasLeaves
 }
 
 func (p *pulse) isAdrift() bool {
@@ -309,6 +317,7 @@ func (p *pulse) note(began time.Time, status directory.Status, err error) time.D
 		return slices.ContainsFunc(status.Warnings, func(w directory.Warning) bool { return w.Code == code })
 	}
 	p.known, p.ruledOut, p.cutOff, p.id, p.boot = true, false, warns("partitioned"), status.ID, status.Boot
+	p.hasLeaves = status.Host != nil && status.Host.Leases > 0
 	if len(status.Neighbors) > 0 {
 		p.neighborAt = time.Now()
 	}

@@ -21,10 +21,10 @@ type viewer struct {
 	// pace is how long it takes for an event.
 	pace atomic.Int64
 
-	mu     sync.Mutex
-	events []string
-	last   fernmoor.Event
-	err    error
+	mu             sync.Mutex
+	events         []string
+	last, lastDown fernmoor.Event
+	err            error
 }
 
 func watchThrough(t *testing.T, sites ...*site) *viewer {
@@ -42,6 +42,9 @@ func watchWith(t *testing.T, client *Client) *viewer {
 			}
 			if v.err = err; event.Kind != fernmoor.EventHeartbeat && err == nil {
 				v.events, v.last = append(v.events, text), event
+			}
+			if event.Kind == fernmoor.EventDown {
+				v.lastDown = event
 			}
 			v.mu.Unlock()
 			sleep(t.Context(), time.Duration(v.pace.Load()))

@@ -8,6 +8,8 @@ import (
 // Machine is a session.Machine whose gateway listens on all addresses, at the usual port.
 type Machine struct {
 	addresses, links []netip.Prefix
+	// OneWire says that all its links are on one interface.
+	OneWire bool
 	// Reachable are the peers that it has been told are reached.
 	Reachable []netip.AddrPort
 }
@@ -27,6 +29,16 @@ func NewMachine(addresses ...string) *Machine {
 // Links returns the subnets in their given order.
 func (m *Machine) Links() []netip.Prefix { return m.links }
 
+// OnTwoWires takes each link for a wire of its own, unless OneWire is set.
+func (m *Machine) OnTwoWires(a, b netip.Addr) bool {
+	aLink, bLink := m.linkOf(a), m.linkOf(b)
+	return !m.OneWire && min(aLink, bLink) >= 0 && aLink != bLink
+}
+
+func (m *Machine) linkOf(ip netip.Addr) int {
+	return slices.IndexFunc(m.links, func(link netip.Prefix) bool { return link.Contains(ip) })
+}
+
 // Owns counts loopback too.
 func (m *Machine) Owns(address netip.AddrPort) bool {
 	has := func(own netip.Prefix) bool { return own.Addr() == address.Addr() }
@@ -35,8 +47,7 @@ func (m *Machine) Owns(address netip.AddrPort) bool {
 
 // SourceFor returns the address on a peer's link, or else the first.
 func (m *Machine) SourceFor(peer netip.AddrPort) netip.AddrPort {
-	i := slices.IndexFunc(m.links, func(link netip.Prefix) bool { return link.Contains(peer.Addr()) })
-	return netip.AddrPortFrom(m.addresses[max(i, 0)].Addr(), usualPort)
+	return netip.AddrPortFrom(m.addresses[max(m.linkOf(peer.Addr()), 0)].Addr(), usualPort)
 }
 
 // Reached adds to Reachable.

@@ -35,7 +35,7 @@ func (f *Follower) readersOf(l *leaf) (readers []*client) {
 func (f *Follower) tellUp(l *leaf, found *leafsearch.Finding, began base.Time) {
 	now, lease := f.Self.Now, &found.Lease
 	up := watch.Event{
-		Kind: watch.Up, Gateway: wire.Pointer{ID: l.id, Address: lease.Address}, Run: runOf(lease),
+		Kind: watch.Up, Leaf: true, Gateway: wire.Pointer{ID: l.id, Address: lease.Address}, Run: runOf(lease),
 		Profile: alike.Of(lease.Profile), Twin: lease.Twin, Senior: lease.Senior,
 	}
 	up.Marks.Translated = !lease.Address.IsValid()

@@ -101,7 +101,7 @@ func (p *Port) StatesAddress(to netip.AddrPort) bool {
 		return false // the answer would never leave the peer's machine
 	}
 	if base.Usable(own.current) && !own.sameVersion(to) {
-		return p.reached() || own.pinned && !base.Routable(own.current)
+		return p.reached() && !p.mayBeOnlyALAN(to) || own.pinned && !base.Routable(own.current)
 	}
 	return own.pinned
 }

@@ -45,6 +45,8 @@ func widthOf(link netip.Prefix) int {
 type Machine interface {
 	// Links returns the subnets that the machine shares with others, the smallest first.
 	Links() []netip.Prefix
+	// OnTwoWires reports whether two addresses lie on the machine's links, and not on one interface's.
+	OnTwoWires(a, b netip.Addr) bool
 	// Owns reports whether an address is the socket's, with no translation on the way.
 	Owns(netip.AddrPort) bool
 	// SourceFor returns the address that a datagram to a peer leaves from. It is not valid if there is no route.
@@ -57,6 +59,7 @@ type Machine interface {
 type unknownMachine struct{}
 
 func (unknownMachine) Links() []netip.Prefix                   { return nil }
+func (unknownMachine) OnTwoWires(_, _ netip.Addr) bool         { return false }
 func (unknownMachine) Owns(netip.AddrPort) bool                { return true }
 func (unknownMachine) SourceFor(netip.AddrPort) netip.AddrPort { return netip.AddrPort{} }
 func (unknownMachine) Reached(netip.AddrPort)                  {}
@@ -112,11 +115,19 @@ func (p *Port) linkOf(address netip.AddrPort) (link netip.Prefix, width int) {
 	return link, widest
 }
 
-// wider compares the links of two addresses. Those of different IP versions may well be one wire.
+// wider compares the links of two addresses. The guesses for different IP versions do not compare, so one of those must be known to be routed.
 func (p *Port) wider(a, b netip.AddrPort) bool {
 	_, aWidth := p.linkOf(a)
 	_, bWidth := p.linkOf(b)
-	return aWidth > bWidth && (bWidth == narrowest || a.Addr().Is4() == b.Addr().Is4())
+	return aWidth > bWidth && (bWidth == narrowest || versionOf(a) == versionOf(b) || aWidth == widest && p.machine.OnTwoWires(a.Addr(), b.Addr()))
+}
+
+// mayBeOnlyALAN reports whether this gateway's address is on a link that nobody has reached from beyond, while a peer is sent to by another interface.
+func (p *Port) mayBeOnlyALAN(peer netip.AddrPort) bool {
+	own := p.address.current
+	_, width := p.linkOf(own)
+	link, _ := p.linkOf(peer)
+	return width != widest && !link.IsValid() && p.machine.OnTwoWires(own.Addr(), p.machine.SourceFor(peer).Addr())
 }
 
 // onSideLink reports whether an address lies on a link that is narrower than that of this gateway's own.
@@ -209,7 +220,7 @@ func (p *Port) TurnedAway() bool {
 // cameFromBeyond reports whether the datagram being taken in, which was sent to this address, is from another machine on a wider link.
 func (p *Port) cameFromBeyond(at netip.AddrPort) bool {
 	source := netip.AddrPortFrom(p.source.Addr(), at.Port())
-	return p.wider(source, at) && p.machine.Owns(at) && !p.machine.Owns(source)
+	return versionOf(source) == versionOf(at) && p.wider(source, at) && p.machine.Owns(at) && !p.machine.Owns(source)
 }
 
 // bridgesVersions reports whether a relay would join a gateway of this machine to a peer of the other IP version.

@@ -278,3 +278,26 @@ func TestASharedLinkStaysASideLinkWhileTheAddressIsForgotten(t *testing.T) {
 		t.Errorf("it takes %v", e.Address())
 	}
 }
+
+func TestALANOfTheOtherIPVersionIsASideLinkUnlessItSharesTheUplinksWire(t *testing.T) {
+	lan, lanMate := at("[fd99::10]:7470"), at("[fd99::11]:7470")
+	for _, oneWire := range []bool{false, true} {
+		e, machine := newEnd(1, netip.AddrPort{}), coretest.NewMachine("10.1.0.2/24", "fd99::10/64")
+		e.listen, machine.OneWire = at("[::]:7470"), oneWire
+		e.RunOn(machine)
+		e.ForgetAddress()
+		e.sender = *direct(lanMate)
+		e.LearnAddress(lan)
+		e.noteUse(lanMate, true)
+		if stated := e.stated(far) == lan; stated != oneWire {
+			t.Errorf("on one wire: %t, and a far peer is told of the LAN: %t", oneWire, stated)
+		}
+		e.sender, e.source = *direct(far), far
+		e.noteReach(direct(far), &wire.Sync{At: onUplink})
+		e.LearnAddress(onUplink)
+		e.sender = *direct(lanMate)
+		if e.LearnAddress(lan); (e.Address() == lan) != oneWire || e.Disowns(lan) == oneWire {
+			t.Errorf("on one wire: %t, and it is at %v", oneWire, e.Address())
+		}
+	}
+}

@@ -63,6 +63,8 @@ type seen struct {
 	peaks             transport.Peaks
 	// address is the last that the core knew as its own.
 	address netip.AddrPort
+	// translated: that was a router's, so the machine cannot tell whether it still holds.
+	translated bool
 }
 
 // Observe calls observe with each change until stop is called. It first

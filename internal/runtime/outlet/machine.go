@@ -7,6 +7,12 @@ import "net/netip"
 // Links returns the networks that the machine is on.
 func (o *Outlet) Links() []netip.Prefix { return o.routes.Network().Links }
 
+// OnTwoWires reports whether two addresses lie on those, and not on one interface's.
+func (o *Outlet) OnTwoWires(a, b netip.Addr) bool { return o.routes.Network().OnTwoWires(a, b) }
+
+// MachineHas reports whether an address is the machine's now, or may be. A socket stays bound to one that has gone.
+func (o *Outlet) MachineHas(ip netip.Addr) bool { return o.routes.Network().Has(ip) }
+
 // Steady reports whether ARP can add nothing to a fade.
 func (o *Outlet) Steady() bool { return o.routes.Network().Steady(o.socket.Address().Addr()) }
 

@@ -75,6 +75,22 @@ func (n *Network) Has(ip netip.Addr) bool {
 	return n.addresses == nil || n.addresses[ip] || ip.IsLoopback()
 }
 
+// OnTwoWires reports whether two addresses lie on the machine's links, and not on one interface's.
+func (n *Network) OnTwoWires(a, b netip.Addr) bool {
+	var hasA, hasB bool
+	for _, i := range n.Interfaces {
+		if i.covers(a) && i.covers(b) {
+			return false
+		}
+		hasA, hasB = hasA || i.covers(a), hasB || i.covers(b)
+	}
+	return hasA && hasB
+}
+
+func (i Interface) covers(ip netip.Addr) bool {
+	return slices.ContainsFunc(i.Addresses, func(address netip.Prefix) bool { return address.Contains(ip) })
+}
+
 // IsRouted reports whether a router is known to lie on the way to an address.
 func (n *Network) IsRouted(ip netip.Addr) bool {
 	return !n.Has(ip) && !slices.ContainsFunc(n.Links, func(link netip.Prefix) bool { return link.Contains(ip) })

@@ -15,6 +15,7 @@ import (
 type innerMachine struct{ address netip.AddrPort }
 
 func (innerMachine) Links() []netip.Prefix                     { return nil }
+func (innerMachine) OnTwoWires(_, _ netip.Addr) bool           { return false }
 func (m innerMachine) Owns(address netip.AddrPort) bool        { return address == m.address }
 func (m innerMachine) SourceFor(netip.AddrPort) netip.AddrPort { return m.address }
 func (innerMachine) Reached(netip.AddrPort)                    {}
