@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/netip"
 
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/leafkey"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -37,6 +38,14 @@ func (l *leaves) prompt(leaf wire.Pointer, boot uint64) (enough bool) {
 	return !l.g.admitsKeyFile()
 }
 
+func (l *leaves) certificateOf(leaf skipplus.ID, boot uint64) credential.Holder {
+	return l.keys.Certificate(leaf, boot)
+}
+
+func (l *leaves) revoked(certificate credential.Holder) bool {
+	return l.keys == nil || len(l.g.Keyring().Ending(certificate)) > 0
+}
+
 // admitsKeyFile reports whether the members' key is enough to speak for an id.
 func (g *Gateway) admitsKeyFile() bool { return g.identity == nil || g.identity.keyring.Lenient() }
 
@@ -56,6 +65,7 @@ func (g *Gateway) takeFromLeaf(from *session.Sender) bool {
 		if g.leaves.keys != nil {
 			g.leaves.keys.Forget(from.Source)
 		}
+		g.leaves.host.Serve(from.Source)
 		g.leaves.hearLeaf(from, g.port.First(g.port.Unread()))
 	}
 	return true
@@ -89,6 +99,7 @@ func (l *leaves) takeTick(source netip.AddrPort, mark wire.RunMark, datagram []b
 	if sealer == nil {
 		l.g.self.Counters.Stale++
 	} else if !l.g.farewell.begun {
+		l.host.Serve(source)
 		l.host.OnTick(new(senderOf(tick.Header, source)), tick, sealer)
 	}
 }
@@ -102,6 +113,9 @@ func senderOf(header wire.Header, source netip.AddrPort) session.Sender {
 
 func (l *leaves) takeCertified(source netip.AddrPort, datagram []byte) bool {
 	header, payload, ours := l.keys.Open(source, datagram)
+	if ours {
+		l.host.Serve(source)
+	}
 	if payload == nil {
 		return ours
 	}

@@ -126,6 +126,7 @@ func (g *Gateway) wireLeaves(saved LeafList) {
 			SealerFor:   l.sealerFor,
 			Locates:     l.locates,
 			Prompt:      l.prompt,
+			Certificate: l.certificateOf, Revoked: l.revoked,
 			Sign:        g.identity.signTell,
 			Retirements: &g.retirements, MayBeMember: g.mayBeMember, LookupMember: g.searches.Lookup,
 			Reply: func(to wire.Pointer, m wire.Message) { l.send(pacer.Notices, to, m) },

@@ -62,6 +62,7 @@ func NewLeaf(now base.Time, config Config, driver Driver) *Leaf {
 	kept := Config{ID: config.ID, Network: config.Network, Keys: config.Keys, Troubles: config.Troubles}
 	kept.Address, kept.Round, kept.Budget = config.Address, config.Round, config.Budget
 	kept.Version, kept.Settings, kept.Credentials = config.Version, config.Settings, config.Credentials
+	own.Ways, _ = config.Machine.(leaf.Ways)
 	l := &Leaf{config: kept, driver: driver}
 	own.Traits = func(warnings []base.Warning) wire.Traits {
 		return TraitsOf(&l.config, l.Keys(), l.withTroubles(warnings))
@@ -102,7 +103,7 @@ func (l *Leaf) SetSeeds(now base.Time, addresses []netip.AddrPort, _ ...[]netip.
 	l.Leaf.SetSeeds(now, addresses)
 }
 
-// AnySeedSilent reports false, since a leaf leaves its seeds alone once it knows its hosts.
+// AnySeedSilent reports false, since a leaf has [leaf.Ways] past a stale translation.
 func (l *Leaf) AnySeedSilent([]netip.AddrPort) bool { return false }
 
 // OwnLink has the address that a host has last confirmed.

@@ -95,7 +95,7 @@ func (h *Host) OnAsk(from wire.Pointer, m *wire.Ask) {
 		a.leasedSince = now - base.Time(m.SinceMs)*time.Millisecond
 	}
 	for _, id := range a.open {
-		if h.stateOf(h.leases.find(id), a) == wire.Calling {
+		if h.stateOf(h.leaseOf(id), a) == wire.Calling {
 			call := h.callOf(id)
 			call.askers = append(call.askers, a)
 			a.ringing++
@@ -174,6 +174,9 @@ func (h *Host) ring(e *entry) {
 	now := h.Self.Now
 	// A leaf that has not lately had a header of this run cannot open a brief datagram.
 	h.send(e.source, &wire.Ring{Stamp: h.stamp()}, e.rings == 0 && now-e.rungAt < briefWithin)
+	if e.rings == 0 {
+		e.lostCalls.quiet = now - e.heardAt
+	}
 	e.rungAt, e.rings = now, max(e.rings+1, e.rings)
 	if e.callEvery() > 0 {
 		e.paidUntil = max(e.paidUntil, now) + e.callEvery()
@@ -186,6 +189,9 @@ func (h *Host) stamp() uint32 { return base.Stamp(h.Self.Now) + uint32(h.Port.Bo
 
 // OnRung takes in the answer to a ring.
 func (h *Host) OnRung(from *session.Sender, m *wire.Rung) {
+	if e := h.leases.find(from.ID); e != nil && e.rings > 0 {
+		e.lostCalls.noteAnswer()
+	}
 	e, now := h.hearAgain(from), h.Self.Now
 	if e == nil {
 		return

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -69,12 +70,25 @@ func (h *Host) enlist() {
 	// A list that has yet to catch up may lack hosts, and leaves would drop those.
 	if !h.Spreading() || !h.List.Whole() {
 		e.stages = nil
+		h.recallSpread()
 		return
 	}
 	e.spreading = e.knowsSpread()
 	e.stages = append(e.stages, stage{now, h.List.Saved()})
 	for now-e.stages[0].at >= safety.ListSpreads {
 		e.spread, e.stages, e.spreading = e.stages[0].list, e.stages[1:], true
+	}
+}
+
+// recallSpread lets a host that starts cut off acknowledge the leaves whose entries had spread before.
+func (h *Host) recallSpread() {
+	e, saved := &h.enlisting, h.config.Saved.Spread
+	if !h.List.Whole() || !e.spread.Empty() || saved.Empty() {
+		return
+	}
+	e.spread = saved
+	if e.spreadHosts().Digest() != h.List.Hosts().Digest() {
+		e.spread.Hosts = register.Table{} // The leaves may know better.
 	}
 }
 

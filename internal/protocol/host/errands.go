@@ -63,6 +63,7 @@ func (all *errands) reportBy(at base.Time, e *errand) {
 // OnErrand makes a request for a leaf, unless that is under way.
 func (h *Host) OnErrand(from *session.Sender, m *wire.Errand) {
 	if h.hearAgain(from) == nil {
+		h.ringStranger(from)
 		return
 	}
 	all, name := &h.errands, errandName{from.ID, from.Boot, m.Number}
@@ -90,6 +91,13 @@ func (h *Host) OnErrand(from *session.Sender, m *wire.Errand) {
 		})
 	} else {
 		h.Lookup(search.LookupRequest{Tag: tag, ID: m.Range.From, Timeout: timeout, MaxAge: maxAge})
+	}
+}
+
+// ringStranger has a run that is not known renew its lease, since it sees that this host has restarted.
+func (h *Host) ringStranger(from *session.Sender) {
+	if e := h.leases.find(from.ID); e == nil || e.boot == 0 {
+		h.owe(&h.outcomes, owed{to: from.Source, message: &wire.Ring{Stamp: h.stamp()}})
 	}
 }
 
@@ -156,7 +164,7 @@ func (h *Host) reportErrands() {
 func (h *Host) sendOutcome(e *errand, m *wire.Outcome) {
 	lease := h.leases.find(e.leaf)
 	if lease != nil && lease.boot == e.boot {
-		m.Number = e.number
+		m.Number, m.CutOff = e.number, !h.Spreading()
 		h.owe(&h.outcomes, owed{to: lease.source, message: m})
 	}
 }

@@ -64,6 +64,7 @@ func (h *Host) hold(from *session.Sender, m *wire.Hold) (held *wire.Held) {
 	}
 	moved := e.source.IsValid() && e.source != from.Source
 	e.countMove(moved)
+	e.countLostCall()
 	if m.Goodbye {
 		e.left, e.power, e.until = true, m.Power, h.Self.Now
 		h.calls.noteGoodbye(h.Self.Now, e.id)
@@ -214,6 +215,7 @@ func (r *run) keepalive() base.Time {
 
 func (h *Host) answer(e *entry, m *wire.Hold, moved bool) *wire.Held {
 	held := wire.Held{Turn: m.Turn, Moved: moved, Unlisted: !h.listed(e), Member: e.twin(h.Self.Now)}
+	held.Direct, held.CutOff, held.Uncallable = e.direct(), held.Unlisted && !h.Spreading(), e.uncallable()
 	held.Enlisting = held.Unlisted && h.enlisting.knowsSpread()
 	held.Full = h.List.Saved().Full() && !h.List.Saved().Knows(e.id)
 	if !e.proved {

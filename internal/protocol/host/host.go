@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/leaflist"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -35,6 +36,8 @@ type Config struct {
 	Address netip.AddrPort
 	// Saved is what Host.Saved returned in an earlier run.
 	Saved Saved
+	// Serves, if set, is told of the source of each leaf's datagram, and of each address that a leaf is called at unprompted.
+	Serves func(leaf netip.AddrPort)
 }
 
 // Parts are the layers below.
@@ -53,6 +56,9 @@ type Parts struct {
 	Prompt func(leaf wire.Pointer, boot uint64) bool
 	// Sign signs the answer to a question with a challenge, if the host has a certificate.
 	Sign func(*wire.Tell, wire.Token)
+	// Certificate returns that of a run, if it has one. Revoked reports whether one is.
+	Certificate func(leaf skipplus.ID, boot uint64) credential.Holder
+	Revoked     func(credential.Holder) bool
 	// Retirements is that register.
 	Retirements *register.Retirements
 	// MayBeMember reports whether the roster has an id, or may lack some. LookupMember asks only the members.
@@ -81,6 +87,8 @@ type Host struct {
 	joiners   joiners
 	pairs     pairs
 	waking    waking
+	// inherited are the leases of an earlier run that have yet to be renewed or to lapse.
+	inherited map[skipplus.ID]*inherited
 	// The answers to leaves wait here for the budget. Those to Holds go first, and errands cannot crowd them out.
 	helds, outcomes []owed
 	// leavesFirst takes turns, so that neither leaves nor origins can shut the others out.
@@ -101,6 +109,13 @@ func New(parts Parts, config Config) *Host {
 	h.members.open = map[uint64]skipplus.ID{}
 	h.pairs.halves = map[skipplus.ID]*half{}
 	return h
+}
+
+// Serve is [Config.Serves].
+func (h *Host) Serve(leaf netip.AddrPort) {
+	if h.config.Serves != nil {
+		h.config.Serves(leaf)
+	}
 }
 
 // Advance does the work that is due.
@@ -170,6 +185,7 @@ func (h *Host) sweep() {
 	h.listAlone(seen.alone)
 	h.shareSleepers()
 	h.wakeSleepers()
+	h.reviewInherited()
 }
 
 // Stalled distrusts the leases after a time in which keep-alives may have been lost, or have lain in the socket.

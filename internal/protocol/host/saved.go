@@ -22,12 +22,16 @@ type Saved struct {
 	Gone int
 	// Sleepers are in the order of their ids.
 	Sleepers []Sleeper
+	// Leases are those of all leaves with a long keep-alive, in the same order.
+	Leases []Lease
+	// Spread is the list as every member has had it.
+	Spread leaflist.Saved
 }
 
 // Sleeper is a leaf with a long keep-alive.
 type Sleeper = leaflist.Sleeper
 
-// Equal reports whether two say the same.
+// Equal reports whether two say the same, but for Leases and Spread, which may be saved less often.
 func (s Saved) Equal(other Saved) bool {
 	return s.Gone == other.Gone && slices.Equal(s.Sleepers, other.Sleepers)
 }
@@ -41,7 +45,11 @@ func (h *Host) Saved() Saved {
 		}
 	}
 	slices.SortFunc(sleepers, byID)
-	return Saved{Gone: h.listening.gone, Sleepers: sleepers}
+	saved := Saved{Gone: h.listening.gone, Sleepers: sleepers, Leases: h.longLeases(), Spread: h.enlisting.spread}
+	if saved.Spread.Empty() {
+		saved.Spread = h.config.Saved.Spread
+	}
+	return saved
 }
 
 func byID(a, b Sleeper) int { return cmp.Compare(a.ID, b.ID) }
@@ -68,6 +76,7 @@ func (h *Host) shareSleepers() {
 // Recall takes in what an earlier run has saved. That may come late, but before the host listens.
 func (h *Host) Recall(saved Saved) {
 	h.config.Saved, h.waking = saved, waking{began: h.Self.Now, dueAt: h.Self.Now}
+	h.inherit(saved.Leases)
 }
 
 // waking is how far the last run's sleepers have been called.
@@ -104,6 +113,7 @@ func (h *Host) wakeSleepers() {
 		if w.dueAt = now + wakeGap; !h.sleeps(s.ID) {
 			continue
 		}
+		h.Serve(s.Source)
 		if room--; !h.Prompt(wire.Pointer{ID: s.ID, Address: s.Source}, s.Boot) {
 			h.owe(&h.outcomes, owed{to: s.Source, message: &wire.Ring{Stamp: h.stamp()}})
 		}

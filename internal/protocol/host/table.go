@@ -107,7 +107,8 @@ type entry struct {
 	rungAt, roundTrip base.Time
 	rings             uint8
 	// moves counts the keep-alives in a row that came from a new address.
-	moves uint8
+	moves     uint8
+	lostCalls lostCalls
 }
 
 // leasedUntil is when the last lease of any run lapses.
@@ -177,10 +178,15 @@ func (e *entry) face(now base.Time) face {
 
 // address is not valid if a NAT hides the leaf.
 func (r *run) address() netip.AddrPort {
-	if r.terms.Advertised || r.terms.Address == r.source {
+	if r.terms.Advertised || r.direct() {
 		return r.terms.Address
 	}
 	return netip.AddrPort{}
+}
+
+// direct reports whether no NAT lies between the leaf and this host.
+func (r *run) direct() bool {
+	return r.terms.Address == r.source || r.terms.OtherPort && r.terms.Address.Addr() == r.source.Addr()
 }
 
 // placed reports whether an answer may give the address, or the lack of one.
@@ -196,7 +202,7 @@ func (l *lease) twin(now base.Time) netip.AddrPort {
 
 // possibleTwin also has a member that may have replaced the leaf, while nothing can show whether that still runs.
 func (l *lease) possibleTwin(now base.Time) netip.AddrPort {
-	uncallable := l.terms.Address != l.source && l.keepalive() > leaflist.UsualKeepalive
+	uncallable := !l.direct() && l.keepalive() > leaflist.UsualKeepalive
 	if uncallable && l.onTime(now) && now-l.member.foundAt >= presumedAfter {
 		return cmp.Or(l.twin(now), l.member.address)
 	}

@@ -61,7 +61,7 @@ func (r *run) onTime(now base.Time) bool {
 }
 
 func (h *Host) wordOn(id skipplus.ID, a *asker) wire.Lease {
-	e, now := h.leases.find(id), h.Self.Now
+	e, now := h.leaseOf(id), h.Self.Now
 	word := wire.Lease{ID: id, State: h.stateOf(e, a)}
 	if word.State != wire.Running || a.watched { // A goodbye at another host may cancel a lease.
 		alone := e != nil && e.own && e.aloneAt != 0 // It would come back to this host, and to no other of the site.

@@ -19,6 +19,8 @@ const (
 	// While a host is at work on it, that is after longestErrandGap.
 	errandGap, longestErrandGap = wire.PartialWithin + 100*time.Millisecond, 2 * time.Second
 	quickTries                  = 4
+	// otherSiteTakes is time for two tries of it, when one site is cut off.
+	otherSiteTakes = 2 * errandGap
 )
 
 // errands are the requests of this leaf's own clients, which its holders make.
@@ -51,6 +53,9 @@ type errand struct {
 	// It was last sent to this site, or is first sent to the other. With underWay, that has answered since.
 	site     int
 	underWay bool
+	// cutOff has the sites that have said so. Such a one is passed over while the other has its time, until heedsAt.
+	cutOff  [hostid.Sites]bool
+	heedsAt base.Time
 	// told are the gateways that its stream has named.
 	told []skipplus.ID
 	page page
@@ -130,7 +135,7 @@ func (l *Leaf) send(e *errand) {
 		s = l.other(s)
 	}
 	onlyOtherHolds := s.state != held && l.other(s).state == held
-	if onlyOtherHolds || s.state == empty {
+	if onlyOtherHolds || s.state == empty || l.passesOver(e, s) {
 		s = l.other(s)
 	}
 	holder := l.hosts.find(s.holder)
@@ -167,6 +172,28 @@ func (e *errand) noteUnderWay(site int) {
 	e.site, e.underWay = site, true
 }
 
+// passesOver reports whether a site is cut off, and the other may yet give a better answer.
+func (l *Leaf) passesOver(e *errand, s *site) bool {
+	other := l.other(s)
+	return e.cutOff[s.number] && !e.cutOff[other.number] && other.state == held && l.self.Now < e.heedsAt
+}
+
+// heeds reports whether an outcome counts. The first from a site that is cut off sends the errand to the other.
+func (l *Leaf) heeds(e *errand, s *site, m *wire.Outcome) bool {
+	now, other := l.self.Now, l.other(s)
+	found := m.Definite && !e.message.IsRange && len(m.Gateways) > 0
+	switch {
+	case !m.CutOff && e.cutOff[other.number]:
+		e.heedsAt = e.deadline
+	case m.CutOff && !e.cutOff[s.number]:
+		e.cutOff[s.number], e.heedsAt = true, min(now+other.roundTrip+otherSiteTakes, (now+e.deadline)/2)
+		if l.passesOver(e, s) {
+			e.site, e.underWay, e.dueAt = s.number, false, now
+		}
+	}
+	return found || !l.passesOver(e, s)
+}
+
 func (l *Leaf) onOutcome(from skipplus.ID, m *wire.Outcome) {
 	i := slices.IndexFunc(l.errands.open, func(e errand) bool { return e.message.Number == m.Number })
 	if i < 0 {
@@ -174,6 +201,8 @@ func (l *Leaf) onOutcome(from skipplus.ID, m *wire.Outcome) {
 	}
 	e := &l.errands.open[i]
 	switch {
+	case !l.heeds(e, l.siteOf(from), m):
+		return
 	case m.Partial:
 		e.noteUnderWay(hostid.Site(from))
 		// A repeat has all of them again.

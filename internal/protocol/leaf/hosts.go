@@ -114,6 +114,7 @@ func (l *Leaf) knock() base.Time {
 	for _, seed := range l.config.Seeds {
 		known := slices.ContainsFunc(l.hosts, func(h host) bool { return h.Address == seed })
 		if seed.IsValid() && !known {
+			l.config.Ways.Choose(seed, base.Time(l.seedTries)*time.Second)
 			l.knockAt(wire.Pointer{Address: seed})
 		}
 	}
@@ -147,6 +148,19 @@ func (l *Leaf) checkSeeds() base.Time {
 func (l *Leaf) knockAtUntried() {
 	for _, seed := range l.untriedSeeds() {
 		l.knockAt(wire.Pointer{Address: seed})
+	}
+}
+
+// knockAtStrangers is for a site that has yet to answer this run. A seed that is no known host's address may be the way there.
+func (l *Leaf) knockAtStrangers(s *site) {
+	if slices.ContainsFunc(l.ranked(s), func(id skipplus.ID) bool { return l.hosts.find(id).source.IsValid() }) {
+		return
+	}
+	for _, seed := range l.config.Seeds {
+		known := slices.ContainsFunc(l.hosts, func(h host) bool { return h.Address == seed || h.source == seed })
+		if seed.IsValid() && !known {
+			l.knockAt(wire.Pointer{Address: seed})
+		}
 	}
 }
 

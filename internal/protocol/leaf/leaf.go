@@ -35,6 +35,8 @@ type Config struct {
 	// Otherwise that is the machine's own, unless a NAT hides it.
 	Advertise netip.AddrPort
 	Machine   Machine
+	// Ways is nil if the machine has only one to each host.
+	Ways Ways
 	Settings
 	// Profile is returned, unread, with each found answer about this leaf.
 	Profile []byte
@@ -60,6 +62,23 @@ type Machine interface {
 	// Reached is told of each answer from a host.
 	Reached(host netip.AddrPort)
 }
+
+// Ways are a machine's uplinks and ports. It must not call the leaf.
+type Ways interface {
+	// Choose comes before each try of a host, with how long those before have gone unanswered.
+	Choose(host netip.AddrPort, unanswered base.Time)
+	// Taken says how the way now differs from what [Machine.SourceFor] gives. The usual uplink is not valid.
+	Taken(host netip.AddrPort) (uplink netip.Addr, otherPort bool)
+	// Answered is told of each datagram from a host.
+	Answered(host netip.AddrPort)
+}
+
+// oneWay has nothing to choose.
+type oneWay struct{}
+
+func (oneWay) Choose(netip.AddrPort, base.Time)        {}
+func (oneWay) Taken(netip.AddrPort) (netip.Addr, bool) { return netip.Addr{}, false }
+func (oneWay) Answered(netip.AddrPort)                 {}
 
 // Driver carries out a leaf's decisions, as it does a gateway's. It must not call back into the leaf.
 type Driver interface {
@@ -98,6 +117,10 @@ type memory struct {
 	askAt      base.Time
 	askedSeeds uint8
 	pairing    pairing
+	// hurriedUntil is when it will have saved up for the times that it has spoken early.
+	hurriedUntil base.Time
+	// It began at startedAt, and last heard a host at heardAt.
+	startedAt, heardAt base.Time
 	// revoked: a host has shown that its certificate is. It then sends nothing more.
 	revoked bool
 	// located is its signature for an address.
@@ -107,6 +130,9 @@ type memory struct {
 // New returns a leaf that has sent nothing yet.
 func New(now base.Time, config Config, driver Driver) *Leaf {
 	l := &Leaf{config: config, driver: driver}
+	if config.Ways == nil {
+		l.config.Ways = oneWay{}
+	}
 	l.entropy.Seed(config.Entropy)
 	l.self = base.NewSelf(now, config.ID, config.Network, config.Round, config.Budget, &l.entropy, driver.Notice)
 	l.port = newPort(&l.self, config.Keys, driver.Send)
@@ -122,7 +148,7 @@ func (l *Leaf) forget() {
 	now, random := l.self.Now, &l.self.Random
 	l.memory = memory{
 		phase: now + base.Time(random.Int64N(int64(l.config.Keepalive))), turn: uint8(random.Uint32()), seedAt: now,
-		checkAt: now, askAt: now + DefaultKeepalive,
+		checkAt: now, askAt: now + DefaultKeepalive, hurriedUntil: now, startedAt: now, heardAt: now,
 	}
 	l.pairing.servedAt = base.LongAgo
 	for i := range l.sites {
@@ -185,6 +211,10 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	}
 	from := l.hosts.find(header.Sender)
 	if from == nil {
+		// A new host lists the leaf, and has it called, before it names itself.
+		if ring, ok := message.(*wire.Ring); ok {
+			l.port.post(sender, &wire.Rung{Stamp: ring.Stamp}, true)
+		}
 		return
 	}
 	restarted := from.last.Boot != header.Boot
@@ -196,7 +226,11 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 		if m.Stamp != 0 {
 			l.port.post(from.reach(), &wire.Rung{Stamp: m.Stamp}, true)
 		}
-		l.onHeld(from.ID, m)
+		s := l.siteOf(from.ID)
+		awaited := s.state == trying
+		if l.onHeld(from.ID, m); awaited && s.state == held {
+			l.noteAddress(s, m.Direct)
+		}
 	case *wire.Ring:
 		l.port.post(from.reach(), &wire.Rung{Stamp: m.Stamp}, true)
 		l.onRing(l.siteOf(from.ID), restarted && l.siteOf(from.ID).holder == from.ID)
@@ -206,8 +240,9 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 }
 
 func (l *Leaf) noteReached(host netip.AddrPort) {
-	l.errands.unanswered = 0
+	l.errands.unanswered, l.heardAt = 0, l.self.Now
 	l.config.Machine.Reached(host)
+	l.config.Ways.Answered(host)
 }
 
 // Advance does the work that is due, sends what the budget allows, and returns when to call it next.
@@ -221,6 +256,7 @@ func (l *Leaf) Advance(now base.Time) base.Time {
 		for i := range l.sites {
 			l.review(&l.sites[i])
 		}
+		l.chooseWays()
 		l.tryPaired()
 		for i := range l.sites {
 			next = min(next, l.tend(&l.sites[i]))
@@ -247,7 +283,25 @@ func (l *Leaf) isHeld() bool {
 }
 
 // Reconnect has the leaf speak at once, since its way to the hosts has just returned or changed.
+// A link that keeps doing that is left to the usual tries.
 func (l *Leaf) Reconnect(now base.Time) {
+	l.enter(now)
+	defer l.seal()
+	if !l.mayHurry() {
+		return
+	}
+	l.seedAt = now
+	for i := range l.sites {
+		if s := &l.sites[i]; s.state == held {
+			l.restate(s)
+		} else {
+			s.hurry(now)
+		}
+	}
+}
+
+// restateAll tells the hosts at once of a change in the leaf itself.
+func (l *Leaf) restateAll(now base.Time) {
 	l.enter(now)
 	defer l.seal()
 	l.seedAt = now
@@ -256,11 +310,11 @@ func (l *Leaf) Reconnect(now base.Time) {
 	}
 }
 
-// Renew begins a new run, with fresh entropy. Call it first if this memory may be a copy, as of a resumed snapshot.
+// Renew goes on under a new boot number, with fresh entropy. Call it first if this memory may be a copy, as of a resumed snapshot.
 func (l *Leaf) Renew(now base.Time, entropy [32]byte) {
 	l.entropy.Seed(entropy)
-	l.port.reboot()
-	l.Reconnect(now)
+	l.port.renew()
+	l.restateAll(now)
 }
 
 // SetSeeds replaces Config.Seeds.
@@ -273,7 +327,7 @@ func (l *Leaf) SetSeeds(now base.Time, seeds []netip.AddrPort) {
 // SetProfile replaces Config.Profile, and tells the hosts at once. They then get its traits too.
 func (l *Leaf) SetProfile(now base.Time, profile []byte) {
 	l.config.Profile = profile
-	l.Reconnect(now)
+	l.restateAll(now)
 }
 
 // TryCredentials is [leafkey.Hosts.Try] at the hosts that hold the leaf. It must have credentials.
@@ -297,7 +351,7 @@ func (l *Leaf) SetCredentials(now base.Time, own *credential.Credentials) {
 	l.makeBadge()
 	l.port.keys.Succeed(last)
 	l.seal()
-	l.Reconnect(now)
+	l.restateAll(now)
 }
 
 // SetKeys replaces Config.Keys.

@@ -39,6 +39,10 @@ func (l *Leaf) callEvery() base.Time {
 // mayPair reports whether a site has just begun a renewal that needs no word of its own.
 func (l *Leaf) mayPair(s *site) bool {
 	fresh := s.state == trying && s.tries == 0 && s.since == l.self.Now && s.turn != l.pairing.turns[s.number]
+	// One that gives the other site's word on the address needs that to be fresh.
+	if s.hidden && l.other(s).direct.IsValid() {
+		return false
+	}
 	// The hosts take each other to be the first of their sites.
 	return fresh && s.holder == l.ranked(s)[0] && s.roundTrip <= longestPairedTrip && l.mayTick(s)
 }
@@ -63,7 +67,10 @@ func (l *Leaf) onTock(source netip.AddrPort, datagram []byte) {
 		return
 	}
 	l.noteReached(source)
-	held := wire.Held{Turn: sent.turn, Moved: tock.Moved, Better: tock.Better}
+	held := wire.Held{Turn: sent.turn, Moved: tock.Moved, Better: tock.Better, Uncallable: tock.Uncallable}
+	if s := l.siteOf(sent.host); tock.Moved {
+		s.direct = netip.AddrPort{}
+	}
 	l.onHeld(sent.host, &held)
 	if !sent.Paired || sent.turn != l.pairing.turns[hostid.Site(sent.host)] {
 		return

@@ -3,6 +3,7 @@ package leaf
 import (
 	"cmp"
 	"errors"
+	"math"
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -72,6 +73,15 @@ func (p *port) reboot() {
 	p.header.Boot, p.waiting = 0, nil
 	for p.header.Boot == 0 { // to a host, zero is no run
 		p.header.Reboot(&p.self.Random)
+	}
+}
+
+// renew keeps the low bits of the boot number, which are all that watches give, since this is no restart.
+func (p *port) renew() {
+	last := p.header.Boot
+	for p.header.Boot == last {
+		p.reboot()
+		p.header.Boot = p.header.Boot&^math.MaxUint32 | last&math.MaxUint32
 	}
 }
 

@@ -25,13 +25,8 @@ const (
 	// Slow tries may go on for days, so only one in describeEvery has the profile.
 	// It is prime, so each host has its turn.
 	describeEvery = 7
-	// A leaf tries a lost site every strandedGap, which is three times before L4 wants it back.
-	// After a long time it slows down.
-	strandedGap, strandedSlowing = 9 * time.Second, 100
 	// An answer may still come for the last recentTurns renewals.
 	recentTurns = 8
-	// unlistedGap is the time between renewals while the members are being told of this leaf.
-	unlistedGap = 4 * time.Second
 	// A new address is worth an early renewal only if the last has held for settlesAfter, which keeps that to a fifth of all.
 	settlesAfter = 5
 	// longestBetterGap is what the time between tries of a better host grows to.
@@ -68,6 +63,11 @@ type site struct {
 	listed, enlisting bool
 	// full: the holder has said that the list has no room for it.
 	full bool
+	// cutOff: it has said that it cannot tell the members of this leaf. uncallable: or that its calls are lost.
+	cutOff, uncallable bool
+	// direct, if valid, is the leaf's own address, from which the holder has seen it come. hidden: it has seen another.
+	direct netip.AddrPort
+	hidden bool
 	// member, if valid, is where the holder has found a member with this leaf's id.
 	member netip.AddrPort
 	// told are the terms that the holder has confirmed, and telling those of the renewal under way.
@@ -97,9 +97,33 @@ func (l *Leaf) terms(to netip.AddrPort) wire.Terms {
 		CallEveryMs: uint32(min(l.callEvery()/time.Millisecond, math.MaxUint32)),
 	}
 	if !terms.Advertised {
-		terms.Address = l.config.Machine.SourceFor(to)
+		uplink, otherPort := l.config.Ways.Taken(to)
+		if terms.Address, terms.OtherPort = l.config.Machine.SourceFor(to), otherPort; uplink.IsValid() {
+			terms.Address = netip.AddrPortFrom(uplink, terms.Address.Port())
+		}
+		// Answers are to have the address whichever site gives them.
+		terms.Advertised = slices.ContainsFunc(l.sites[:], func(s site) bool {
+			holder := l.hosts.find(s.holder)
+			return s.hidden && holder != nil && holder.address() == to && l.other(&s).direct == terms.Address
+		}) && terms.Address.IsValid()
 	}
 	return terms
+}
+
+// chooseWays comes before the terms of the holders' tries are taken, which have the way's address.
+func (l *Leaf) chooseWays() {
+	for i := range l.sites {
+		if s := &l.sites[i]; s.state == trying && l.self.Now >= s.dueAt {
+			l.config.Ways.Choose(l.hosts.find(s.holder).address(), l.self.Now-s.since)
+		}
+	}
+}
+
+// hurry makes the next try at once and in full. A lost site gets a few.
+func (s *site) hurry(now base.Time) {
+	if s.told, s.dueAt = (wire.Terms{}), now; s.state == lost {
+		s.tries = 0
+	}
 }
 
 // review moves a site to the state that the time and the hosts call for.
@@ -148,7 +172,6 @@ func (l *Leaf) lose(s *site) {
 	s.enlisting, s.member = false, netip.AddrPort{}
 	l.checkAt = l.self.Now + l.scatter(checkSeedsEvery) // All leaves may have lost it at once.
 	for _, id := range l.ranked(s) {
-		l.hosts.find(id).source = netip.AddrPort{}
 		l.port.allowKeyFile(id)
 	}
 	switch other := l.other(s); {
@@ -222,8 +245,11 @@ func (l *Leaf) try(s *site) {
 		l.postInFull(holder.reach(), full, eagerness)
 	default:
 		for _, id := range ranked {
-			l.postInFull(l.hosts.find(id).reach(), full, eagerness)
+			l.tryEachAddress(s, l.hosts.find(id), full, eagerness)
 		}
+	}
+	if s.tries == wideTry {
+		l.knockAtStrangers(s)
 	}
 	if s.tries == 0 && s.better && s.holder != ranked[0] && l.self.Now >= s.betterAt {
 		s.betterGap = min(max(2*s.betterGap, l.config.Keepalive), longestBetterGap)
@@ -243,8 +269,8 @@ func (l *Leaf) fullHold(s *site) wire.Hold {
 
 // trySlowly tries each host in turn, or all at once if the leaf has no other site and has yet to slow down.
 func (l *Leaf) trySlowly(s *site) {
-	hosts, gap := l.ranked(s), min(max((l.self.Now-s.since)/strandedSlowing, strandedGap), safety.SlowTryEvery)
-	hold := l.fullHold(s)
+	hosts, hold := l.ranked(s), l.fullHold(s)
+	gap := l.slowGap(s, hold.Alone)
 	switch {
 	case s.tries < quickSlowTries:
 		hosts, gap = []skipplus.ID{s.holder}, tryGap
@@ -259,9 +285,22 @@ func (l *Leaf) trySlowly(s *site) {
 		hold.Described, eagerness = len(l.config.Profile) == 0, leafkey.Never
 	}
 	for _, id := range hosts {
-		l.postInFull(l.hosts.find(id).reach(), hold, eagerness)
+		l.tryEachAddress(s, l.hosts.find(id), hold, eagerness)
+	}
+	if s.tries%describeEvery == 0 && !hold.Alone {
+		l.knockAtStrangers(s)
 	}
 	s.tries, s.dueAt = s.tries+1, l.self.Now+gap
+}
+
+// tryEachAddress tries a host where it is listed, and where it last answered, as a seed's address may where that does not.
+func (l *Leaf) tryEachAddress(s *site, h *host, hold wire.Hold, eagerness leafkey.Eagerness) {
+	for _, address := range slices.Compact([]netip.AddrPort{h.Address, h.address()}) {
+		if chosen := s.state == trying && h.ID == s.holder && address == h.address(); !chosen {
+			l.config.Ways.Choose(address, l.self.Now-s.since)
+		}
+		l.postInFull(wire.Pointer{ID: h.ID, Address: address}, hold, eagerness)
+	}
 }
 
 // postInFull adds the terms, and the profile and traits if the Hold is to have those.
@@ -308,6 +347,20 @@ func (l *Leaf) onHeld(from skipplus.ID, m *wire.Held) {
 	}
 }
 
+// noteAddress takes in whether a holder has seen the leaf come from its own address. Either site may then need new terms.
+func (l *Leaf) noteAddress(s *site, direct bool) {
+	if s.direct, s.hidden = (netip.AddrPort{}), !direct; direct {
+		s.direct = s.told.Address
+	}
+	for i := range l.sites {
+		s := &l.sites[i]
+		holder := l.hosts.find(s.holder)
+		if s.state == held && holder != nil && l.terms(holder.address()).Advertised != s.told.Advertised {
+			s.dueAt = l.self.Now
+		}
+	}
+}
+
 // settle ends a renewal. The lease runs from no sooner than that began, so the next is at the first phase after then.
 func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
 	now, period := l.self.Now, l.config.Keepalive
@@ -321,9 +374,9 @@ func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
 	l.prepareFellows(s)
 	s.dueAt = s.since + period - ((s.since-l.phase)%period+period)%period
 	s.listed, s.enlisting, s.member = !m.Unlisted, m.Enlisting, m.Member
-	s.full = m.Full
+	s.full, s.cutOff, s.uncallable = m.Full, m.CutOff, m.Uncallable
 	if !l.self.Joined && m.Unlisted && !m.Member.IsValid() && !m.Full {
-		s.dueAt = min(s.dueAt, now+unlistedGap)
+		s.dueAt = min(s.dueAt, now+l.unlistedGap())
 	}
 	// A host that fails just after it has learned where the leaf is may have no record of that, and so could not call.
 	if m.Stamp != 0 || m.Moved && s.unsettled == 0 {

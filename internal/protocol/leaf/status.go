@@ -20,6 +20,8 @@ type Status struct {
 	// Keepalive is the time between keep-alives.
 	Keepalive base.Time
 	Plan      Plan
+	// NameAge is how long a seed's name holds while the leaf is isolated.
+	NameAge base.Time
 	// UsedBytes counts both ways, as a plan does.
 	UsedBytes uint64
 	// Peak is the most datagrams sent in a round.
@@ -32,7 +34,7 @@ type Status struct {
 func (l *Leaf) Status(now base.Time) Status {
 	status := Status{
 		Joined: l.self.Joined, Run: uint32(l.port.header.Boot) | 1, Keepalive: l.config.Keepalive,
-		Plan: l.config.Plan, UsedBytes: l.port.used, Peak: l.port.peak,
+		Plan: l.config.Plan, UsedBytes: l.port.used, Peak: l.port.peak, NameAge: l.nameAge(now),
 		Counters: l.self.Counters, Warnings: l.self.RaisedWarnings(now),
 	}
 	moving := false
@@ -43,7 +45,7 @@ func (l *Leaf) Status(now base.Time) Status {
 		case s.state == lost:
 			status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnHostMissing, Peer: holder.Address})
 		case s.tested:
-			status.Holders, moving = append(status.Holders, holder.Pointer), moving || s.moves == hostid.ShortBinding
+			status.Holders, moving = append(status.Holders, holder.Pointer), moving || s.moves == hostid.ShortBinding || s.uncallable
 		}
 	}
 	if member := cmp.Or(l.sites[0].member, l.sites[1].member); member.IsValid() {
@@ -51,6 +53,9 @@ func (l *Leaf) Status(now base.Time) Status {
 	}
 	if l.sites[0].full || l.sites[1].full {
 		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnFleetTooLarge})
+	}
+	if !l.self.Joined && (l.sites[0].cutOff || l.sites[1].cutOff) {
+		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnPartitioned})
 	}
 	if moving {
 		status.Warnings = append(status.Warnings, base.Warning{Code: base.WarnShortBinding})

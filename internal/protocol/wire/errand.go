@@ -39,6 +39,8 @@ type Outcome struct {
 	Definite, Partitioned bool
 	// Partial ends nothing. It says that the request is under way, and may have some of the living.
 	Partial bool
+	// CutOff: the host is, so the other site may have a better answer.
+	CutOff bool
 	// It answers for a range's ids from From on. More: it ends before the range does, which goes on at Next.
 	// Continued: another part of the same page begins there.
 	More, Continued bool
@@ -56,7 +58,7 @@ type Gateway struct {
 
 func (m *Outcome) fields(c *codec) {
 	integer(c, &m.Number, 4)
-	c.flags(&m.Definite, &m.Partitioned, &m.More, &m.Partial, &m.Continued)
+	c.flags(&m.Definite, &m.Partitioned, &m.More, &m.Partial, &m.Continued, &m.CutOff)
 	var before skipplus.ID
 	for i := range count(c, &m.Gateways) {
 		m.Gateways[i].fields(c, before)

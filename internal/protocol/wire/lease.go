@@ -47,13 +47,15 @@ type Terms struct {
 	// Address is the leaf's own. Unless it is Advertised, it holds only if datagrams come from there.
 	Address    netip.AddrPort
 	Advertised bool
+	// OtherPort: they come from another port of that address, since its own gets no answer.
+	OtherPort bool
 	// CallEveryMs is the mean time between calls that the leaf's plan pays for, or zero for any.
 	CallEveryMs uint32
 }
 
 func (m *Hold) fields(c *codec) {
 	integer(c, &m.Turn, 1)
-	c.flags(&m.Slow, &m.Alone, &m.Goodbye, &m.Power, &m.Described, &m.Terms.Advertised, &m.Unanswered)
+	c.flags(&m.Slow, &m.Alone, &m.Goodbye, &m.Power, &m.Described, &m.Terms.Advertised, &m.Unanswered, &m.Terms.OtherPort)
 	integer(c, &m.Terms.Seconds, 2)
 	integer(c, &m.Terms.Hosts, 2)
 	c.address(&m.Terms.Address)
@@ -76,6 +78,12 @@ type Held struct {
 	Moved bool
 	// Better: the host that the leaf ranks first in this site runs, and is another.
 	Better bool
+	// Direct: the Hold came from the address of its terms.
+	Direct bool
+	// CutOff: the host is, so its list does not spread.
+	CutOff bool
+	// Uncallable: the host's calls have often been lost while keep-alives came.
+	Uncallable bool
 	// Stamp, unless zero, is to be answered like a Ring's. Until then the host takes this run's Holds for possible replays.
 	Stamp uint32
 	// Hosts, if there are any, replace those that the leaf knows.
@@ -86,7 +94,7 @@ type Held struct {
 
 func (m *Held) fields(c *codec) {
 	integer(c, &m.Turn, 1)
-	c.flags(&m.Unlisted, &m.Moved, &m.Better, &m.Enlisting, &m.Full)
+	c.flags(&m.Unlisted, &m.Moved, &m.Better, &m.Enlisting, &m.Full, &m.Direct, &m.CutOff, &m.Uncallable)
 	integer(c, &m.Stamp, 4)
 	c.pointers(&m.Hosts)
 	c.address(&m.Member)

@@ -10,7 +10,7 @@ import (
 func leafSamples() []Message {
 	return []Message{
 		&Hold{Turn: 1},
-		&Hold{Turn: 1, Slow: true, Power: true, Terms: Terms{25, 2, six.Address, true, 3}, Described: true, Profile: []byte("name"), Traits: Traits{Version: "1"}.Pack()},
+		&Hold{Turn: 1, Slow: true, Power: true, Terms: Terms{25, 2, six.Address, true, false, 3}, Described: true, Profile: []byte("name"), Traits: Traits{Version: "1"}.Pack()},
 		&Hold{Turn: 1, Met: []Acquaintance{{1, 2, 3}, {4, 5, 6}}},
 		&Held{Turn: 1, Moved: true, Stamp: 2, Hosts: []Pointer{four, six}},
 		&Errand{Number: 1, IsRange: true, Range: skipplus.WholeLine, Limit: 2, LeftMs: 3, MaxAgeMs: 4},

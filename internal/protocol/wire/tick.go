@@ -73,15 +73,15 @@ func (s *Sealer) OpenTick(datagram []byte, last Header) (Tick, bool) {
 
 // Tock answers a tick.
 type Tock struct {
-	// Moved and Better are as in a Held. Both: the other site has renewed its lease too.
-	Moved, Better, Both bool
+	// Moved, Better and Uncallable are as in a Held. Both: the other site has renewed its lease too.
+	Moved, Better, Both, Uncallable bool
 }
 
-func (t *Tock) fields(c *codec) { c.flags(&t.Moved, &t.Better, &t.Both) }
+func (t *Tock) fields(c *codec) { c.flags(&t.Moved, &t.Better, &t.Both, &t.Uncallable) }
 
 // TockFor reports false for a Held that says more than a tock can.
 func TockFor(m *Held) (Tock, bool) {
-	return Tock{Moved: m.Moved, Better: m.Better}, m.Stamp == 0 && len(m.Hosts) == 0 && !m.Member.IsValid()
+	return Tock{Moved: m.Moved, Better: m.Better, Uncallable: m.Uncallable}, m.Stamp == 0 && len(m.Hosts) == 0 && !m.Member.IsValid()
 }
 
 // SealTock returns its datagram.

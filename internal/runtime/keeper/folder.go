@@ -28,6 +28,8 @@ type saves struct {
 	last store.Snapshot
 	// checked, unless nil, saves what it had checked by then.
 	checked func() error
+	// leases does so for a host's.
+	leases func() error
 }
 
 // snapshot is empty until the core has taken in what the folder holds, which may be more.
@@ -121,6 +123,9 @@ func (f *Folder) SaveLast() {
 	_ = f.saveSnapshot(last.last) // It is logged, and costs only time at the next start.
 	if last.keyring {
 		_ = f.saveKeyring() // The fleet has them too.
+	}
+	if last.leases != nil {
+		_ = last.leases() // Those that were saved before lapse sooner.
 	}
 	if last.checked != nil {
 		_ = last.checked() // It is logged.

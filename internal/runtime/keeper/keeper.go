@@ -217,6 +217,7 @@ func (k *Keeper) CannotSave() bool { return k.Health.Failing(store.AnyFile) || k
 // Leave comes just before the core's goodbye in a clean stop, which ends with [Keeper.Stop] and [Folder.SaveLast].
 func (k *Keeper) Leave() {
 	k.saves.last, k.saves.checked = k.snapshot(), k.checkedToSave(true)
+	k.saves.leases = k.lastLeasesToSave()
 	k.closing = true
 	k.stopRequests()
 	k.Watches.EndAll()

@@ -118,6 +118,7 @@ func (f *Folder) readRoster(l *legacy) {
 	if l.hosting, err = f.store.LoadHosting(); err != nil {
 		log.Warn("word of which leaves have lost this site is lost: waiting for the other site's", "error", err)
 	}
+	f.recallLeases(&l.hosting)
 	l.checked = f.recallChecked()
 	f.recallLineage(l, otherNetwork)
 }
@@ -229,6 +230,7 @@ func (k *Keeper) takeUpRecord(l legacy) {
 		k.record(recorder.RecordLoaded{Unfetched: l.unfetched})
 		k.takeUpKept(l.kept)
 		k.keepHosting(l.hosting)
+		k.keepLeases(l.hosting)
 		k.keepChecked()
 		if d := k.heritage.doubt; d != nil {
 			k.log.Info("the data folder was kept under another key or authority: asking the fleet whether it is theirs")

@@ -122,6 +122,17 @@ func (n *Node) startRole(config gateway.Config) {
 	}
 }
 
+// serveLeaves has a host answer each leaf from the address that it has called.
+func (n *Node) serveLeaves(core *gateway.Config) {
+	if core.Host != nil {
+		core.Host.Serves = n.outlet.ServeLeaves(core.Host.Address.Addr())
+	}
+}
+
+func (d *driver) Arrive(from netip.AddrPort, datagram []byte, waited time.Duration) {
+	(*Node)(d).arrive(from, datagram, waited)
+}
+
 // noticeDrops tells a host what its socket has had no room for.
 func (n *Node) noticeDrops() {
 	if n.coreConfig.Host == nil || n.now-n.drops.readAt < dropsEvery {

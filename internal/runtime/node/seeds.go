@@ -13,6 +13,8 @@ const (
 	settledResolveAge = 10 * time.Minute
 	// fleetResolveGap is the least time between the lookups that a whole fleet makes of a name that has not.
 	fleetResolveGap = 10 * time.Millisecond
+	// unresolvedAge is the longest that an isolated leaf waits to look up a name that has no address yet.
+	unresolvedAge = 2 * time.Minute
 )
 
 // seedList is the seeds as the settings give them, while their names are being resolved.
@@ -61,6 +63,10 @@ func (n *Node) resolveAge(addresses []netip.AddrPort) time.Duration {
 	switch {
 	case n.isLeaf() && !n.role.Isolated():
 		return leafResolveAge
+	case n.isLeaf() && len(addresses) > 0:
+		return n.role.Status(n.now).Leaf.NameAge
+	case n.isLeaf():
+		return min(n.role.Status(n.now).Leaf.NameAge, unresolvedAge)
 	case !n.seen.joined || n.seen.stable == 0:
 		return 0
 	case len(addresses) > 0 && !n.role.AnySeedSilent(addresses):

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -24,6 +25,8 @@ type Gateway interface {
 	Stir()
 	// Receive takes in what the socket has.
 	Receive()
+	// Arrive takes in a datagram of another socket.
+	Arrive(from netip.AddrPort, datagram []byte, waited time.Duration)
 	Seeds() []netip.AddrPort
 }
 
@@ -57,6 +60,17 @@ type Outlet struct {
 	flows transport.StaleFlows
 	// aside, unless nil, is sent from in place of the gateway's own socket.
 	aside sender
+
+	// inTurn runs work under the gateway's mutex.
+	inTurn func(work func()) bool
+	// notesArrivals: the gateway is a host or a leaf, and needs to know where datagrams come to.
+	notesArrivals bool
+	arrival       arrival
+	served        served
+	// These are a leaf's. wayChanged says that it is to speak again.
+	ways                     map[netip.AddrPort]*hostWays
+	spare                    *spare
+	readingSpare, wayChanged bool
 }
 
 // New returns one that has yet to be bound. The seat will serve its sockets.
@@ -71,13 +85,18 @@ func New(g Gateway, s seat.Seat, log *slog.Logger) *Outlet {
 // FollowNetwork keeps up with the machine's interfaces, which mean nothing to a socket on loopback.
 // inTurn must run its work under the gateway's mutex.
 func (o *Outlet) FollowNetwork(inTurn func(work func()) bool) (stop func()) {
+	o.inTurn = inTurn
 	if o.socket.Address().Addr().IsLoopback() {
 		return func() {}
 	}
 	network, stop := transport.FollowNetwork(func(changed *transport.Network) {
 		inTurn(func() {
 			o.gateway.Stir()
-			if o.routes.SetNetwork(o.gateway.Now(), changed) && !o.paused {
+			opened := o.routes.SetNetwork(o.gateway.Now(), changed)
+			if o.isLeaf() {
+				opened = o.reviewWays(opened)
+			}
+			if opened && !o.paused {
 				o.gateway.Role().Reconnect(o.gateway.Now())
 			}
 			if core := o.gateway.Core(); core != nil {
@@ -107,9 +126,22 @@ func (o *Outlet) adopt(socket *transport.Socket) error {
 			return errors.Join(err, socket.Close())
 		}
 	}
+	if o.notesArrivals {
+		socket.NoteArrivals()
+	}
 	err := o.unbind()
 	o.socket = socket
 	return err
+}
+
+func (o *Outlet) noteArrivals() {
+	o.notesArrivals = true
+	o.socket.NoteArrivals()
+}
+
+func (o *Outlet) isLeaf() bool {
+	_, is := o.gateway.Role().(*gateway.Leaf)
+	return is
 }
 
 func (o *Outlet) unbind() error {
@@ -135,11 +167,15 @@ func (o *Outlet) Resume() error {
 // Close closes all sockets.
 func (o *Outlet) Close() error {
 	o.flows.Close()
+	o.closeSpare()
 	return o.unbind()
 }
 
 // Heard notes where a datagram has come from.
-func (o *Outlet) Heard(from netip.AddrPort) { o.flows.Heard(from) }
+func (o *Outlet) Heard(from netip.AddrPort) {
+	o.flows.Heard(from)
+	o.arrival = arrival{from, o.socket.ArrivedAt(), o.readingSpare}
+}
 
 // Transmit only counts a failure: to the protocol it is one more lost datagram.
 func (o *Outlet) Transmit(to netip.AddrPort, datagram []byte) {
@@ -151,10 +187,18 @@ func (o *Outlet) Transmit(to netip.AddrPort, datagram []byte) {
 		_ = o.aside.SendWith(to, datagram, options) // Its trial then shows nothing.
 		return
 	}
+	socket := o.socket
+	if source := o.sourceForLeaf(to); source.IsValid() {
+		options.Way.Source = source
+	} else if way := o.wayTo(to); way.spare && o.spare != nil {
+		socket = o.spare.socket
+	} else if way.Address.IsValid() {
+		options.Way, send = way.Way, true
+	}
 	if !send || !o.flows.Passes(o.gateway.Now(), to) {
 		return
 	}
-	err := o.socket.SendWith(to, datagram, options)
+	err := socket.SendWith(to, datagram, options)
 	o.Failing = err != nil
 	if o.Failing {
 		o.full = o.full || errors.Is(err, transport.ErrFull)
@@ -172,12 +216,13 @@ func (o *Outlet) Tend() (stirred bool) {
 		o.renewedAt, stirred = o.gateway.Now(), true
 		o.renewSocket()
 	}
-	if o.peer.IsValid() && o.socket.Address().Addr().IsUnspecified() && o.chooseUplink(o.peer) {
+	mayChoose := o.peer.IsValid() && o.socket.Address().Addr().IsUnspecified() && !o.isLeaf()
+	if o.wayChanged || mayChoose && o.chooseUplink(o.peer) {
 		o.gateway.Stir()
 		o.gateway.Role().Reconnect(o.gateway.Now())
 		stirred = true
 	}
-	o.full, o.peer = false, netip.AddrPort{}
+	o.full, o.peer, o.wayChanged, o.arrival = false, netip.AddrPort{}, false, arrival{}
 	return o.tendStaleFlows() || stirred
 }
 

@@ -3,8 +3,6 @@ package outlet
 import (
 	"net/netip"
 	"time"
-
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 const (
@@ -39,10 +37,7 @@ func (o *Outlet) chooseUplink(peer netip.AddrPort) bool {
 	}
 	before := o.routes.Uplink().Index
 	cutOff := quiet >= uplinkTrial && o.gateway.Role().Isolated()
-	// A leaf is quiet between its keep-alives.
-	_, isLeaf := o.gateway.Role().(*gateway.Leaf)
-	tooQuiet := quiet >= longQuiet && !isLeaf
-	lost := cutOff || tooQuiet
+	lost := cutOff || quiet >= longQuiet
 	switch {
 	case o.backup != 0:
 		if o.gateway.Role().OwnLink().Address.Addr() != o.usual {

@@ -115,7 +115,7 @@ func (f *Folder) removeUnfinishedSaves() {
 		begins := func(prefix string) bool { return strings.HasPrefix(stem, prefix) }
 		if begins("."+hostsName+"-") || begins("."+leavesName+"-") ||
 			slices.ContainsFunc([]string{permit.FilePrefix, "." + outageName + ".", "." + historyName, "." + interimPrefix, "." + RetirementsName + "-", "." + clearedName + "-"}, begins) ||
-			slices.Contains([]string{"." + peersName, "." + checkedName, "." + fleetName, "." + tieName, "." + hostingName, "." + linkName, "." + lineageName, "." + outageName, "." + rosterName, "." + sightingsName, "." + pastName}, stem) {
+			slices.Contains([]string{"." + peersName, "." + checkedName, "." + fleetName, "." + tieName, "." + hostingName, "." + leasesName, "." + spreadName, "." + linkName, "." + lineageName, "." + outageName, "." + rosterName, "." + sightingsName, "." + pastName}, stem) {
 			_ = f.system.Remove(filepath.Join(f.dir, name))
 		}
 	}

@@ -130,13 +130,38 @@ func (o *Outlet) SetUplink(index int) { o.uplink, o.routes = index, nil }
 
 // NextUplink goes on to the next interface that has a route to a peer, and after the last back to the routing table's choice.
 func (o *Outlet) NextUplink(peer netip.Addr) {
-	usual, next := o.lookUp(peer, Way{}), 0
-	for _, i := range o.network.Interfaces {
-		if i.Index > o.uplink && (next == 0 || i.Index < next) && i.Index != usual && i.Carrier && o.through(i, peer).index != 0 {
-			next = i.Index
+	next := 0
+	for _, uplink := range o.Uplinks(peer) {
+		if index := uplink.Way.Index; index > o.uplink && (next == 0 || index < next) {
+			next = index
 		}
 	}
 	o.SetUplink(next)
+}
+
+// Uplinks returns the ways to a peer through each other interface than the routing table's choice.
+func (o *Outlet) Uplinks(peer netip.Addr) (uplinks []Uplink) {
+	usual := o.lookUp(peer, Way{})
+	for _, i := range o.network.Interfaces {
+		if i.Index == usual || !i.Carrier {
+			continue
+		}
+		if r := o.through(i, peer); r.index != 0 {
+			uplinks = append(uplinks, Uplink{r.way, i.addressFor(peer)})
+		}
+	}
+	return uplinks
+}
+
+// Uplink is such a way, and the address that it leaves from.
+type Uplink struct {
+	Way     Way
+	Address netip.Addr
+}
+
+// InterfaceFor returns the one that a datagram to a peer leaves by, or the zero value.
+func (o *Outlet) InterfaceFor(now time.Duration, peer netip.Addr) Interface {
+	return o.network.Interface(o.routeTo(now, peer).index)
 }
 
 // SourceFor returns the address that a datagram to a peer leaves from. It is not valid if there is no route.

@@ -96,6 +96,12 @@ func (s *Socket) SendWith(to netip.AddrPort, datagram []byte, options Options) e
 // Receive passes on some of the datagrams that have arrived. It does not wait.
 func (s *Socket) Receive(deliver Receiver) { s.calls.receive(deliver, receiveDatagrams) }
 
+// NoteArrivals has [Socket.ArrivedAt] work from now on. That costs a little for each datagram, and only Linux tells.
+func (s *Socket) NoteArrivals() { s.calls.noteArrivals() }
+
+// ArrivedAt returns the machine's address that the datagram being delivered was sent to. It is not valid if that is not known.
+func (s *Socket) ArrivedAt() netip.Addr { return s.calls.arrivedAt }
+
 // Dropped counts the datagrams that have found no room in the socket. Only Linux tells.
 func (s *Socket) Dropped() uint32 { return s.calls.dropped() }
 

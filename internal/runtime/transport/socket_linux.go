@@ -22,6 +22,17 @@ const batchDatagrams = 16
 type systemCalls struct {
 	fd   int
 	ipv4 bool
+	// arrivedAt is where the datagram being delivered was sent to.
+	arrivedAt netip.Addr
+}
+
+// noteArrivals leaves them unknown if it fails. A socket of IPv6 tells of IPv4's too.
+func (c *systemCalls) noteArrivals() {
+	if c.ipv4 {
+		_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	} else {
+		_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
+	}
 }
 
 // takeOver keeps a copy of the descriptor, which Go's scheduler does not watch.
@@ -103,14 +114,14 @@ func (c *systemCalls) receive(deliver Receiver, most int) {
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
 	for range most / batchDatagrams {
-		if b.receive(c.fd, deliver) < batchDatagrams {
+		if b.receive(c, deliver) < batchDatagrams {
 			return
 		}
 	}
 }
 
-func (b *batch) receive(fd int, deliver Receiver) int {
-	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd),
+func (b *batch) receive(c *systemCalls, deliver Receiver) int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(c.fd),
 		uintptr(unsafe.Pointer(&b.headers)), batchDatagrams, unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
 		return 0
@@ -121,12 +132,14 @@ func (b *batch) receive(fd int, deliver Receiver) int {
 	}
 	for i := range int(count) {
 		var waited time.Duration
-		if b.headers[i].Controllen > 0 {
-			waited = sinceStamp(now, b.stamps[i].at)
+		if b.headers[i].Controllen > 0 && b.notes[i].stamp.Level == unix.SOL_SOCKET {
+			waited = sinceStamp(now, b.notes[i].at)
 		}
+		c.arrivedAt = b.notes[i].arrivedAt(uintptr(b.headers[i].Controllen))
 		b.clear(i)
 		deliver(b.senders[i].get(), b.buffers[i][:b.headers[i].receivedBytes], waited)
 	}
+	c.arrivedAt = netip.Addr{}
 	return int(count)
 }
 
@@ -139,7 +152,7 @@ func sinceStamp(now time.Time, stamp unix.Timespec) time.Duration {
 // clear restores the lengths that the kernel overwrites.
 func (b *batch) clear(i int) {
 	b.headers[i].Namelen = unix.SizeofSockaddrInet6
-	b.headers[i].SetControllen(int(unsafe.Sizeof(b.stamps[i])))
+	b.headers[i].SetControllen(int(unsafe.Sizeof(b.notes[i])))
 }
 
 // dropped is zero on a kernel before 4.12.
@@ -163,14 +176,27 @@ type batch struct {
 	headers [batchDatagrams]messageHeader
 	vectors [batchDatagrams]unix.Iovec
 	senders [batchDatagrams]socketAddress
-	stamps  [batchDatagrams]arrivalStamp
+	notes   [batchDatagrams]arrivalNotes
 	buffers [batchDatagrams][bufferBytes]byte
 }
 
-// arrivalStamp is the one control message that a socket may ask for.
-type arrivalStamp struct {
-	_  unix.Cmsghdr
-	at unix.Timespec
+// arrivalNotes are the control messages that a socket may ask for, in the kernel's order.
+type arrivalNotes struct {
+	stamp unix.Cmsghdr
+	at    unix.Timespec
+	place unix.Cmsghdr
+	// info is a struct in_pktinfo or in6_pktinfo.
+	info [unix.SizeofInet6Pktinfo]byte
+}
+
+func (n *arrivalNotes) arrivedAt(filled uintptr) netip.Addr {
+	switch {
+	case filled <= unsafe.Offsetof(n.info):
+		return netip.Addr{}
+	case n.place.Level == unix.IPPROTO_IP:
+		return netip.AddrFrom4([4]byte(n.info[unsafe.Offsetof(unix.Inet4Pktinfo{}.Addr):]))
+	}
+	return netip.AddrFrom16([16]byte(n.info[:])).Unmap()
 }
 
 // messageHeader is the kernel's struct mmsghdr.
@@ -184,7 +210,7 @@ var batches = sync.Pool{New: func() any {
 	for i := range b.headers {
 		b.vectors[i].Base = &b.buffers[i][0]
 		b.vectors[i].SetLen(bufferBytes)
-		b.headers[i].Msghdr = unix.Msghdr{Name: &b.senders[i][0], Iov: &b.vectors[i], Iovlen: 1, Control: (*byte)(unsafe.Pointer(&b.stamps[i]))}
+		b.headers[i].Msghdr = unix.Msghdr{Name: &b.senders[i][0], Iov: &b.vectors[i], Iovlen: 1, Control: (*byte)(unsafe.Pointer(&b.notes[i]))}
 		b.clear(i)
 	}
 	return b

@@ -30,7 +30,11 @@ type systemCalls struct {
 	inbox chan arrival
 	// stirred is signaled by each arrival, and closed with the socket.
 	stirred chan struct{}
+	// arrivedAt is never known.
+	arrivedAt netip.Addr
 }
+
+func (*systemCalls) noteArrivals() {}
 
 func (c *systemCalls) takeOver(conn *net.UDPConn, _ netip.AddrPort) error {
 	c.conn, c.inbox = conn, make(chan arrival, inboxDatagrams)

@@ -85,7 +85,7 @@ func Declare(flags *pflag.FlagSet) *Settings {
 	flags.StringVar(&s.Advertise, "advertise", "", "the only `HOST:PORT` that other gateways may use (default: the one they see)")
 	flags.StringVar(&s.Network, "network", skipplus.DefaultNetwork, "`NAME` of the fleet")
 	path(&s.DataDir, "data", defaultDataDir, "`DIR` that keeps peers and the fleet's size across restarts")
-	flags.IntVar(&s.ExpectGateways, "expect-gateways", 0, "`COUNT` of gateways in the fleet; below half, answers are marked partitioned (default: counted)")
+	flags.IntVar(&s.ExpectGateways, "expect-gateways", 0, "`COUNT` of the fleet's members, without its leaves; below half, answers are marked partitioned (default: counted)")
 	flags.BoolVar(&s.Center, "center", false, "be a control center: keep the whole fleet's picture, with a budget for 20,000 lookups a second")
 	flags.StringSliceVar(&s.Picture, "picture", nil, "`ID/BITS` to keep watched from the start, for the outage picture and its metric (repeatable)")
 	path(&s.Inventory, "inventory", "", "`FILE` of the gateways that there should be, as for 'fernmoor audit'; only those then count as dark")

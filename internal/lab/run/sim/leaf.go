@@ -60,6 +60,8 @@ func (n *Node) LeafList() gateway.LeafList {
 type leafDisk struct {
 	list    gateway.LeafList
 	hosting host.Saved
+	// clockOffset is its machine's. The leases are stored by the world's clock.
+	clockOffset *time.Duration
 	// hosts are a leaf's own.
 	hosts []wire.Pointer
 }
@@ -68,6 +70,9 @@ func (d *leafDisk) recall(config *gateway.Config) {
 	config.LeafList = d.list
 	if config.Host != nil {
 		config.Host = &host.Config{Address: config.Host.Address, Saved: d.hosting}
+	}
+	if config.Host != nil && d.clockOffset != nil {
+		config.Host.Saved.Leases = host.Shifted(d.hosting.Leases, *d.clockOffset, true)
 	}
 }
 
@@ -78,6 +83,8 @@ func (n *Node) saveLeaves() {
 	} else if g := n.current(); g != nil {
 		n.disk.leaves.list = g.LeafList()
 		_, n.disk.leaves.hosting, _ = g.Hosting()
+		n.disk.leaves.hosting.Leases = host.Shifted(n.disk.leaves.hosting.Leases, -n.clockOffset, true)
+		n.disk.leaves.clockOffset = &n.clockOffset
 	}
 }
 

@@ -15,6 +15,8 @@ type nat struct {
 	mappings map[int32]mapping
 	// drawn counts the ports that have been given out.
 	drawn uint16
+	// routed, unless nil, is a peer that is reached with no translation.
+	routed *Node
 }
 
 // mapping is that to the peer at one slot.
@@ -23,8 +25,15 @@ type mapping struct {
 	usedAt time.Duration
 }
 
+func (t *nat) routes(peer int32) bool {
+	return t.routed != nil && t.routed.world.Slot(t.routed.address) == int(peer)
+}
+
 // out returns the port from which a peer sees a datagram come.
 func (t *nat) out(now time.Duration, peer int32) uint16 {
+	if t.routes(peer) {
+		return 0
+	}
 	m, known := t.mappings[peer]
 	if !known || now-m.usedAt > t.timeout {
 		t.drawn++
@@ -36,6 +45,9 @@ func (t *nat) out(now time.Duration, peer int32) uint16 {
 
 // admits reports whether a peer's datagram to a port gets through.
 func (t *nat) admits(now time.Duration, peer int32, port uint16) bool {
+	if t.routes(peer) {
+		return port == 0
+	}
 	m, known := t.mappings[peer]
 	return known && m.port == port && now-m.usedAt <= t.timeout
 }

@@ -1,0 +1,24 @@
+# A leaf kept a stale translation for ever
+
+Status: fixed.
+
+## Found by
+A model, as a tester of leaves on real agents.
+
+## How it showed
+A router's outer address changed, and its old entries stayed. After five minutes a running leaf was still `retry`, and a restarted one `not_found`.
+
+## Cause
+The leaf's tries, from one port and never 30 s apart, kept the dead entries alive. The members' cure was off for leaves.
+
+## Fix
+After 4 s of silence, some tries leave from a fresh port, and the leaf keeps to that if it is answered. A flag in its terms keeps a routed leaf's address right meanwhile.
+
+## Cost
+One more socket and goroutine in a leaf that has met silence. A host of an earlier build gives no address for a leaf on that port.
+
+## Tried in vain
+See [a leaf's ways](../leaves-ways.md).
+
+## Test
+`TestLeavesFindAWayToTheirHost`
