@@ -70,16 +70,19 @@ func (ss *Searches) stepCheck(r *request) base.Time {
 	next, over, open := ss.canvass(r), ss.Self.Now >= r.deadline, false
 	for i := range r.questions {
 		q := &r.questions[i]
+		leased := q.verdict == held || q.verdict == metered
+		// A lease from before its Since may last an hour, so its leaf gets only the time of a call.
+		called := leased && q.since != base.LongAgo && ss.Self.Now >= r.began+callTimeout
 		switch {
 		case q.told.final():
-		case q.verdict.final() || over:
-			q.told = q.verdict
+		case q.verdict.final() || over || called:
 			down := q.verdict == marked || q.verdict == absent
-			leased := q.verdict == held || q.verdict == metered
 			r.report(Finding{
 				Doubt: Doubt{q.id, q.tellers, q.since}, Up: q.verdict == found, Down: down, Held: leased,
 				Marked: q.verdict == marked, Unheard: q.unheard(ss.Self.Now), Lease: q.lastWord(), Heard: q.heardAgo(ss.Self.Now),
 			})
+			q.verdict = max(q.verdict, marked) // so that it is asked about no more
+			q.told = q.verdict
 		default:
 			open = true
 		}

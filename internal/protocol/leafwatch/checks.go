@@ -10,6 +10,7 @@ import (
 
 const (
 	// A check has up to checkSize leaves, and up to mostChecked are being checked at once.
+	// As many may be called besides, since those that no call reaches must hold up no news of others.
 	checkSize, mostChecked = 128, 1024
 	// A leaf whose check has run out of time rests for recheckAfter.
 	recheckAfter = 5 * time.Second
@@ -19,23 +20,25 @@ const (
 func (f *Follower) startChecks() {
 	ls, now := &f.leaves, f.Self.Now
 	var checks, calls []leafsearch.Doubt
-	newest := f.clients.newestReader()
 	for _, l := range ls.all {
 		if len(l.withheld) > 0 && l.suspect {
 			f.releaseDowns(l, false)
 		}
-		callAt, since := f.callOf(l, newest)
-		dueAt := min(l.checkAt, callAt)
+		dueAt := min(l.checkAt, l.nextCall())
 		switch {
 		case l.checking:
 		case dueAt > now:
 			f.dueAt = min(f.dueAt, dueAt)
-		case ls.checking >= mostChecked || f.Pacer.Busy():
+		case f.Pacer.Busy():
 		case l.checkAt > now || len(l.withheld) > 0:
-			calls = append(calls, leafsearch.Doubt{ID: l.id, Since: since})
-			l.checking = true
-			ls.checking++
-		default:
+			if ls.calling >= mostChecked && len(l.withheld) == 0 {
+				continue
+			}
+			if call, needed := f.callOf(l); needed {
+				calls, l.checking = append(calls, call), true
+				ls.calling++
+			}
+		case ls.checking < mostChecked:
 			checks = append(checks, leafsearch.Doubt{ID: l.id, Tellers: l.tellers, Since: l.since})
 			l.checking, l.checkAt, l.tellers = true, base.Never, nil
 			ls.checking++
@@ -49,26 +52,33 @@ func (f *Follower) startChecks() {
 	}
 }
 
-// callOf returns when a leaf is to be called, or never, and since when it must have run. No reader began after newest.
-func (f *Follower) callOf(l *leaf, newest base.Time) (at, since base.Time) {
+// nextCall returns when a leaf is to be called, or never.
+func (l *leaf) nextCall() base.Time {
+	switch {
+	case len(l.withheld) > 0:
+		return base.LongAgo
+	case l.suspect || !l.unproved():
+		return base.Never
+	}
+	return l.callAt
+}
+
+// callOf returns the call of a leaf, unless the clients that needed one have gone.
+func (f *Follower) callOf(l *leaf) (call leafsearch.Doubt, needed bool) {
 	if len(l.withheld) > 0 {
-		return f.Self.Now, l.since
+		return leafsearch.Doubt{ID: l.id, Since: l.since}, true
 	}
-	if l.suspect || !l.unproved(newest) {
-		return base.Never, base.LongAgo
-	}
-	at, since = base.Never, base.LongAgo
+	l.neededAt = base.LongAgo
 	for _, c := range f.clients.all {
-		if l.neededBy(c) > l.ranAt && c.ranges.Contains(l.id) {
-			at, since = l.callAt, max(since, l.neededBy(c))
+		if l.neededBy(c) > l.neededAt && c.ranges.Contains(l.id) {
+			l.neededAt = l.neededBy(c)
 		}
 	}
-	return at, since
+	return leafsearch.Doubt{ID: l.id, Since: l.neededAt}, l.unproved()
 }
 
 // finish returns the leaf of a finding, or nil if that is of no use any more.
 func (f *Follower) finish(found *leafsearch.Finding) *leaf {
-	f.leaves.checking--
 	f.wake()
 	l := f.leaves.find(found.ID)
 	if l == nil || !l.checking {
@@ -87,6 +97,7 @@ func (f *Follower) finish(found *leafsearch.Finding) *leaf {
 
 // takeCheck takes in the finding of one that began at a time.
 func (f *Follower) takeCheck(found leafsearch.Finding, began base.Time) {
+	f.leaves.checking--
 	l, now := f.finish(&found), f.Self.Now
 	if l == nil {
 		return
@@ -123,6 +134,7 @@ func (f *Follower) takeCheck(found leafsearch.Finding, began base.Time) {
 
 // takeCall does the same for a call. Silence is no suspicion, since a NAT may have forgotten the leaf.
 func (f *Follower) takeCall(found leafsearch.Finding, began base.Time) {
+	f.leaves.calling--
 	l, now := f.finish(&found), f.Self.Now
 	switch {
 	case l == nil:

@@ -155,17 +155,6 @@ func (c *client) tellDown(event watch.Event, list leaflist.Saved) {
 	c.emit(event)
 }
 
-// newestReader returns when the last client began that takes no lease for a sign of life, or long ago.
-func (cs *Clients) newestReader() base.Time {
-	newest := base.LongAgo
-	for _, c := range cs.all {
-		if !c.takesLeases {
-			newest = max(newest, c.since)
-		}
-	}
-	return newest
-}
-
 // has reports whether any of some ids, which are in order, is watched.
 func (c *client) has(ids []skipplus.ID) bool {
 	return slices.ContainsFunc(c.ranges.All(), func(r skipplus.Range) bool {

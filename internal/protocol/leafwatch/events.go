@@ -49,15 +49,15 @@ func (f *Follower) tellUp(l *leaf, found *leafsearch.Finding, began base.Time) {
 	}
 	same := up.Gateway == l.told.Gateway && up.Run == l.told.Run && up.Twin.IsValid() == l.told.Twin.IsValid()
 	changed := l.suspect || !same || !up.Profile.Equal(l.told.Profile)
-	before, contested, withheld := f.readersOf(l), l.told.Twin.IsValid(), l.withheld
+	before := *l
 	l.told, l.heardAt, l.checkedAt = up, heardAt, began
 	l.since, l.ranAt = base.LongAgo, max(l.ranAt, found.Since, heardAt-wordLies)
 	l.up, l.suspect, l.marked, l.withheld = true, false, false, nil
 	for _, c := range f.readersOf(l) {
-		had := slices.Contains(before, c)
-		succeeds := slices.ContainsFunc(withheld, func(w withheldDown) bool { return w.client == c })
+		had := before.isUpFor(c)
+		succeeds := slices.ContainsFunc(before.withheld, func(w withheldDown) bool { return w.client == c })
 		if changed || !had || succeeds {
-			f.showLeaf(c, l, had && contested)
+			f.showLeaf(c, l, had && before.told.Twin.IsValid())
 		}
 	}
 	f.Ran(l.id, heardAt)

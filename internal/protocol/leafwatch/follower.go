@@ -72,6 +72,7 @@ func (f *Follower) noteClients() {
 func (f *Follower) DoubtLease(id skipplus.ID, heardBy base.Time) {
 	if l := f.leaves.find(id); l != nil && l.up {
 		l.leaseCountsAt, l.callAt = max(heardBy, l.ranAt)+time.Millisecond, f.Self.Now
+		l.neededAt = max(l.neededAt, l.leaseCountsAt)
 		f.wake()
 	}
 }

@@ -24,7 +24,8 @@ type leaves struct {
 	hosts  []skipplus.ID
 	// openedAt is when the newest client came.
 	openedAt base.Time
-	checking int
+	// So many are being checked, and called.
+	checking, calling int
 }
 
 type leaf struct {
@@ -36,8 +37,8 @@ type leaf struct {
 	checkedAt base.Time
 	// since is when it must have run, to come up: a lease from before its down shows nothing. Else it is long ago.
 	since base.Time
-	// It has surely run at ranAt or later. If some client began after that, it is next called at callAt.
-	ranAt, callAt base.Time
+	// It has surely run at ranAt or later. If that is before neededAt, some client may lack it, and it is called at callAt.
+	ranAt, neededAt, callAt base.Time
 	// leaseCountsAt is when it must have run for the clients that go by leases. It is mostly long ago.
 	leaseCountsAt base.Time
 	// silentAt, with silent, is when the first check began that has found it so: with a lease, and not answering.
@@ -70,8 +71,8 @@ func (l *leaf) neededBy(c *client) base.Time {
 	return c.since
 }
 
-// unproved reports whether it is up, and may not be for some client. None with a reader began after newest.
-func (l *leaf) unproved(newest base.Time) bool { return l.up && l.ranAt < max(newest, l.leaseCountsAt) }
+// unproved reports whether it is up, and may not be for some client.
+func (l *leaf) unproved() bool { return l.up && l.ranAt < l.neededAt }
 
 func (l *leaf) noteTellers(hosts ...skipplus.ID) {
 	for _, host := range hosts {
@@ -100,6 +101,7 @@ func (ls *leaves) enter(id skipplus.ID) *leaf {
 	}
 	l := &leaf{id: id, doubtedAt: base.Never, checkAt: base.Never, checkedAt: base.LongAgo, heardAt: base.LongAgo}
 	l.since, l.ranAt, l.leaseCountsAt = base.LongAgo, base.LongAgo, base.LongAgo
+	l.neededAt = ls.openedAt
 	if len(ls.all) < watch.MaxMembers {
 		ls.all = slices.Insert(ls.all, i, l)
 	}
@@ -155,7 +157,7 @@ func (f *Follower) recount() {
 			if !covers(before, c.ranges) {
 				f.feeds = feeds{} // New feeds begin with the goodbyes that some host may have missed.
 			}
-			ls.doubtAll(f.Self.Now, func(l *leaf) bool { return l.checkedAt < c.since && c.ranges.Contains(l.id) })
+			ls.admit(f.Self.Now, c)
 		}
 	}
 	if all := ls.watched.All(); len(all) > 0 {
@@ -163,6 +165,18 @@ func (f *Follower) recount() {
 	}
 	ls.all = slices.DeleteFunc(ls.all, func(l *leaf) bool { return !ls.watched.Contains(l.id) })
 	ls.openedAt = f.Self.Now
+}
+
+// admit has the leaves of a new client checked, and called if it takes no lease.
+func (ls *leaves) admit(now base.Time, c *client) {
+	for _, r := range c.ranges.All() {
+		for i, _ := ls.search(r.From); i < len(ls.all) && ls.all[i].id <= r.To; i++ {
+			l := ls.all[i]
+			if l.neededAt = max(l.neededAt, l.neededBy(c)); l.checkedAt < c.since {
+				l.doubt(now)
+			}
+		}
+	}
 }
 
 func covers(all, some watch.Ranges) bool {

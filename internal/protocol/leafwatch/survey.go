@@ -26,9 +26,9 @@ type leased struct {
 }
 
 func (f *Follower) survey() (s survey) {
-	now, newest := f.Self.Now, f.clients.newestReader()
+	now := f.Self.Now
 	for _, l := range f.leaves.all {
-		doubted, unproved := l.doubtedAt != base.Never, l.unproved(newest)
+		doubted, unproved := l.doubtedAt != base.Never, l.unproved()
 		// An id that a member has is up, whatever has become of the leaf.
 		if plain := !doubted && !l.marked && !l.silent && !unproved; plain || f.isMember(l.id) {
 			continue
