@@ -123,8 +123,9 @@ func TestAHeldDownComesOutWholeAmongManyThatAreVoid(t *testing.T) {
 		Gateway: directory.Member{Record: directory.Record{Peer: peer, Profile: profile}, Boot: 7}, Conflict: []directory.Peer{peer, {ID: 1}},
 		Outage: "0000000000000001-00000007-0",
 	}
+	notOfADown := []string{"AddressMarks", "Unheard"}
 	for fields, i := reflect.ValueOf(down), 0; i < fields.NumField(); i++ {
-		if field := fields.Type().Field(i); field.IsExported() && field.Name != "AddressMarks" && fields.Field(i).IsZero() { // Only an up has those.
+		if field := fields.Type().Field(i); field.IsExported() && !slices.Contains(notOfADown, field.Name) && fields.Field(i).IsZero() {
 			t.Errorf("this test leaves out %s", field.Name)
 		}
 	}
