@@ -41,3 +41,22 @@ A watch shows a conflict by giving the leaf, so it still waits until that is hea
 
 - Silent leaves were first asked after all the others, in one message. Its ids were then out of order, so hosts dropped it. The search found that in 7 runs of 200, and no test did.
 - Letting the outage list ignore an `up` that is older than a retirement would have kept a running leaf dark: the watch tells no leaf twice.
+
+## The search
+
+`go test ./internal/lab/judge/lives -first-seed 1000 -seeds 240` plays random lives of five ids, at about 5 s of CPU a run. It has one link and no loss, so `fernlab chaos --shapes leaves` is still needed.
+It found four more bugs in its first 400 runs. With single fixes undone, it failed in so many of 24 runs:
+
+| Undone | Runs |
+|---|---|
+| A new watch calls its leaves | 6 |
+| A member's `down` waits for the leaf, and is then given | 3 |
+| A range has the conflict | 2 |
+| The newest word wins | 1 |
+| The member is given again after its twin | 1 |
+| A leaf that is down needs a newer word | 0 |
+| A host keeps a sighting beyond the lease | 0 |
+
+## A storm
+
+In the simulator, 40% of 10,000 leaves on field links lost power, with one host a site. Of 3,000 streams of feeders in the next 30 s, half had named every survivor in 0.34 s, and 99% in 0.71 s. That is one run.

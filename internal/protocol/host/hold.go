@@ -132,8 +132,8 @@ func (h *Host) admit(from *session.Sender, m *wire.Hold) *entry {
 		return nil // the next try states them
 	case e == nil:
 		e = h.add(from.ID)
-	case e.former.boot == from.Boot && now-e.firstAt < straggleFor:
-		return nil
+	case e.former.boot == from.Boot && now-e.firstAt < straggleFor && !e.former.twin:
+		return nil // A twin that had to wait would move to another host, where nobody sees the two together.
 	}
 	if e != nil {
 		e.displace(now, from.Boot)

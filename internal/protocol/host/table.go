@@ -81,7 +81,7 @@ type formerRun struct {
 func (l *lease) displace(now base.Time, boot uint64) {
 	displaced, back := formerRun{boot: l.boot, source: l.source, firstAt: l.firstAt, until: l.until}, l.former.boot == boot
 	// The last datagram of an earlier run may have been overtaken by this one's first.
-	displaced.twin = back && l.heardAt-l.former.firstAt >= straggleFor
+	displaced.twin = back && (l.former.twin || l.heardAt-l.former.firstAt >= straggleFor)
 	returns := back && !l.former.several
 	if now < l.former.until && !returns {
 		displaced.until, displaced.several = max(l.until, l.former.until), true

@@ -72,7 +72,7 @@ func (ss *Searches) stepCheck(r *request) base.Time {
 		q := &r.questions[i]
 		leased := q.verdict == held || q.verdict == metered
 		// A lease from before its Since may last an hour, so its leaf gets only the time of a call.
-		called := leased && q.since != base.LongAgo && ss.Self.Now >= r.began+callTimeout
+		called := leased && q.since != base.LongAgo && ss.Self.Now >= r.began+callTimeout && !q.words.anyRunning()
 		switch {
 		case q.told.final():
 		case q.verdict.final() || over || called:
@@ -123,6 +123,10 @@ func (w *word) outranks(other *word) bool {
 		return addressed
 	}
 	return w.heardAt > other.heardAt
+}
+
+func (all words) anyRunning() bool {
+	return slices.ContainsFunc(all, func(w word) bool { return w.state == wire.Running })
 }
 
 // laterRun returns a word of another run that has been heard since a word's, or nil.

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/leafsearch"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 )
 
 const (
@@ -106,6 +107,10 @@ func (f *Follower) takeCheck(found leafsearch.Finding, began base.Time) {
 	inTouch := f.outAt < began && f.InTouch()
 	believed := !found.Marked || inTouch
 	switch {
+	case found.Up && found.Since == base.LongAgo && runOf(&found.Lease) != l.told.Run && f.isOlder(l, &found):
+		// A host that the leaf has left may still have the lease of an earlier run. That counts only if it answers, as a twin.
+		l.since, l.checkAt = l.heardAt-safety.LongestRoundTrip, now
+		return
 	case found.Up:
 		f.tellUp(l, &found, began)
 		l.callAt = now

@@ -40,8 +40,7 @@ func (f *Follower) tellUp(l *leaf, found *leafsearch.Finding, began base.Time) {
 	}
 	up.Marks.Translated = !lease.Address.IsValid()
 	heardAt := now - found.Heard
-	// A host that the leaf has left may still have the lease of its last run.
-	if l.up && heardAt < l.heardAt-f.Pacer.RoundTrip() {
+	if up.Run == l.told.Run && f.isOlder(l, found) {
 		up, heardAt = l.told, l.heardAt
 	}
 	if l.up && up.Run == l.told.Run && found.Since > l.since && !up.Gateway.Address.IsValid() {
@@ -61,6 +60,11 @@ func (f *Follower) tellUp(l *leaf, found *leafsearch.Finding, began base.Time) {
 		}
 	}
 	f.Ran(l.id, heardAt)
+}
+
+// isOlder reports whether a leaf that is up has been heard since the word of a finding.
+func (f *Follower) isOlder(l *leaf, found *leafsearch.Finding) bool {
+	return l.up && f.Self.Now-found.Heard < l.heardAt-f.Pacer.RoundTrip()
 }
 
 // upOf returns a leaf's last Up, as of now.

@@ -40,7 +40,11 @@ func (f *Follower) showMember(c *client, event watch.Event) {
 		c.emit(event)
 		return
 	}
+	withheld := len(l.withheld)
 	l.withheld = slices.DeleteFunc(l.withheld, func(w withheldDown) bool { return w.client == c })
+	if withheld > 0 && len(l.withheld) == 0 {
+		l.since = base.LongAgo // The member is back.
+	}
 	switch {
 	case event.Kind == watch.Down:
 		// The leaf's lease may be from before the member began, so it is called, unless that has failed already.

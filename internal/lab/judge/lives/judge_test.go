@@ -159,8 +159,9 @@ func (p *play) judgeListed(v *view, where *place, listed bool, last watch.Event)
 	r := where.numbered(last.Run)
 	switch {
 	case r == nil || r.ended == never:
+	case last.Kind == watch.Suspect && slices.ContainsFunc(running, (*run).isLeaf): // A twin runs on, and has yet to speak.
 	case !r.isLeaf() || now > where.leasesEnd()+calm:
-		p.fail("the watch of %v still has run %d of %v", v.began, last.Run, where.id)
+		p.fail("the watch of %v still has run %d of %v, with the kind %d", v.began, last.Run, where.id, last.Kind)
 	case last.Kind == watch.Up && !last.Twin.IsValid() && slices.ContainsFunc(running, func(next *run) bool {
 		return next.began > r.ended && next.joined < now-calm
 	}):

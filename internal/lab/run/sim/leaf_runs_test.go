@@ -448,3 +448,40 @@ func TestADoubtedLeaseIsUpAgainOnlyOnceItsLeafHasRun(t *testing.T) {
 		t.Errorf("%v are up again", ups)
 	}
 }
+
+func TestTwoLeavesWithOneIDDoNotSettleAtTwoHostsOfASite(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 2, leaves: 40})
+	twins := f.leaves[:8]
+	for _, n := range twins {
+		clone := f.addLeaf()
+		clone.Config.ID = n.ID()
+		f.start(clone)
+	}
+	f.RunFor(4 * keepalive)
+	for range 40 {
+		f.RunFor(10 * time.Second)
+		for _, n := range twins {
+			if answer := f.members[0].Lookup(n.ID()); answer.Outcome == search.Found && len(answer.Conflict) == 0 {
+				t.Fatalf("at %v, %v is found with no conflict", f.Now(), n.ID())
+			}
+		}
+	}
+}
+
+func TestAWatchKeepsNoTwinThatHasStoppedBesideASlowOne(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	slow, brief := f.leaves[0], f.addLeaf()
+	f.slowDown(f.leaves[:1])
+	slow.nat.timeout, brief.Config.ID = 2*longKeepalive, slow.ID()
+	f.Block(f.leaves[len(f.leaves)-1:], f.site(0))
+	last := f.followAt(f.members[0], firstThreeLeaves)
+	f.RunFor(time.Minute)
+	f.start(brief)
+	f.RunFor(time.Minute)
+	f.wipe(f.site(1))
+	brief.PowerCut()
+	f.Block(f.leaves[:1], f.site(1))
+	if f.RunFor(time.Minute); last[slow.ID()].Kind == watch.Up && last[slow.ID()].Run != slow.LeafStatus().Run {
+		t.Errorf("it ends with %+v", last[slow.ID()])
+	}
+}
