@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
+	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
 // hostingEvery is how often a host saves what it has learned of its leaves, if that has changed.
@@ -17,7 +18,7 @@ func (k *Keeper) keepHosting(stored gateway.HostSaved) {
 	}
 	k.after(hostingEvery, func() {
 		_, saved, _ := k.driver.Core().Hosting()
-		if saved.Equal(stored) {
+		if saved.Equal(stored) && !k.Health.Failing(store.HostingFile) {
 			k.keepHosting(stored)
 			return
 		}
@@ -36,7 +37,7 @@ func (f *Folder) saveHosting(saved gateway.HostSaved) error {
 	if f.store == nil {
 		return ErrStopping
 	}
-	return f.store.SaveHosting(saved)
+	return f.k.Health.Note(store.HostingFile, f.store.SaveHosting(saved))
 }
 
 // handHosting gives a core that is to be a host what an earlier one has saved.

@@ -17,6 +17,7 @@ const (
 	SightingsFile
 	LineageFile
 	LeavesFile
+	HostingFile
 
 	AnyFile = ^Part(0)
 )

@@ -181,3 +181,17 @@ func TestAnEmptyGuardOpensNoAPI(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPathLeadsUpFromALinkedFolder(t *testing.T) {
+	file, link := write(t, "agent.toml", "key_file = \"../key\"\ndata = \"../data\""), filepath.Join(t.TempDir(), "settings")
+	key := filepath.Join(filepath.Dir(filepath.Dir(file)), "key")
+	if err := errors.Join(os.WriteFile(key, nil, 0o600), os.Symlink(filepath.Dir(file), link)); err != nil {
+		t.Skip(err)
+	}
+	settings := Declare(pflag.NewFlagSet("agent", pflag.ContinueOnError))
+	settings.File = filepath.Join(link, "agent.toml")
+	err := settings.Resolve(nil)
+	if _, missing := os.Stat(settings.KeyFile); err != nil || missing != nil || settings.DataDir != filepath.Join(link, "../data") {
+		t.Errorf("got %s and %s: %v", settings.KeyFile, settings.DataDir, err)
+	}
+}

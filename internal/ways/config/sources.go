@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -146,7 +147,7 @@ func (s *Settings) setFromFile(key string, value any) error {
 		return err
 	}
 	if _, isPath := flag.Annotations[pathAnnotation]; isPath && texts[0] != "" && !filepath.IsAbs(texts[0]) {
-		texts[0] = filepath.Join(filepath.Dir(s.File), texts[0])
+		texts[0] = pathFrom(filepath.Dir(s.File), texts[0])
 	}
 	if flag.Changed {
 		s.inFile[flag.Name] = strings.Join(texts, "\n")
@@ -224,4 +225,19 @@ func (s *Settings) nearest(key string) (nearest *pflag.Flag, exact bool) {
 		}
 	})
 	return nearest, nearest != nil && keyOf(nearest) == key
+}
+
+// pathFrom reads ".." by the folder's name. If nothing is there and the folder is a link, it goes up from where that leads, as a shell's commands do.
+func pathFrom(dir, relative string) string {
+	byName := filepath.Join(dir, relative)
+	target, err := filepath.EvalSymlinks(dir)
+	if err != nil || filepath.IsLocal(relative) {
+		return byName
+	}
+	for _, path := range [...]string{byName, filepath.Join(target, relative)} {
+		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
+			return path
+		}
+	}
+	return byName
 }
