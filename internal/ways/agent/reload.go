@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/authority"
@@ -15,6 +18,9 @@ import (
 
 // settleTries pauses are how long a reload waits for files that keep changing.
 const settleTries = 30
+
+// checksAtOnce lets the waits for neighbors and hosts overlap.
+const checksAtOnce = 16
 
 var errBeingWritten = errors.New("the settings or credentials are still being written")
 
@@ -135,13 +141,19 @@ func (r *reloader) reload() {
 }
 
 func (r *reloader) take(found reading) error {
-	var changes []func()
-	for _, m := range r.agent.members {
-		apply, err := m.node.CheckReload(found.wanted[m].Node)
-		if err != nil {
-			return r.started.Blame(m.Gateway, err)
-		}
-		changes = append(changes, apply)
+	members := r.agent.members
+	changes, refusals := make([]func(), len(members)), make([]error, len(members))
+	var checks errgroup.Group
+	checks.SetLimit(checksAtOnce)
+	for i, m := range members {
+		checks.Go(func() (err error) {
+			changes[i], err = m.node.CheckReload(found.wanted[m].Node)
+			refusals[i] = r.started.Blame(m.Gateway, err)
+			return err
+		})
+	}
+	if checks.Wait() != nil {
+		return cmp.Or(refusals...) // The first row's, whichever has come first.
 	}
 	for i, m := range r.agent.members {
 		changes[i]()

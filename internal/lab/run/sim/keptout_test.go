@@ -36,3 +36,16 @@ func TestAThiefWithItsKeyKeepsNoGatewayOutAfterAHeal(t *testing.T) {
 		t.Errorf("30 s after the heal it gets %v", answer.Outcome)
 	}
 }
+
+func TestANeighborThatMissesAReloadDoesNotDenyItOnceTheOldCertificateIsRevoked(t *testing.T) {
+	f, nodes := certifiedFleet(t, 1, 20)
+	n, old := nodes[7], nodes[7].Config.Credentials.Number
+	others := allBut(nodes, n)
+	f.Block([]*Node{n}, []*Node{nodes[6], nodes[8]})
+	f.Block([]*Node{nodes[6], nodes[8]}, []*Node{n})
+	n.SetCredentials(f.Authority.Enroll(n.ID()))
+	calls := f.schedule(time.Minute, 10, others, *LookupCall(n.ID()))
+	f.RunFor(2 * time.Second)
+	nodes[0].Revoke(f.Authority.Revocation(old))
+	f.mustNeverGet(search.NotFound, f.finish(calls))
+}
