@@ -26,7 +26,7 @@ func (c *Client) Picture(ctx context.Context, request directory.PictureRequest) 
 		if err == nil && picture.Status == directory.PictureLive && picture.Searched && !picture.Partitioned {
 			return reply[directory.Picture]{picture, nil, final}
 		}
-		return ownReply(picture, err, false)
+		return ownReply(picture, asUnfit(err), false)
 	}})
 }
 

@@ -121,6 +121,8 @@ func sleep(ctx context.Context, pause time.Duration) bool {
 func (p *panel[News]) take(r report[News]) bool {
 	if r.seat != nil {
 		p.seats[r.from] = *r.seat
+	} else if p.seats[r.from].unfit() {
+		p.seats[r.from].err = nil // It has taken the request after all.
 	}
 	return r.seat == nil
 }
@@ -128,12 +130,12 @@ func (p *panel[News]) take(r report[News]) bool {
 // out reports whether the agent has had its last attempt, or has just failed for a cause other than being unsure.
 func (s seat) out() bool { return s.stage == finished || s.stage == resting && !isRetry(s.err) }
 
-// excused reports whether an agent is shown to be gone or isolated, so that a negative answer stands without it.
+// excused reports whether an agent is shown to be gone, isolated or unfit, so that a negative answer stands without it.
 // A cut-off agent's answer is worth so little that it waits for any agent which responds at all.
 func (p *panel[News]) excused(i int, cutOff bool) bool {
 	s := p.seats[i]
-	if s.barred() {
-		return false
+	if s.barred() || s.unfit() {
+		return s.unfit()
 	}
 	health, answeredAt := p.agents[i].pulse.health()
 	if s.stage != trying && isGone(s.err) && !answeredAt.After(s.since) {
@@ -152,6 +154,12 @@ func (p *panel[News]) excused(i int, cutOff bool) bool {
 }
 
 func (s seat) barred() bool { return s.stage != trying && isBarred(s.err) }
+
+func (s seat) unfit() bool { return errors.As(s.err, new(unfitError)) }
+
+func (p *panel[News]) allUnfit() bool {
+	return !slices.ContainsFunc(p.seats, func(s seat) bool { return !s.unfit() })
+}
 
 // awaits reports whether an agent may yet overturn a negative answer, or be excused.
 func (p *panel[News]) awaits(i int, cutOff bool) bool {
@@ -214,7 +222,7 @@ func (p *panel[News]) exhausted() bool {
 // rejected returns an agent's complaint about the request itself, which no other would take either.
 func (p *panel[News]) rejected() error {
 	for _, s := range p.seats {
-		if errors.Is(s.err, directory.ErrInvalid) {
+		if errors.Is(s.err, directory.ErrInvalid) && (!s.unfit() || p.allUnfit()) {
 			return s.err
 		}
 	}
@@ -228,6 +236,7 @@ func (p *panel[News]) failure() error {
 		switch {
 		case isRetry(s.err):
 			return s.err
+		case s.unfit() && !p.allUnfit():
 		case s.stage == trying:
 			causes = append(causes, silenceError{p.agents[i].base.Host})
 		default:

@@ -15,7 +15,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/permit"
 )
 
-// Retire is like [fernmoor.example/fernmoor.Gateway.Retire], at each agent. It returns the largest count, and the errors of those that failed.
+// Retire is like [fernmoor.example/fernmoor.Gateway.Retire], at each agent that is no leaf. It returns the largest count, and the errors of those that failed.
 // An agent wants its token for this, on loopback too. One on this machine also yields to a program that may write its data folder.
 // Of several agents, none retires a gateway that another reaches.
 func (c *Client) Retire(ctx context.Context, r directory.Range) (int, error) {
@@ -105,7 +105,7 @@ func allOf(r directory.Range) scope {
 // Those agents' errors come first, so that [errors.As] finds a retry with Taken set if there is any.
 func (c *Client) changeAll(ctx context.Context, path string, rangesOf scope) (most int, _ error) {
 	var unconfirmed, failures error
-	for _, a := range c.agents {
+	for _, a := range c.withoutLeaves(ctx).agents {
 		parts, err := rangesOf(ctx, a)
 		var taken error
 		for total := 0; err == nil && len(parts) > 0; parts = parts[1:] {
@@ -179,7 +179,7 @@ func (a *agent) tryChange(ctx context.Context, change call) (count int, folder s
 // It is a retry while an agent that is neither gone nor isolated gives no list.
 // If no agent has fetched the fleet's retirements yet, it returns those of their data folders with the retry.
 func (c *Client) Retired(ctx context.Context, ranges ...directory.Range) ([]directory.Dark, error) {
-	list, err := ask(ctx, c, question[directory.Retirements]{
+	list, err := ask(ctx, c.withoutLeaves(ctx), question[directory.Retirements]{
 		thorough: true, long: true,
 		try: func(ctx context.Context, a *agent) reply[directory.Retirements] {
 			list, err := a.retirements(ctx, ranges)

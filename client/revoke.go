@@ -22,9 +22,10 @@ const revokeTakes = 3 * time.Minute
 // ErrPartlyRefused says that an agent has refused revocations, while it or another may have taken some.
 var ErrPartlyRefused = errors.New("some revocations may take effect, but an agent has refused others")
 
-// Revoke is like [fernmoor.example/fernmoor.Gateway.Revoke]. It tells every agent, and fails unless each confirms.
+// Revoke is like [fernmoor.example/fernmoor.Gateway.Revoke]. It tells every agent that is no leaf, and fails unless each confirms.
 // The error is [directory.ErrInvalid] only if none has taken any.
 func (c *Client) Revoke(ctx context.Context, revocations ...directory.Revocation) error {
+	c = c.withoutLeaves(ctx)
 	failures, taken := make([]error, len(c.agents)), make([]bool, len(c.agents))
 	var telling sync.WaitGroup
 	for i, a := range c.agents {
@@ -74,7 +75,7 @@ func (a *agent) revoke(ctx context.Context, revocations []directory.Revocation) 
 	return err
 }
 
-// Revocations returns all that the first agent holds of single certificates.
+// Revocations returns all that the first agent which is no leaf holds of single certificates.
 func (c *Client) Revocations(ctx context.Context) ([]directory.Revocation, error) {
 	return c.revocationsFrom(ctx, 0)
 }
@@ -85,6 +86,7 @@ func (c *Client) Cutoffs(ctx context.Context) ([]directory.Revocation, error) {
 }
 
 func (c *Client) revocationsFrom(ctx context.Context, start directory.ID) ([]directory.Revocation, error) {
+	c = c.withoutLeaves(ctx)
 	return ask(ctx, c, fromFirst(c, func(ctx context.Context, a *agent) (all []directory.Revocation, err error) {
 		for next := start; ; {
 			var page directory.Revocations

@@ -22,6 +22,8 @@ type (
 	goneError struct{ error }
 	// barredError shows that something runs there, and will not serve this client until a setting changes.
 	barredError struct{ error }
+	// unfitError is an agent's complaint about a request that others may take. A leaf's own agent can keep no watch.
+	unfitError struct{ error }
 	// prefixError is a refusal to a token that is only for some ids.
 	prefixError struct {
 		barredError
@@ -32,10 +34,19 @@ type (
 func (e silenceError) Error() string { return "the agent at " + e.host + " did not answer in time" }
 func (e goneError) Unwrap() error    { return e.error }
 func (e barredError) Unwrap() error  { return e.error }
+func (e unfitError) Unwrap() error   { return e.error }
 func (e prefixError) Unwrap() error  { return e.barredError }
 
 // Within returns the ids that the token is for.
 func (e prefixError) Within() directory.Range { return e.within }
+
+// asUnfit takes the error of a request that needs a watch.
+func asUnfit(err error) error {
+	if errors.Is(err, directory.ErrInvalid) {
+		return unfitError{err}
+	}
+	return err
+}
 
 func isRetry(err error) bool { return errors.As(err, new(*directory.RetryError)) }
 

@@ -162,7 +162,7 @@ func (r *watchRun) try(ctx context.Context, a *agent, missed *goodbyes, tell fun
 	if from.dropped.Load() {
 		return directory.ErrSlowReader
 	}
-	return err
+	return asUnfit(err)
 }
 
 // step waits for one thing to happen. Its error ends the watch.
