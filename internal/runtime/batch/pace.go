@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"math"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -15,8 +16,10 @@ const (
 	usedUp = 0.9
 	// maxBurst times the budget may start in a round. More could fill the queue, which would refuse other clients.
 	maxBurst = 0.9
-	// minWindow is also the first, since a slow link shows only under load. A larger budget is set for a faster link, and starts higher.
-	minWindow = 32
+	// leastWindow is for a link that stays full with usualWindow under way, as when each answer brings a certificate.
+	leastWindow = 4
+	// usualWindow is also the first, since a slow link shows only under load. A larger budget is set for a faster link, and starts higher.
+	usualWindow = 32
 	// backlog is how long the link may need for all that is expected, at about memberBytes a gateway.
 	backlog     = time.Second
 	memberBytes = 60
@@ -32,6 +35,7 @@ type pace struct {
 	budget int
 	// burst is how many requests may start in a round, and window how many may be under way.
 	burst, window float64
+	link          linkLimit
 	// busyRounds counts those in a row in which the gateway refused, and answered nothing.
 	busyRounds int
 
@@ -49,8 +53,8 @@ type roundLog struct {
 
 func newPace(now base.Time, status gateway.Status) pace {
 	return pace{
-		budget: status.Budget, burst: float64(status.Budget) / 2, window: float64(max(minWindow, status.Budget)),
-		reviewedAt: now, counters: status.Counters,
+		budget: status.Budget, burst: float64(status.Budget) / 2, window: float64(max(usualWindow, status.Budget)),
+		link: linkLimit{window: math.Inf(1)}, reviewedAt: now, counters: status.Counters,
 	}
 }
 
@@ -99,7 +103,9 @@ func (p *pace) review(now base.Time, status gateway.Status) {
 	}
 	// However busy others keep the gateway, a batch gets a part.
 	p.burst = max(min(p.burst, maxBurst*float64(p.budget)), 1)
-	p.window = max(min(p.window, float64(status.LinkBytes)/memberBytes*float64(backlog)/float64(status.Round)), minWindow)
+	p.window = max(min(p.window, float64(status.LinkBytes)/memberBytes*float64(backlog)/float64(status.Round)), usualWindow)
+	p.link.review(now-p.reviewedAt, received, p.window)
+	p.window = min(p.window, p.link.window)
 
 	if last.answered > 0 {
 		p.busyRounds = 0
@@ -107,4 +113,24 @@ func (p *pace) review(now base.Time, status gateway.Status) {
 		p.busyRounds++
 	}
 	p.reviewedAt, p.counters, p.lastRound = now, after, roundLog{}
+}
+
+// linkLimit bounds the window by how full the link has been over a whole backlog. One round says too little where it carries only a datagram or two.
+type linkLimit struct {
+	window float64
+	// Of the time since the last change, the link was busy for busy.
+	since, busy time.Duration
+}
+
+func (l *linkLimit) review(passed time.Duration, load, window float64) {
+	l.since, l.busy = l.since+passed, l.busy+time.Duration(load*float64(passed))
+	if l.since < backlog {
+		return
+	}
+	if float64(l.busy) > share*float64(l.since) {
+		l.window = max(min(l.window, window)/2, leastWindow)
+	} else {
+		l.window *= 1.25
+	}
+	l.since, l.busy = 0, 0
 }
