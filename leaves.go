@@ -51,7 +51,7 @@ func explainLeaves(w base.Warning) Warning {
 	switch w.Code {
 	case base.WarnHostMissing:
 		warning.Explanation = "The host at " + w.Peer.String() + " does not answer this gateway, so leaves " +
-			"depend on the other site."
+			"are found only while a host of the other site does."
 		warning.NextStep = "Check that host, and the way to it. If it is gone for good, retire it."
 	case base.WarnNoHost:
 		warning.Explanation = "No host answers this gateway, so it can find no leaf. Members are found as usual."

@@ -55,7 +55,7 @@ func (g *Gateway) Why(ctx context.Context, request WhyRequest) (Why, error) {
 
 func (g *Gateway) whyRunning(ctx context.Context, found Found) Why {
 	answer := Why{
-		Gateway: found.Gateway, State: directory.PresenceRunning, Summary: "It is not absent: it has just answered.",
+		Gateway: found.Gateway, Conflict: found.Conflict, State: directory.PresenceRunning, Summary: "It is not absent: it has just answered.",
 		Evidence: []directory.Evidence{}, Guesses: []directory.Guess{}, Warnings: []Warning{},
 	}
 	if len(found.Conflict) > 0 {

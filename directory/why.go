@@ -52,8 +52,9 @@ type Why struct {
 	// Asked counts the other gateways that were asked what they remember, and Answered those that told. Release 0.6.1 remembers nothing.
 	Asked    int `json:"asked"`
 	Answered int `json:"answered"`
-	// Partitioned is as in [Caveats].
-	Partitioned bool `json:"partitioned,omitempty"`
+	// Conflict and Partitioned are as in [Caveats].
+	Conflict    []Peer `json:"conflict,omitempty"`
+	Partitioned bool   `json:"partitioned,omitempty"`
 }
 
 // Presence is what a lookup has made of a gateway.

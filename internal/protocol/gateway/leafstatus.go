@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
@@ -42,14 +43,16 @@ func (l *leaves) describe(now base.Time, status *Status) {
 	}
 }
 
-// reachesOnlyHosts reports whether this member has other neighbors than hosts, and reaches each of them only through a relay.
+// reachesOnlyHosts reports whether this member has other neighbors than hosts, and has long reached each of them only through a relay.
 func (l *leaves) reachesOnlyHosts() bool {
-	const fewest = 2 // One blocked pair says nothing of either's network.
+	const fewest = 2                 // One blocked pair says nothing of either's network.
+	const lasting = 30 * time.Second // After a pause of its own, all ways go through relays for some seconds.
 	others := slices.DeleteFunc(slices.Clone(l.g.table.Neighbors), func(n *overlay.Neighbor) bool {
 		return hostid.Reserved.Contains(n.ID)
 	})
 	direct := func(n *overlay.Neighbor) bool { return !l.g.port.Relays(n.Address) }
-	return len(others) >= fewest && !slices.ContainsFunc(others, direct)
+	longRelayed := func(n *overlay.Neighbor) bool { return l.g.self.Now-l.g.port.RelayedSince(n.Address) >= lasting }
+	return len(others) >= fewest && !slices.ContainsFunc(others, direct) && slices.ContainsFunc(others, longRelayed)
 }
 
 func (h *hooks) DescribeLeaf(id skipplus.ID) (wire.Condition, bool) {

@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
 	"fernmoor.example/fernmoor/directory"
+	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
 func newWhyCommand() *cobra.Command {
@@ -70,6 +71,7 @@ func printWhy(w io.Writer, why fernmoor.Why) error {
 		fmt.Fprintf(table, "cause\t%s\n", wordsOf(why.Cause))
 	}
 	fmt.Fprintf(table, "\n%s\n", printable(why.Summary))
+	fmt.Fprint(table, remarks(fernmoor.Caveats{Conflict: why.Conflict}, answer.Advice{}))
 	if len(why.Evidence) > 0 || why.Feeder != nil {
 		fmt.Fprintln(table, "\nEvidence:")
 	}

@@ -14,9 +14,9 @@ import (
 // Why has a lossy link, and then a refused greeting, for each gateway that a lookup denies.
 func (f *Fake) Why(ctx context.Context, request fernmoor.WhyRequest) (fernmoor.Why, error) {
 	found, err := f.Lookup(ctx, request.ID)
-	if err == nil {
+	if err == nil || errors.Is(err, fernmoor.ErrConflict) {
 		return fernmoor.Why{
-			Gateway: found.Gateway, State: directory.PresenceRunning, Summary: "It is not absent: it has just answered.",
+			Gateway: found.Gateway, Conflict: found.Conflict, State: directory.PresenceRunning, Summary: "It is not absent: it has just answered.",
 			Evidence: []directory.Evidence{}, Guesses: []directory.Guess{}, Warnings: []fernmoor.Warning{},
 		}, nil
 	}

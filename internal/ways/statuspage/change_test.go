@@ -88,7 +88,9 @@ func TestThePageOutlivesAWithdrawnTokenAndNamesAnExpiredOne(t *testing.T) {
 	g.sees("", "health", "Locked")
 	g.await(`!document.getElementById("change").checkVisibility()`) // It would cover the form.
 	g.enter("#token", "second")
-	g.sees("", "change", g.dark)
+	g.sees("", "result", "Retire it")
+	g.await(`document.getElementById("change").hidden`) // This token need not be for the same gateways.
+	g.click("[data-change]")
 	g.click("#change-confirm")
 	g.sees("", "change-outcome", "Retired 1 gateway")
 	g.admit(access.Caller{Name: "second", Role: access.Operate, Expires: time.Now()})

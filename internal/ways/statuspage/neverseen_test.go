@@ -17,7 +17,7 @@ func TestIDsThatOnlyADiskHasNamedAreShownApartAndStillCountAsDark(t *testing.T) 
 	fleet.notes.Search(func(fernmoor.Range) iter.Seq[fernmoor.ID] { return slices.Values(bench) }, time.Now())
 	fleet.tell(watch.Down, fleet.Members[:2]...)
 	p.find("watch 0/0", "4 gateways dark")
-	for _, want := range []string{"Dark feeders (1)", "Feeders never seen (1)", "Dark or not answering (2)", "Never seen (2)", "or was never in this fleet"} {
+	for _, want := range []string{"Dark feeders (1)", "Feeders never seen (1)", "Dark or not answering (2)", "Never seen (2)", "Already dark when first watched here"} {
 		p.sees("never-seen", "result", want)
 	}
 }

@@ -105,7 +105,7 @@ func TestAPictureKeepsItsLayoutAndNamesEachMistake(t *testing.T) {
 	fleet.notes.Note(watch.Event{Kind: watch.Synced}, time.Now())
 	for _, test := range []struct{ query, want string }{
 		{"watch 0101/16", "bits set past"},
-		{"watch north", "not a hex digit"},
+		{"watch north", "No feeder called north"},
 		{"watch 0102 0101", "swap"},
 		{"watch 0101 0102", "asked for 0000000000000101"},
 	} {

@@ -71,7 +71,7 @@ export function offerChange({ change, from, to, question, gateways }) {
   byId("change-cancel").focus();
 }
 
-function dismiss() {
+export function dismiss() {
   pending = undefined;
   byId("change").hidden = true;
   byId("change-token").value = "";

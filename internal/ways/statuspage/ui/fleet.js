@@ -1,7 +1,10 @@
 // Counts the fleet's gateways, and names those that differ. That is much work for the fleet, so it is done only when asked.
 
 import { getLines, widest } from "./api.js";
+import { clock } from "./dates.js";
 import { apart, byId, count, figure, html, idLink, notice, table } from "./dom.js";
+import { isLeaf } from "./own.js";
+import { leafCannot } from "./views.js";
 
 const mostNamed = 10;
 
@@ -35,11 +38,12 @@ function showReport(report, gateways) {
   const doubt = report.reason ?? (report.partitioned && "this gateway may be cut off from a part of the fleet");
   return show(
     ...doubt ? [notice("warn", "These counts may lack some gateways", doubt)] : [],
-    html("p", {}, `${count(report.answered, "gateway")} had answered at ${new Date().toLocaleTimeString()}.`),
+    html("p", {}, `${count(report.answered, "gateway")} had answered at ${clock(Date.now())}.`),
     table(["What", "Count", "Which"], report.tag ? tagRows(report) : healthRows(report, gateways)));
 }
 
 async function countFleet(by) {
+  if (isLeaf() && !by) return show(leafCannot("count the fleet, except by a tag"));
   const gateways = [];
   const lines = by ? getLines("v1/health/tags", { prefix: widest(), by }) : getLines("v1/health", { prefix: widest() });
   for await (const line of lines) {

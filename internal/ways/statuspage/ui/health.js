@@ -2,6 +2,7 @@
 
 import { apart, apartInText, byId, count, idLink, redrawIfChanged, showTitle, table, terms } from "./dom.js";
 import { drawLevels } from "./levels.js";
+import { noteOwn } from "./own.js";
 import { conditionTerms, profileTerms, roleTerms, stateOf, warningNotice } from "./views.js";
 
 let previous;
@@ -12,6 +13,7 @@ export function showHealth(tone, text) {
 }
 
 export function showStatus(status) {
+  noteOwn(status);
   showTitle({ gateway: status.name ? apartInText(status.name) : status.id });
   redrawIfChanged(byId("self-id"), status.id, (id) => [id]);
   redrawIfChanged(byId("self-about"), [status.name, status.address], ([name, address]) => [...name ? [apart(name), " · "] : [], address]);

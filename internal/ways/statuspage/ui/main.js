@@ -1,7 +1,7 @@
 // Polls the agent's status while the page is in view, and asks for a token when one is needed.
 
 import { Contact, get, hasToken, justWoke, noteTick, setToken, Unauthorized } from "./api.js";
-import { hasChangeToken } from "./change.js";
+import { dismiss, hasChangeToken } from "./change.js";
 import { byId, notice, redrawIfChanged, showTitle } from "./dom.js";
 import "./fleet.js";
 import { showHealth, showStatus } from "./health.js";
@@ -95,6 +95,7 @@ function askForToken(why) {
     return;
   }
   locked = true;
+  dismiss(); // The next token may not be for the gateways that it names.
   tokenUntried = false;
   showHealth("warn", "Locked");
   showTitle({ summary: "" });

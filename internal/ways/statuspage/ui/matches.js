@@ -1,7 +1,8 @@
 // The gateways that have a text in their name, tags or address.
 
 import { apart, count, html, idLink, notice, table } from "./dom.js";
-import { searchLimits, stateWords } from "./views.js";
+import { knowsHosts } from "./names.js";
+import { leafAgeNote, searchLimits, stateWords } from "./views.js";
 
 function rowOf(gateway) {
   const { id, name = "", tags = [], state, address } = gateway;
@@ -19,5 +20,5 @@ export function matchesView(matches) {
   const allWell = complete && !next && gateways.every(({ state, twin }) => state === "up" && !twin);
   const title = `${next ? "The first " : ""}${count(gateways.length, "gateway")} with that text`;
   const limits = [...next ? ["There are more. Type more of the text to narrow the list."] : [], ...searchLimits(matches)];
-  return [notice(allWell ? "good" : "warn", title, ...limits), table(["Gateway", "Address or state"], gateways.map(rowOf))];
+  return [notice(allWell ? "good" : "warn", title, ...limits), table(["Gateway", "Address or state"], gateways.map(rowOf)), ...knowsHosts() ? [leafAgeNote()] : []];
 }

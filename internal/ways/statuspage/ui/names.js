@@ -1,6 +1,7 @@
 // The names that a picture gives districts and feeders, and the way back from a name to its picture.
 
 import { linkTo } from "./link.js";
+import { isLeaf } from "./own.js";
 
 const idDigits = 16;
 
@@ -9,6 +10,9 @@ export function masked(id, bits) {
   const part = bits % 4 ? (parseInt(id[whole], 16) & (0xf0 >> (bits % 4))).toString(16) : "";
   return (id.slice(0, whole) + part).padEnd(idDigits, "0");
 }
+
+// holdsHosts says that a feeder's prefix is that of the ids of hosts.
+export const holdsHosts = (id, { feeder }) => feeder > 0 && masked(id, Math.min(feeder, 32)) === masked("fffffffe00000000", Math.min(feeder, 32));
 
 export const districtName = (id, { district }) => masked(id, district).slice(0, Math.ceil(district / 4));
 export const feederDigits = (id, { district, feeder }) => masked(id, feeder).slice(Math.floor(district / 4), Math.ceil(feeder / 4));
@@ -19,7 +23,8 @@ const plain = (text) => text.replace(/[‘’‚ʼ´`]/g, "'").replace(/[“”�
 
 function place(id, bits, layout, title, words = "") {
   const prefix = `${masked(id, bits)}/${bits}`;
-  return { prefix, title, words, link: linkTo(`watch ${prefix}`, layout) };
+  // A leaf keeps no picture, but can list a range.
+  return { prefix, title, words, link: linkTo(isLeaf() ? prefix : `watch ${prefix}`, layout) };
 }
 
 // shown has each feeder that a picture in this tab has drawn, by its id.
@@ -40,6 +45,9 @@ export function rememberFeeders(feeders, layout) {
     // With no room, they are known until a reload.
   }
 }
+
+// knowsHosts says that some picture has shown hosts, so that the fleet may have leaves.
+export const knowsHosts = () => [...shown.values()].some(({ id, layout }) => holdsHosts(id, layout));
 
 // mayBeName leaves out a whole id, however its digits are grouped, and the whole fleet.
 export const mayBeName = (text) => !/(?:[0-9a-f][:_-]?){16}|(^| )0\/0$/i.test(text);

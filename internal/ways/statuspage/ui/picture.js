@@ -6,8 +6,8 @@ import { retireButton } from "./change.js";
 import { clock, dateOf } from "./dates.js";
 import { apart, apartInText, count, figure, html, notice, queryLink } from "./dom.js";
 import { inOrder } from "./follow.js";
-import { districtName, feederDigits, feederName, masked, rememberFeeders } from "./names.js";
-import { advice, cutOffNotice, refusal, stateTable, twinNotice, twinNotices } from "./views.js";
+import { districtName, feederDigits, feederName, holdsHosts, knowsHosts, masked, rememberFeeders } from "./names.js";
+import { advice, cutOffNotice, leafAgeNote, refusal, stateTable, twinNotice, twinNotices } from "./views.js";
 
 // Up to so many feeders have room for their names. Beyond that, a district's own picture has them.
 const namedCells = 120;
@@ -77,8 +77,9 @@ export function titleOf(follower) {
   return follower.picture.dark || !document.hidden ? summaryOf(follower) : "";
 }
 
-function headline(follower, feeders) {
+function headline(follower, groups) {
   const { picture, live } = follower;
+  const feeders = groups.filter(({ id }) => !holdsHosts(id, picture.layout));
   const [word, sentence] = standing(follower);
   const whole = feeders.filter(allDark).length;
   const partly = feeders.filter(({ dark }) => dark).length - whole;
@@ -131,7 +132,8 @@ function namedCell(feeder, layout, sure) {
 function district(feeders, layout, sure, named) {
   const counts = sum(feeders);
   const link = (attributes, ...children) => pictureLink(feeders[0].id, layout.district, layout, attributes, ...children);
-  const title = link({ class: "district-name" }, `District ${districtName(feeders[0].id, layout)}`, html("span", { class: counts.dark ? "some" : "" }, ` ${darkOf(counts)}`));
+  const name = feeders.every(({ id }) => holdsHosts(id, layout)) ? "Hosts of leaves" : `District ${districtName(feeders[0].id, layout)}`;
+  const title = link({ class: "district-name" }, name, html("span", { class: counts.dark ? "some" : "" }, ` ${darkOf(counts)}`));
   // Dots are too small for a finger, so all of them lead to the district.
   const cells = feeders.some(({ name }) => name) ? "cells with-names" : "cells";
   const map = named ? html("div", { class: cells }, ...feeders.map((feeder) => namedCell(feeder, layout, sure)))
@@ -160,7 +162,7 @@ const latestFirst = (a, b) => Date.parse(b.time) - Date.parse(a.time) || new Dat
 // first is what was seen before a gap in the watching.
 function wentWords({ dark, never_seen: neverSeen, first, latest }) {
   const went = `${dark > 1 ? "The last went" : "It went"} ${dateOf(first ?? latest)}`;
-  if (neverSeen === dark) return `${went}, or was never in this fleet`;
+  if (neverSeen === dark) return `Already dark when first watched here, ${dateOf(latest)}`;
   return first ? `${went}, or ran unseen until as late as ${clock(latest.time)}` : went;
 }
 
@@ -218,6 +220,7 @@ export function pictureView(follower, range, expanded) {
     ...oneFeeder ? [] : feederList("Feeders never seen", feeders.filter(noneSeen), picture.layout, expanded),
     ...gatewayLists(follower, oneFeeder),
     ...retirements(follower, range, oneFeeder),
+    ...knowsHosts() ? [leafAgeNote()] : [],
   ];
   return [trail(range, picture.layout, oneFeeder && feeders[0].name), headline(follower, feeders), html("div", {}, ...caveats(follower), ...advice(picture, "watch ")),
     html("div", { class: "columns" }, html("div", { class: "lists" }, ...lists), ...oneFeeder || !feeders.length ? [] : [districts(feeders, follower)])];

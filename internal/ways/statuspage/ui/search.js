@@ -8,13 +8,14 @@ import { Follower } from "./follow.js";
 import { linkTo, readLink } from "./link.js";
 import { matchesView } from "./matches.js";
 import { knowOnly, mayBeName, readName, rememberFeeders, shownPlaces } from "./names.js";
+import { isLeaf, lacksHosts } from "./own.js";
 import { pictureView, titleOf } from "./picture.js";
 import { keepPlaces, returnTo } from "./place.js";
 import { recall } from "./recall.js";
 import { retiredView } from "./retired.js";
 import { streamRange } from "./stream.js";
-import { absentNameView, conditionView, followedView, halvesView, lookupView, moreProblem, namesView, rangeView, unknownName, unreadableView } from "./views.js";
-import { whyLink, whyView } from "./why.js";
+import { absentNameView, conditionView, followedView, halvesView, leafCannot, lookupView, moreProblem, namesView, rangeView, unknownName, unreadableView } from "./views.js";
+import { lastWordView, whyLink, whyView } from "./why.js";
 
 const refreshMs = 5000;
 const retryMs = 1000;
@@ -72,7 +73,8 @@ async function offerWatched(s) {
 
 export function search() {
   const { query, layout } = readLink();
-  const [, verb, text] = query.match(/^(?:(status|why|watch|retired)\s+)?([^]*)$/);
+  const [, typedVerb, text] = query.match(/^(?:(status|why|watch|retired)\s+)?([^]*)$/i);
+  const verb = typedVerb?.toLowerCase();
   // place is where the reader was when last here, until the view is back there.
   const place = history.state;
   current = { hash: location.hash, query, layout, verb, text, place, seen: new Map(), expanded: new Set(place?.expanded), pages: 1, answers: 0, askedAt: -Infinity };
@@ -94,6 +96,7 @@ export function tickSearch(silent) {
   if (!s) return;
   if (!document.hidden || s.verb === "watch") s.follower?.tick();
   if (s.query && !s.asking && isDue(s)) refresh(s);
+  askLastWord(s);
   draw(s);
 }
 
@@ -102,7 +105,7 @@ const isFollowed = ({ follower }) => Boolean(follower?.live && follower.gateways
 function isDue(s) {
   // A list of several pages would cost the fleet too much.
   if (document.hidden || s.pages > 1 || s.verb === "watch" && s.follower) return false;
-  const mayChange = s.nameMayCome || s.matches?.gateways.length;
+  const mayChange = s.nameMayCome || s.matches;
   if (mayChange && ageOf(s.askedAt) > refreshMs) return true;
   if (s.answer?.status === "error") return false;
   if (agentSilent && s.answer) return false;
@@ -192,12 +195,22 @@ async function followName(s) {
   return found ? {} : undefined;
 }
 
+const whyRequest = ({ text, layout: { feeder } }) => [`v1/gateways/${encodeURIComponent(text)}/why`, { timeout: whyTimeout, ...feeder && { feeder } }];
+
+// askLastWord asks once what the fleet knows of a gateway that was dark before it was watched here.
+async function askLastWord(s) {
+  if (s.verb || !s.question?.id || s.lastWord || !s.follower?.inState("dark")[0]?.never_seen) return;
+  s.lastWord = {};
+  s.lastWord = await get(...whyRequest(s)).catch(() => ({}));
+}
+
 // answerTo has the agent read the text, with the parser that the commands use, and then asks what it means.
 async function answerTo(s) {
   const named = s.question && !s.nameMayCome ? undefined : await followName(s);
   if (named) return named.answer;
+  if (s.verb === "status" && isLeaf()) return { status: "error", beyondLeaf: true };
   if (s.verb === "status") return ask(s, `v1/gateways/${encodeURIComponent(s.text)}/status`);
-  if (s.verb === "why") return ask(s, `v1/gateways/${encodeURIComponent(s.text)}/why`, { timeout: whyTimeout, ...s.layout.feeder && { feeder: s.layout.feeder } });
+  if (s.verb === "why") return ask(s, ...whyRequest(s));
   if (!s.question) {
     const parsed = await ask(s, "v1/parse", { text: s.text });
     if (!parsed?.range) return parsed;
@@ -223,7 +236,11 @@ async function askRange(s) {
 async function findMatches(s, answer) {
   const unreadable = answer?.status === "error" && mayBeName(s.query) && !s.question;
   if (!answer || !(s.unknownName || unreadable)) return undefined;
-  const matches = await ask(s, "v1/find", { text: s.verb === "watch" ? s.text : s.query });
+  // A name may begin with a word that is also a verb, or with the sign that people put before a tag.
+  let matches;
+  for (const text of new Set([s.verb === "watch" ? s.text : s.query, s.text.replace(/^#\s*(?=\S)/, "")])) {
+    if (!matches?.gateways?.length) matches = await ask(s, "v1/find", { text });
+  }
   return matches?.gateways && matches;
 }
 
@@ -293,13 +310,14 @@ function answerView(s) {
   if (s.early) return rangeView(s.early);
   if (!answer) return s.query && !s.failure ? [html("p", { class: "muted" }, "Asking…")] : [];
   if (answer.places) return namesView(answer);
+  if (answer.beyondLeaf) return [leafCannot("ask for a gateway's status")];
   if (s.unknownName && answer.status === "error") return unreadableView(s.text, answer, matches);
   if (verb === "status") return conditionView(answer);
   if (verb === "why") return whyView(answer);
   if (verb === "retired" && question) return retiredView(answer);
   const [dark] = follower?.inState("dark", "retired") ?? [];
   if (s.unknownName && answer.status === "not_found" && !dark) return absentNameView(s.text, answer, matches);
-  if (!question || question.id) return lookupView(answer, dark, verb ? `${verb} ` : "");
+  if (!question || question.id) return [...lookupView(answer, dark, verb ? `${verb} ` : ""), ...dark?.never_seen ? lastWordView(s.lastWord) : []];
   // Once the picture is lost, its last list stays, grayed, until there is a newer answer.
   const list = s.followedAt ? followedView(follower, answer) : rangeView(answer, vanished(s), follower?.gateways ?? s.recalled);
   return s.unknownName && !answer.gateways?.length ? [unknownName(s.text, matches), html("h3", {}, "Read as two ids"), ...list] : list;
@@ -313,14 +331,17 @@ function isOvertaken({ question, answer, follower, version }) {
 }
 
 function drawAge(s) {
-  const matched = Boolean(s.matches?.gateways.length);
+  const matched = Boolean(s.matches?.gateways.length || s.matches && s.unknownName);
+  // A picture learns late of a leaf's death, and each call costs the leaf data.
+  const called = Boolean(s.answer?.status === "found" && s.answer.leaves && isFollowed(s));
   const dated = matched || (s.verb !== "watch" && s.answer !== undefined && s.answer.status !== "error");
   const overtaken = isOvertaken(s) || hasOldMark(s);
-  const age = ageOf(overtaken || matched ? s.answeredAt : s.followedAt ?? s.answeredAt);
-  const live = isFollowed(s) && !s.failure && !overtaken && !matched;
-  byId("result").classList.toggle("stale", dated && !live && (agentSilent || (Boolean(s.followedAt) && !matched) || age > staleMs));
+  const age = ageOf(overtaken || matched || called ? s.answeredAt : s.followedAt ?? s.answeredAt);
+  const live = isFollowed(s) && !s.failure && !overtaken && !matched && !called;
+  const again = called ? " Press Find to call it again." : s.pages > 1 ? " Press Find to ask again." : "";
+  byId("result").classList.toggle("stale", dated && !live && (agentSilent || (Boolean(s.followedAt) && !matched && !called) || age > staleMs));
   redrawIfChanged(byId("result-age"), !dated ? "" : live ? "This updates by itself."
-    : `As of ${age < 120000 ? `${Math.floor(age / 1000)} s` : `${Math.floor(age / 60000)} min`} ago.${s.pages > 1 ? " Press Find to ask again." : ""}`,
+    : `As of ${age < 120000 ? `${Math.floor(age / 1000)} s` : `${Math.floor(age / 60000)} min`} ago.${again}`,
   (text) => [text]);
 }
 
@@ -347,7 +368,7 @@ function draw(s) {
   const { time, cursor, kept_until: keptUntil, ...picture } = follower?.picture ?? {};
   const followed = follower && [follower.version, picture, follower.refusal, follower.contact.lost && [justWoke()], Boolean(s.followedAt), new Date().getDate()];
   byId("result").setAttribute("aria-live", verb === "watch" ? "off" : "polite");
-  redrawIfChanged(byId("result"), [query, layout, s.answers, s.early, Boolean(s.failure), followed, [...s.expanded]], () => [...resultView(s), ...halvesView(question?.id, verb ? `${verb} ` : ""),
+  redrawIfChanged(byId("result"), [query, layout, s.answers, s.early, Boolean(s.failure), followed, [...s.expanded], s.lastWord, lacksHosts()], () => [...resultView(s), ...halvesView(question?.id, verb ? `${verb} ` : ""),
     ...answer && !verb && !s.unknownName ? whyLink(answer, question?.id) : []]);
   drawAge(s);
   showTitle({ summary: verb === "watch" ? titleOf(follower) : "" });
@@ -356,7 +377,7 @@ function draw(s) {
   byId("district-bits").placeholder = picture.layout?.district ?? "";
   byId("feeder-bits").placeholder = picture.layout?.feeder ?? "";
   byId("more").hidden = Boolean(verb) || !answer?.next;
-  byId("watch-all").hidden = Boolean(verb || !question || question.id);
+  byId("watch-all").hidden = Boolean(verb || !question || question.id || isLeaf());
   byId("watch-all").href = linkTo(`watch ${query}`, layout);
   redrawIfChanged(byId("more-problem"), s.moreFailure ?? "", (text) => {
     if (text) requestAnimationFrame(() => byId("more-problem").scrollIntoView({ block: "nearest" }));

@@ -5,11 +5,19 @@ import { retireButton, undoButton } from "./change.js";
 import { clock, dateOf } from "./dates.js";
 import { apart, count, html, idLink, notice, queryLink, table, terms } from "./dom.js";
 import { inOrder } from "./follow.js";
+import { isLeaf, lacksHosts } from "./own.js";
 
 const cutOff = "The gateway that serves this page is cut off from most of the fleet, so this holds only for its own side. "
   + "Or no site of hosts can be sure which leaves are off.";
 
-export const cutOffNotice = () => notice("bad", "Cut off", cutOff);
+export const cutOffNotice = () => (lacksHosts()
+  ? notice("bad", "No host answers", "The gateway that serves this page reaches no host, so a gateway that it does not find may be running.")
+  : notice("bad", "Cut off", cutOff));
+
+export const leafCannot = (what) => notice("warn", `A leaf cannot ${what}`, "This page is a leaf's. Use that of a control center, or of another gateway that is no leaf.");
+
+export const leafAgeNote = () => html("p", { class: "muted" },
+  "A leaf that dies with no goodbye shows as reachable until its keep-alive is overdue by 15 s. To call one now, look up its id.");
 
 const gatewayTable = (gateways) => table(["Id", "Address"], gateways.map(({ id, address }) => [idLink(id), address || "not known"]));
 
@@ -24,7 +32,7 @@ const deathWords = (death) => `${deaths[death.reason] ?? "Went dark"} ${dateOf(d
 
 // first is what was seen before a gap in the watching, or before a cut that may have hidden the gateway.
 function darkWords({ first, never_seen: neverSeen, ...death }) {
-  if (neverSeen) return `No record here of it running. ${deathWords(death)}, or was never in this fleet.`;
+  if (neverSeen) return `${deathWords(death)}. It was already dark when first watched here.`;
   if (!first) return deathWords(death);
   return `${deathWords(first)}. It may have run unseen since then, and gone dark as late as ${clock(death.time)}.`;
 }
@@ -52,7 +60,7 @@ const withAddress = (gateway, silent = []) => ({ ...gateway, address: gateway.ad
 
 export const twinNotice = () => notice("bad", "Two gateways use one id", "Either may be the copy. If one has lost power or been killed, this shows for up to 30 s more.");
 
-const conflictNotices = (conflict) => (conflict.length ? [twinNotice(), gatewayTable(conflict)] : []);
+export const conflictNotices = (conflict) => (conflict.length ? [twinNotice(), gatewayTable(conflict)] : []);
 
 const conflictOf = (gateways) => gateways.filter(({ twin }) => twin).flatMap(({ id, address, twin }) => [{ id, address }, { id, address: twin }]);
 
@@ -105,7 +113,7 @@ const megabytes = (bytes) => `${Number((bytes / 1e6).toFixed(2))} MB`;
 // roleTerms are what only the status of a leaf or of a host has.
 export const roleTerms = ({ leaf, host }) => [
   ...leaf ? [
-    ["Leaf", `A keep-alive every ${leaf.keepalive_ms / 1000} s`], ["Hosts", idLinks(leaf.hosts) || "None answers"],
+    ["Leaf", `A keep-alive every ${leaf.keepalive_ms / 1000} s`], ["Hosts", idLinks(leaf.hosts ?? []) || "None answers"],
     ["Data", `${megabytes(leaf.used_bytes)} in this run`], ["Plan", leaf.monthly_bytes ? `${megabytes(leaf.monthly_bytes)} a month` : ""],
   ] : [],
   ...host ? [
@@ -118,9 +126,10 @@ export const warningNotice = ({ code, explanation, next_step: nextStep }) =>
   notice(code === "partitioned" ? "bad" : "warn", explanation, nextStep, `Code: ${code}`);
 
 // stateOf returns the tone and the words for a gateway's own or far status.
-export function stateOf({ joined, stable, warnings }) {
+export function stateOf({ joined, stable, warnings, leaf }) {
   if (!joined) return ["bad", "Not joined"];
   if (warnings.some(({ code }) => code === "partitioned")) return ["bad", "Cut off"];
+  if (lacksHosts({ warnings, leaf })) return ["bad", "No host"];
   if (warnings.length) return ["warn", "Needs attention"];
   return stable ? ["good", "Healthy"] : ["warn", "Repairing"];
 }
@@ -182,25 +191,26 @@ export function rangeView(answer, vanished, known = new Map()) {
 }
 
 // followedView is a range as its picture has it. The answer that came before may know of more that are silent.
-export function followedView(follower, { silent = [], hint, suggestion }) {
+export function followedView(follower, { silent = [], leaves, hint, suggestion }) {
   const gateways = follower.inState("up");
   const conflict = conflictOf(gateways);
-  return rangeView({
+  const list = rangeView({
     status: "complete", next: null, gateways, conflict: conflict.length ? conflict : undefined, hint, suggestion,
     partitioned: follower.picture.partitioned, silent: silent.filter(({ id }) => follower.gateways?.get(id)?.state !== "up"),
   }, [], follower.gateways);
+  return leaves ? [...list, leafAgeNote()] : list;
 }
 
 export const moreProblem = (text) => notice("bad", "Could not get the next page", text);
 
-const lookInPicture = () => html("p", { class: "suggestion" }, queryLink(`watch ${widest()}`, {}, "Look in the outage picture"));
+const lookInPicture = () => (isLeaf() ? [] : [html("p", { class: "suggestion" }, queryLink(`watch ${widest()}`, {}, "Look in the outage picture"))]);
 
 // namesView lists the places that a name may mean. Unless the whole fleet was searched, there may be more.
 export const namesView = ({ places, whole }) => [
   whole ? notice("warn", `${count(places.length, "place")} have that name`)
     : notice("warn", "Check that this is the place that you mean", "Only part of the fleet is known here, so another may have the same name."),
   ...places.map(({ title, words, link }) => html("p", { class: "suggestion" }, html("a", { href: link }, `${title} `, apart(words)))),
-  ...whole ? [] : [lookInPicture()]];
+  ...whole ? [] : lookInPicture()];
 
 // halvesView goes with an id in two groups, which may have been meant as the ends of a range.
 export function halvesView(id = "", verb = "") {
@@ -217,13 +227,20 @@ export const searchLimits = ({ reason, never_seen: neverSeen } = {}) => [
   neverSeen && `The names of ${count(neverSeen, "dark gateway")} are not known here.`,
 ].filter(Boolean);
 
-export const unknownName = (text, matches) => notice("warn", `No feeder called ${text} is known here`,
-  matches?.complete ? "Nor has any gateway that in its name, tags or address."
-    : "A feeder is found by its digits, or by its name once the outage picture has shown it.", ...searchLimits(matches));
+function unknownNameAtMember(text, matches) {
+  const order = /[\s'’]/.test(text) && "The text must be as it is in the name. Try one word of it.";
+  return notice("warn", `No feeder called ${text} is known here`, ...[
+    matches?.complete ? "Nor has any gateway that in its name, tags or address." : "A feeder is found by its digits, or by its name once the outage picture has shown it.",
+    order, ...searchLimits(matches),
+  ].filter(Boolean));
+}
 
-export const unreadableView = (text, { reason }, matches) => [unknownName(text, matches), lookInPicture(),
-  html("p", { class: "muted" }, `Nor is it an id or a range: ${reason}.`)];
+export const unknownName = (text, matches) => (isLeaf() ? leafCannot("search by name") : unknownNameAtMember(text, matches));
+
+// unreadableView gives the parser's complaint only for a text that may have been meant as digits.
+export const unreadableView = (text, { reason }, matches) => [unknownName(text, matches), ...lookInPicture(),
+  .../\d/.test(text) ? [html("p", { class: "muted" }, `Nor is it an id or a range: ${reason}.`)] : []];
 
 // absentNameView is for a text such as F13, which is a short id too. The lack of that id says nothing of the feeder.
 export const absentNameView = (text, answer, matches) => [unknownName(text, matches),
-  html("p", { class: "muted" }, "Nor is a gateway with that id reachable from here."), ...remarks(answer), lookInPicture()];
+  html("p", { class: "muted" }, "Nor is a gateway with that id reachable from here."), ...remarks(answer), ...lookInPicture()];

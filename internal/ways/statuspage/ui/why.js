@@ -2,7 +2,7 @@
 
 import { clock } from "./dates.js";
 import { apart, figure, html, idLink, notice, queryLink, table, terms } from "./dom.js";
-import { cutOffNotice, refusal, warningNotice } from "./views.js";
+import { conflictNotices, cutOffNotice, refusal, warningNotice } from "./views.js";
 
 const inWords = (code) => code[0].toUpperCase() + code.slice(1).replaceAll("_", " ");
 
@@ -28,18 +28,27 @@ function feederRow({ running, dark, with_it: withIt, undated, silent_since: sile
   return ["Now", html("span", { class: "words" }, others, together, later)];
 }
 
+const evidenceTable = (rows) => (rows.length ? [html("div", { class: "evidence" }, table(["When", "What was seen"], rows))] : []);
+
 // whyLink goes with a lookup's answer.
 export const whyLink = ({ status, conflict }, id) => (id && ["not_found", "retry"].includes(status) && !conflict
   ? [html("p", { class: "suggestion" }, queryLink(`why ${id}`, {}, "Why is it not found?"))] : []);
 
+// lastWordView is for a gateway that was dark before it was watched, of which others may know more.
+export const lastWordView = ({ state, summary, evidence = [] } = {}) => (["dark", "never_seen"].includes(state) ? [
+  html("h3", {}, "What the fleet knows of it"), html("p", {}, summary),
+  ...evidenceTable(evidence.filter(({ kind }) => kind !== "outage").map(evidenceRow)),
+] : []);
+
 export function whyView(answer) {
   if (!answer.state) return [refusal(answer)];
+  if (answer.conflict) return conflictNotices(answer.conflict);
   const { gateway, evidence, feeder, guesses, warnings, asked, answered, partitioned } = answer;
   const rows = [...evidence.map(evidenceRow), ...feeder ? [feederRow(feeder)] : []];
   return [
     headline(answer), ...partitioned ? [cutOffNotice()] : [],
     html("dl", {}, ...terms([["Id", idLink(gateway.id)], ["Name", gateway.name && apart(gateway.name)], ["Address", gateway.address]])),
-    ...rows.length ? [html("h3", {}, "Evidence"), html("div", { class: "evidence" }, table(["When", "What was seen"], rows))] : [],
+    ...rows.length ? [html("h3", {}, "Evidence"), ...evidenceTable(rows)] : [],
     ...guesses.length ? [html("h3", {}, "Guesses, which are not proved")] : [],
     ...guesses.map(({ cause, reason }) => html("p", {}, html("strong", {}, `${inWords(cause)}? `), reason)),
     ...warnings.length ? [html("h3", {}, "Its last warnings"), ...warnings.map(warningNotice)] : [],
