@@ -169,6 +169,7 @@ All of these stand, though a batch no longer uses ranges.
 | [one-release-back](one-release-back.md) | Speaking only to the last release, which ended the two above |
 | [twins](twins.md) | An id that two gateways use is a retry |
 | [quiet-feed](quiet-feed.md) | Short outages left out of a feed, and an id for each outage |
+| [two-feeds](two-feeds.md) | A consumer of two centers that hides nothing, and when a held down is due |
 | [find](find.md) | Finding a gateway by a text |
 | [why](why.md) | Saying why a gateway is dark |
 | [operator-trial](operator-trial.md) | An operator's week on real agents, and what it found |

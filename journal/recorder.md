@@ -163,13 +163,10 @@ The search between two fleets [found a leak](bugs/n-record-saved-before-its-line
 ## What is left
 
 - **Each row of `--gateways` still has a keeper and a record of its own.** [Its page](bugs/r145-each-api-of-a-site-keeps-a-record.md) says what stands in the way.
-- **[A witness from a forgotten timeline](bugs/n-witness-from-a-forgotten-timeline.md)** fails 1 run in 1,000.
 - **[A witness that dies with its gateway as a cut begins](bugs/n-witness-dies-as-a-cut-begins.md)** can still undo a retirement, unless a gateway beside it answers.
-- **No search has a step for a storm,** since its steps are 20 s apart. Two tests play storms.
-- **A listing can lack `order_unknown`** at a center that has restarted since an undoing by a wrong clock.
+- **A listing can lack `order_unknown`** at a center that has restarted since an undoing by a wrong clock, if the whole fleet has lost power too.
 - **A witness that was off during the second of two retirements** has not spent its sighting. By reading, it can still end the first, if the merge keeps that one. The entry would need both moments.
 - **[Old disks on an island](bugs/n-old-disks-on-an-island.md)** can still bring expired ids back.
 - **The doubt after two blackouts is wider than it need be.** It goes by the last save of the one gateway that began the timeline. A witness that saw that gateway later knows better.
-- **A return that only a center's list has seen waits for that center's disk.** If that hangs, the return gets a late date, and may undo a retirement from beyond a cut. Sharing it at each tick would end that.
 - **The simulated driver** has no pause, last gasp or late mount, and no search plays a roll call or a change of authority. Real agents test those.
 - **All other simulated tests use `sim/disk.go`.** It shares the recorder's growing pause, but has none of its early saves, and its own stand-in for the keyring's file. Giving them keepers would change every seeded run.

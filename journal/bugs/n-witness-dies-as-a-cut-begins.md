@@ -36,6 +36,8 @@ The doubt stays, and a good retirement is undone, in these cases:
 - A probe to the adjacent one was under way at the save.
 - The witness restarted once more before it had asked.
 
+A storm that leaves a center under three fifths of the fleet does the same, since that center cannot tell it from a cut. The search with storms showed that in 2 of 200 runs, with retirements 6 s after the death. It now waits a minute there.
+
 ## Tried in vain
 
 Believing any neighbor that the save has passed all 8 seeds. But other neighbors are probed only every 60 to 150 s, so a witness can outlive a cut without saving their loss. By reading, that could hide an outage.
@@ -45,4 +47,4 @@ Believing any neighbor that the save has passed all 8 seeds. But other neighbors
 In lab/run/recorded, `TestARetirementOutlastsAWitnessThatDiedWithItsGatewayAsACutBegan` failed on all 8 seeds before. It still does on one, where a probe was under way, and is marked for that rate.
 `TestARunBeyondACutIsListedThoughNeighborsInTheSiteSawItEnd` has the other side. It is weak: it also passes if the witness believes every answer.
 
-On real agents, the trial's retirement stood in 4 runs of 4. The searches then hid no outage on seeds 9100000 to 9100099. Plain seed 9100060 loses a retirement with `order_unknown`, as it did before this fix. Its cause was not traced.
+On real agents, the trial's retirement stood in 4 runs of 4. The searches then hid no outage on seeds 9100000 to 9100099. Plain seed 9100060 loses a retirement with `order_unknown`, as it did before this fix. That was [a forgotten timeline](n-witness-from-a-forgotten-timeline.md).

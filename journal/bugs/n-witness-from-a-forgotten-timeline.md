@@ -1,6 +1,6 @@
 # A witness from a forgotten timeline undoes a retirement
 
-Status: open. It is fixed while a witness of the heal still runs. It came with [the fix for a blackout behind a cut](n-blackout-just-after-a-heal.md). Before that, the same rule hid outages instead.
+Status: fixed. It came with [the fix for a blackout behind a cut](n-blackout-just-after-a-heal.md). Before that, the same rule hid outages instead.
 
 ## Found by
 
@@ -17,12 +17,13 @@ So no other witness can compare its own sighting with that one. To the neighbor 
 
 ## Fix
 
-The witnesses that ran through that heal know both timelines. They now answer for a sighting on the one that they gave up.
+The witnesses that ran through that heal know both timelines. They now save the last eight such handovers, and answer for a sighting on a timeline that they gave up.
+A sighting that was moved to the new timeline also lost 3 s, so that its witness seemed to have missed the end of the run. That was the untraced loss of plain seed 9100060.
 
-## What is left
+## Cost
 
-They forget that at a restart, and at the next such heal.
+One more small file, which is written after such a heal. A witness that returns after nine of them, or finds no neighbor that ran through its own, still has the gateway listed.
 
 ## Test
 
-`TestAWitnessFromAForgottenTimelineCastsNoDoubt` in lab/run/recorded failed before.
+`TestAWitnessFromAForgottenTimelineCastsNoDoubt` in lab/run/recorded and `TestNorDoesOneThatReturnsAfterARollout` failed before, as did that seed in `TestAnOldSightingWaitsForTheHeal`.

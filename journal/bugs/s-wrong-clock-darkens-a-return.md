@@ -13,6 +13,7 @@ The center waited for its watch only if the neighbors' word had a date within 5 
 
 ## Fix
 It goes by the fleet's steady clock, and by dates only where there is none.
+The mark `order_unknown` had the same fault, and could be missing at a center that had restarted.
 
 ## Cost
 None.
@@ -21,4 +22,4 @@ None.
 Always waiting 5 s. A return that is long past must show at once, as the store's random test demands.
 
 ## Test
-`TestAWrongClockMakesNoOutageOfARetiredGatewaysReturn` in runtime/ledger.
+`TestAWrongClockMakesNoOutageOfARetiredGatewaysReturn` and `TestAWrongClockTakesNoMarkFromAListingForWantOfAnOrder` in runtime/ledger.

@@ -77,6 +77,7 @@ func (h *Host) shareSleepers() {
 func (h *Host) Recall(saved Saved) {
 	h.config.Saved, h.waking = saved, waking{began: h.Self.Now, dueAt: h.Self.Now}
 	h.inherit(saved.Leases)
+	h.Retirements.Leased = h.leasedIDs // The next run gets those with the sightings.
 }
 
 // waking is how far the last run's sleepers have been called.

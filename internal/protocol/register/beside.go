@@ -108,7 +108,7 @@ func (r *Retirements) noteApart() {
 
 // listBeside is listUnseen for each such retirement that a sighting may follow. Another witness may have heard a word that has since been lost.
 func (r *Retirements) listBeside() (open []wire.Run) {
-	if r.Self.Now-max(r.changedAt, r.began) < wordComesWithin || r.beside.Fetching() {
+	if r.awaitsWords() {
 		return nil
 	}
 	apart := len(r.Overlay.Neighbors) == 0 || r.lacksMajority()
@@ -127,6 +127,10 @@ func (r *Retirements) listBeside() (open []wire.Run) {
 		}
 	}
 	return open
+}
+
+func (r *Retirements) awaitsWords() bool {
+	return r.Self.Now-max(r.changedAt, r.began) < wordComesWithin || r.beside.Fetching()
 }
 
 // mayFollowBeside reports whether a sighting and a retirement are on two timelines, which this run cannot compare.
@@ -149,11 +153,15 @@ func (r *Retirements) mayFollowBeside(s sighting, retirement Entry) bool {
 func (r *Retirements) shownEarlier(s sighting, retirement Entry) bool {
 	made, placed := momentOf(retirement)
 	if o := r.outlivedOf(s.Sighting); o != nil {
-		return o.nextSave > 0 && r.beganAfter(made, Moment{s.Timeline, s.Seconds + uint32(o.nextSave/time.Second)})
+		return r.beganAfterNextSave(made, *o)
 	}
 	// One that has its age has been held against the retirement's.
 	hasAges := r.beside.table.Get(skipplus.ID(made.Timeline)).Version == lastedBeside && s.at > -maxTicks
 	return placed && hasAges || r.beganAfter(made, s.Moment)
+}
+
+func (r *Retirements) beganAfterNextSave(m Moment, o outlived) bool {
+	return o.nextSave > 0 && r.beganAfter(m, Moment{o.Timeline, o.Seconds + uint32(o.nextSave/time.Second)})
 }
 
 // beganAfter reports whether a moment's timeline began so late that it is surely after a moment of another.

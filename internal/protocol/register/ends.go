@@ -70,14 +70,19 @@ func (r *Retirements) endOutlived(s *sighting) {
 	if o == nil || !IsRetired(held.Version) {
 		return
 	}
-	made, _ := momentOf(held)
-	at, known := r.timeOf(made)
-	backEarlier := made.surelyAfter(o.OverBy) || r.beganAfter(made, o.OverBy) || r.beganAfter(made, r.overBy(o.Sighting))
-	if backEarlier || known && at-timelineMargin > r.began {
+	if r.wasBackBefore(o.Sighting, held) {
 		r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool { return o.ID == s.ID })
 		s.SawEnd = true
 		r.markSpent(s)
 	}
+}
+
+// wasBackBefore reports whether the run of this gateway that left an unended sighting was over before a retirement.
+func (r *Retirements) wasBackBefore(s Sighting, retirement Entry) bool {
+	made, _ := momentOf(retirement)
+	at, known := r.timeOf(made)
+	bySaves := made.surelyAfter(s.OverBy) || r.beganAfter(made, s.OverBy) || r.beganAfter(made, r.overBy(s))
+	return bySaves || known && at-timelineMargin > r.began
 }
 
 func (r *Retirements) outlivedOf(s Sighting) *outlived {
@@ -148,15 +153,6 @@ func (r *Retirements) onEnds(from *session.Sender, m *wire.Ends) {
 	}
 }
 
-// onTimelineOf dates a sighting on the timeline of a moment, if this run has given that up for the sighting's own.
-func (r *Retirements) onTimelineOf(m Moment, s Sighting) Sighting {
-	former := r.timeline.former
-	if at, known := r.timeOf(s.Moment); known && former.exists() && former.name == m.Timeline && at >= former.began {
-		s.Moment = former.momentOf(at)
-	}
-	return s
-}
-
 // withEnd adds a sighting to the answer that has its facts.
 func withEnd(answers []*wire.Ends, s Sighting) []*wire.Ends {
 	i := slices.IndexFunc(answers, func(m *wire.Ends) bool { return m.Left == s.Left && m.Spent == s.Spent })
@@ -205,7 +201,7 @@ func (r *Retirements) hadTimeToSaveLoss(o outlived, last Moment) bool {
 
 // Retracts reports whether an earlier save says something that could end a good retirement, or clear a doubt, and that is no longer so.
 func (w Witnessed) Retracts(saved Witnessed) bool {
-	return slices.ContainsFunc(saved.Sightings, func(was Sighting) bool {
+	return w.Leases.lacksSomeOf(saved.Leases) || slices.ContainsFunc(saved.Sightings, func(was Sighting) bool {
 		at := slices.IndexFunc(w.Sightings, func(s Sighting) bool { return s.ID == was.ID })
 		if at < 0 {
 			return false

@@ -27,6 +27,8 @@ type Retirements struct {
 	CutOff, LacksMajority func() bool
 	// AmongNewcomers, if set, reports whether it is cut off with none that has known the fleet.
 	AmongNewcomers func() bool
+	// Leased, if set, returns in order the leaves that have a lease here.
+	Leased func() []skipplus.ID
 
 	center bool
 	// sightings are of those that are or were neighbors.
@@ -37,6 +39,8 @@ type Retirements struct {
 	beside    Register
 	// Each of outlived is kept until there is a newer sighting.
 	outlived []outlived
+	// earlierLeases are the latest first.
+	earlierLeases []Leases
 	// companions still answered when the last run saved that it might be cut off, or else were adjacent and answered at its last save.
 	// askAt is when to ask again about a doubt, and askNext whom.
 	companions []skipplus.ID
@@ -91,6 +95,11 @@ type Witnessed struct {
 	Began    base.Time
 	// Past is that timeline's, and outlasts it.
 	Past wire.Past
+	// Handovers outlast it too.
+	Handovers Handovers
+	// Leases are a host's, and EarlierLeases those of its earlier runs whose leaves have not come since.
+	Leases        Leases
+	EarlierLeases []Leases
 }
 
 // sighting also has that time by this run's own clock.
@@ -136,7 +145,9 @@ func (r *Retirements) Recall(earlier Witnessed) {
 		}
 	}
 	r.recallUnended(earlier)
+	r.recallLeases(earlier)
 	t := &r.timeline
+	t.handovers.recall(earlier.Handovers)
 	switch {
 	case earlier.Timeline != 0 && earlier.Began <= r.Self.Now && (!t.exists() || t.name != earlier.Timeline && earlier.Began < t.began):
 		t.setPast(earlier.Past)
@@ -178,6 +189,8 @@ func (r *Retirements) Witnessed() (w Witnessed) {
 		}
 		w.Sightings = append(w.Sightings, seen)
 	}
+	w.Handovers = r.timeline.handovers
+	w.Leases, w.EarlierLeases = r.witnessedLeases()
 	if w.Past = r.timeline.soundPast(); r.timeline.exists() {
 		w.Timeline, w.Began = r.timeline.name, r.timeline.began
 	}
@@ -503,4 +516,5 @@ func (r *Retirements) Audit() {
 	r.unseen.Audit()
 	r.beside.Audit()
 	r.listDoubted()
+	r.listLeased()
 }

@@ -51,7 +51,8 @@ type origin struct {
 type timeline struct {
 	origin
 	// former is the one that this has replaced. What was decided behind a cut may be dated on it.
-	former origin
+	former    origin
+	handovers Handovers
 	// past came with the timeline, from whoever began it. Before there is one, it is what this gateway's disk would bring. pastCheck tells it from junk.
 	past      wire.Past
 	pastCheck uint32
@@ -139,12 +140,16 @@ func (r *Retirements) onTimeline(from wire.Pointer, m *wire.Timeline) {
 // takeUp also tells a few, since Syncs at rest would take a minute. One that is joining has only heard what its neighbors have.
 func (r *Retirements) takeUp(name uint32, began base.Time) {
 	t := &r.timeline
-	if t.exists() && t.name == name {
-		r.allowForStandstill(t.began - began)
-	} else if t.exists() {
+	replaces := t.exists() && t.name != name
+	if replaces {
 		t.former = t.origin
+	} else if t.exists() {
+		r.allowForStandstill(t.began - began)
 	}
 	t.set(name, began)
+	if replaces {
+		t.noteHandover()
+	}
 	t.pause = 0
 	r.restoreAges()
 	r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
@@ -183,7 +188,12 @@ func (r *Retirements) restoreAges() {
 			s.at = r.tickAt(min(t.timeOf(s.Moment)-safety.LongestRoundTrip, r.began))
 			s.check = s.hash()
 		case s.Timeline != t.name && s.at > -maxTicks && r.timeAt(s.at) >= t.began:
-			s.Moment = t.momentOf(r.timeAt(s.at))
+			// Its tick is only a lower bound. Others' sightings are compared with its moment.
+			at, known := r.timeOf(s.Moment)
+			if !known || at < t.began {
+				at = r.timeAt(s.at)
+			}
+			s.Moment = t.momentOf(at)
 			s.check = s.hash()
 		}
 	}

@@ -62,6 +62,8 @@ type Ledger struct {
 	register   register.Table
 	followedAt instant
 	unshared   bool
+	// registerTakenAt is when that copy was at its TakenAt.
+	registerTakenAt instant
 	// made are for [Ledger.Decisions], and setAside for [Ledger.TakeSetAside].
 	made     []register.Entry
 	setAside []SetAside

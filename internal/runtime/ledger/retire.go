@@ -231,6 +231,7 @@ func (l *Ledger) followReturns(now instant) {
 func (l *Ledger) Follow(table register.Table, t time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.register.TakenAt, l.registerTakenAt = table.TakenAt, instantOf(t)
 	if table.Summary() == l.register.Summary() {
 		return
 	}
@@ -239,7 +240,6 @@ func (l *Ledger) Follow(table register.Table, t time.Time) {
 	// A copy gets lighter only by junk, or at its cap.
 	l.unshared = l.unshared || table.Summary().Weight <= before.Summary().Weight
 	l.dropUnproven(table.Since(before), instantOf(t))
-	l.register.TakenAt = table.TakenAt
 	for e := range table.Since(before) {
 		if i, found := l.search(e.Key); found {
 			l.follow(l.members[i], e, instantOf(t))
@@ -309,8 +309,12 @@ func (l *Ledger) noteDoubt(e register.Entry, now instant) {
 // unordered reports whether a gateway is dark only because no clock shows that its retirement was the later. A run since then ends that doubt.
 func (l *Ledger) unordered(m *member) bool {
 	e := l.register.Get(m.ID)
-	ranSince := l.clock.unixMilli(m.heardAt()) > register.DateOf(e)+NoticeWithin.Milliseconds()
-	if at, seen := l.doubtedAt[m.ID]; seen { // The date is by its maker's clock, which may be wrong.
+	date := register.DateOf(e) // That is by its maker's clock, which may be wrong.
+	if age, steady := l.register.AgeOf(e); steady {
+		date = l.clock.unixMilli(l.registerTakenAt.add(-age))
+	}
+	ranSince := l.clock.unixMilli(m.heardAt()) > date+NoticeWithin.Milliseconds()
+	if at, seen := l.doubtedAt[m.ID]; seen {
 		ranSince = m.heardAt() > at
 	}
 	return m.phase == dark && register.Read(e).Unordered && !ranSince

@@ -50,8 +50,8 @@ func (n *Node) AwaitRetirements() bool {
 		n.mu.Lock()
 		fetched, stopped := n.keeper.Fetched(), n.stopped
 		n.mu.Unlock()
-		if fetched.ThisRun || !fetched.Starting || stopped {
-			return fetched.ThisRun
+		if fetched.Level || !fetched.Soon || stopped {
+			return fetched.Level
 		}
 		time.Sleep(recorder.LookEvery)
 	}

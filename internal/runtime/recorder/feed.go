@@ -31,6 +31,8 @@ type feedState struct {
 	everFetched bool
 	// loadedAt is when the stored record was read, and levelAt when the register was last seen to lack nothing.
 	loadedAt, levelAt base.Time
+	// Requests have found it fetching from fetchBeganAt to fetchSeenAt.
+	fetchBeganAt, fetchSeenAt base.Time
 }
 
 // rosterMark differs between two rosters of a run, since within a generation one only grows. The register's ids are expected too.
@@ -141,8 +143,10 @@ func (f *Feed) Apply(l *ledger.Ledger, unsearched []*ledger.Watch, now time.Time
 type Fetched struct {
 	// ThisRun says that it has had them since its start, and Ever that it has had them at any time.
 	ThisRun, Ever bool
-	// Starting says that it has only just started, so that a request had better wait for them.
-	Starting bool
+	// Level is ThisRun, unless it is fetching more.
+	Level bool
+	// Starting says that it has only just started, so that a request had better wait for them. Soon is the same, or for a fetch that has just begun.
+	Starting, Soon bool
 }
 
 // Fetched returns that.
@@ -153,5 +157,13 @@ func (r *Recorder) Fetched(now base.Time) Fetched {
 	heard = heard && !r.foldersWithheld(r.Host.Situation())
 	ever := r.feed.everFetched || core.HasFleetsRetirements() || core.IsWholeFleet()
 	alone := neighbors == 0 && core.IsWholeFleet()
-	return Fetched{ThisRun: heard && ever || alone, Ever: ever, Starting: now < r.feed.loadedAt+firstFetchTakes}
+	f := Fetched{ThisRun: heard && ever || alone, Ever: ever, Starting: now < r.feed.loadedAt+firstFetchTakes}
+	fetching := core.RetirementsFetching()
+	if !fetching || now-r.feed.fetchSeenAt > briefFetch {
+		r.feed.fetchBeganAt = now
+	}
+	r.feed.fetchSeenAt = now
+	f.Level = f.ThisRun && !fetching
+	f.Soon = f.Starting || fetching && now-r.feed.fetchBeganAt < briefFetch
+	return f
 }

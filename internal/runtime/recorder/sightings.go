@@ -19,6 +19,9 @@ const (
 	// The large side of a cut cannot tell that from an outage. It saves again so long after it has lost a neighbor, which shows that the rest outlived that.
 	// The third is for slow links, on which the other side takes longer to know that it is cut off.
 	secondSavePause, thirdSavePause = 30 * time.Second, 90 * time.Second
+	// answersComeWithin of an alarm, the neighbors that still can have answered it. The save at the alarm promises one then,
+	// so a gateway that dies before it knows who is on its side doubts only a retirement of those seconds.
+	answersComeWithin = 2 * time.Second
 	// retractPause is the least time between a save and one that takes some of it back.
 	retractPause = time.Second
 )
@@ -30,22 +33,22 @@ type sightingSaves struct {
 	savedAt, pause base.Time
 	// cutAt is when the first save of the present cut was made, or zero.
 	cutAt base.Time
-	// alarmAt is when to save them at the first sign of a cut, and calmAt when to say that it was none.
-	alarmAt, calmAt base.Time
+	// alarmAt is when to save them at the first sign of a cut, answeredAt when to add who has answered, and calmAt when to say that it was none.
+	alarmAt, answeredAt, calmAt base.Time
 	// saved is what was last given to the disk, at writtenAt.
 	saved     register.Witnessed
 	writtenAt base.Time
 }
 
 func newSightingSaves() sightingSaves {
-	return sightingSaves{lookAt: base.Never, secondAt: base.Never, thirdAt: base.Never, alarmAt: base.Never, calmAt: base.Never}
+	return sightingSaves{lookAt: base.Never, secondAt: base.Never, thirdAt: base.Never, alarmAt: base.Never, answeredAt: base.Never, calmAt: base.Never}
 }
 
 func (s *sightingSaves) wakeAt() base.Time { return min(s.lookAt, s.promisedAt()) }
 
 // promisedAt is the next save on which others rely, and which so waits for no rest.
 func (s *sightingSaves) promisedAt() base.Time {
-	return min(s.secondAt, s.thirdAt, s.alarmAt, s.calmAt)
+	return min(s.secondAt, s.thirdAt, s.alarmAt, s.answeredAt, s.calmAt)
 }
 
 // noticeSighting follows a neighbor's coming or going, or a new timeline.
@@ -70,7 +73,7 @@ func (r *Recorder) noticeSuspects() {
 	}
 	// A second alarm may be a cut that follows a storm. The disk must then promise a save that is far enough off, and say who still answers.
 	if s.cutAt == 0 && (s.calmAt == base.Never || s.calmAt-r.now < cutOffSightingPause/2) {
-		s.alarmAt, s.calmAt = r.now, r.now+cutOffSightingPause
+		s.alarmAt, s.answeredAt, s.calmAt = r.now, r.now+answersComeWithin, r.now+cutOffSightingPause
 	}
 	s.lookAt = min(s.lookAt, max(r.now, s.writtenAt+retractPause))
 }
@@ -81,7 +84,7 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 		return nil
 	}
 	promised := s.promisedAt() <= r.now
-	for _, at := range [...]*base.Time{&s.secondAt, &s.thirdAt, &s.alarmAt, &s.calmAt} {
+	for _, at := range [...]*base.Time{&s.secondAt, &s.thirdAt, &s.alarmAt, &s.answeredAt, &s.calmAt} {
 		if *at <= r.now {
 			*at = base.Never
 		}
@@ -113,8 +116,10 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 		s.cutAt = 0
 	}
 	if s.calmAt != base.Never {
-		witnessed.NextSave = max(witnessed.NextSave, s.calmAt-r.now)
+		// A disk keeps whole seconds, and none would say that there is no promise.
+		witnessed.NextSave = max(witnessed.NextSave, min(s.answeredAt, s.calmAt)-r.now, time.Second)
 	}
+	witnessed.Leases.NextSave = witnessed.NextSave
 	if witnessed.Timeline == 0 {
 		return nil // No other run could use them.
 	}

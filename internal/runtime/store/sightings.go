@@ -131,16 +131,20 @@ func (f *Folder) LoadSightings(clock MachineClock) (w register.Witnessed) {
 		unrepeated := slices.DeleteFunc(slices.Clone(w.Unended), func(s register.Sighting) bool { return slices.Contains(w.Sightings, s) })
 		w.Sightings = append(unrepeated, w.Sightings...)
 	}
+	w.Began, w.Past, w.Handovers = w.Began-clock.Origin, f.loadPast(w.Timeline), f.loadHandovers()
+	w.Leases, w.EarlierLeases = f.loadLeased()
 	if boot == 0 || boot != clock.Boot {
-		return register.Witnessed{Sightings: w.Sightings, Unended: w.Unended, NextSave: w.NextSave, Past: f.loadPast(w.Timeline)}
+		w.Timeline, w.Began = 0, 0
 	}
-	w.Began, w.Past = w.Began-clock.Origin, f.loadPast(w.Timeline)
 	return w
 }
 
 // SaveSightings replaces them, atomically and durably.
 func (f *Folder) SaveSightings(w register.Witnessed, clock MachineClock) error {
-	return errors.Join(f.replace(sightingsName, formatSightings(w, clock)), f.savePast(w.Timeline, w.Past))
+	return errors.Join(
+		f.replace(sightingsName, formatSightings(w, clock)), f.savePast(w.Timeline, w.Past),
+		f.saveHandovers(w.Handovers), f.saveLeased(w.Leases, w.EarlierLeases),
+	)
 }
 
 func formatSightings(w register.Witnessed, clock MachineClock) []byte {

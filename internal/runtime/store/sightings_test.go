@@ -77,6 +77,9 @@ func TestWhatIsKnownOfASightingOutlastsAPowerCut(t *testing.T) {
 		saved.Sightings = append(saved.Sightings, register.Sighting{ID: skipplus.ID(i), Moment: register.Moment{Timeline: 7, Seconds: uint32(i)}, Facts: facts})
 	}
 	saved.Unended = saved.Sightings[4:]
+	saved.Handovers[0] = register.Handover{From: 5, To: 7, Later: -30}
+	saved.Leases = register.Leases{Moment: register.Moment{Timeline: 7, Seconds: 9}, Apart: true, NextSave: time.Minute, IDs: []skipplus.ID{0, 9, skipplus.MaxID}}
+	saved.EarlierLeases = []register.Leases{{Moment: register.Moment{Timeline: 5}, OverBy: register.Moment{Timeline: 7, Seconds: 1}, IDs: []skipplus.ID{4}}}
 	must(t, folder.SaveSightings(saved, MachineClock{Boot: 1}))
 	if got := folder.LoadSightings(MachineClock{Boot: 1}); !reflect.DeepEqual(got, saved) {
 		t.Errorf("got %+v, want %+v", got, saved)

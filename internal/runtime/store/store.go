@@ -111,14 +111,28 @@ func (f *Folder) Moved() (moved bool) {
 // removeUnfinishedSaves clears what power cuts left: permits, and files named like ".peers", with some digits.
 func (f *Folder) removeUnfinishedSaves() {
 	for _, name := range f.system.Names(f.dir) {
-		stem := strings.TrimRight(name, "0123456789")
-		begins := func(prefix string) bool { return strings.HasPrefix(stem, prefix) }
-		if begins("."+hostsName+"-") || begins("."+leavesName+"-") ||
-			slices.ContainsFunc([]string{permit.FilePrefix, "." + outageName + ".", "." + historyName, "." + interimPrefix, "." + RetirementsName + "-", "." + clearedName + "-"}, begins) ||
-			slices.Contains([]string{"." + peersName, "." + checkedName, "." + fleetName, "." + tieName, "." + hostingName, "." + leasesName, "." + spreadName, "." + linkName, "." + lineageName, "." + outageName, "." + rosterName, "." + sightingsName, "." + pastName}, stem) {
+		if strings.HasPrefix(name, permit.FilePrefix) || isUnfinishedSave(name) {
 			_ = f.system.Remove(filepath.Join(f.dir, name))
 		}
 	}
+}
+
+// The names of the files that are replaced whole, and the starts of those that go on, as with a network's tag.
+var (
+	replacedNames = []string{
+		authoritiesName, checkedName, endedKeysName, fleetName, groupKeyName, handoversName, hostingName, leasedName, leasesName,
+		lineageName, linkName, outageName, pastName, peersName, revokersName, rosterName, sightingsName, spreadName, tieName,
+	}
+	replacedPrefixes = []string{
+		clearedName + "-", historyName, hostsName + "-", interimPrefix, leavesName + "-", newLeavesName + "-",
+		outageName + ".", RetirementsName + "-", RevocationsName + "-",
+	}
+)
+
+func isUnfinishedSave(name string) bool {
+	stem, hidden := strings.CutPrefix(strings.TrimRight(name, "0123456789"), ".")
+	begins := func(prefix string) bool { return strings.HasPrefix(stem, prefix) }
+	return hidden && (slices.Contains(replacedNames, stem) || slices.ContainsFunc(replacedPrefixes, begins))
 }
 
 // namesWith lists the files whose names have a prefix.

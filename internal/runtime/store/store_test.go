@@ -180,3 +180,17 @@ func TestASaveNeverWritesIntoTheOldFileOfPeers(t *testing.T) {
 		t.Errorf("the old file has %q, %v", content, err)
 	}
 }
+
+func TestAnUnfinishedSaveOfAKeyOrOfRevocationsIsRemoved(t *testing.T) {
+	dir := t.TempDir()
+	left := []string{"." + groupKeyName + "123", "." + RevocationsName + "-0a1b2c3d456"}
+	for _, name := range left {
+		put(t, dir, name, "half")
+	}
+	openFolder(t, dir)
+	for _, name := range left {
+		if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+			t.Errorf("%s is left", name)
+		}
+	}
+}

@@ -154,6 +154,12 @@ func (a *Agent) List(state ledger.State) (deaths []ledger.Death, complete bool) 
 	return slices.Collect(k.Ledger.Deaths(state, 0, nil)), k.Ledger.Trust(everyID, now).Complete()
 }
 
+// Trust returns that of a running agent's outage list.
+func (a *Agent) Trust() ledger.Trust {
+	k := a.run.keeper
+	return k.Ledger.Trust(everyID, k.CatchUp())
+}
+
 // History returns the events that a running center has stored. If the disk is busy, the fleet runs meanwhile.
 func (a *Agent) History() ([]store.Event, error) {
 	const all = 1 << 16

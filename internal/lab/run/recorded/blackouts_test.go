@@ -254,7 +254,7 @@ func TestAWitnessFromBeforeTwoBlackoutsCastsNoDoubt(t *testing.T) {
 // A center with an old backup, or a witness that was long off, runs in a cut. Those who could tell it the order are on the other side.
 func TestAnOldSightingWaitsForTheHeal(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{7300602, 7400095} {
+	for _, seed := range []uint64{7300602, 7400095, 9100060} {
 		newPlay(t, seed).run()
 	}
 }
@@ -262,19 +262,38 @@ func TestAnOldSightingWaitsForTheHeal(t *testing.T) {
 // The witness last saw the gateway on a timeline that a heal has since replaced, and was off from before that heal until after the retirement.
 func TestAWitnessFromAForgottenTimelineCastsNoDoubt(t *testing.T) {
 	t.Parallel()
+	if !outlastsWitnessFromForgottenTimeline(t, func(*play) {}) {
+		t.Error("its confirmed retirement is undone")
+	}
+}
+
+// Those who knew both timelines have restarted since.
+func TestNorDoesOneThatReturnsAfterARollout(t *testing.T) {
+	t.Parallel()
+	rollOut := func(p *play) {
+		for _, a := range slices.Concat(p.centers, p.witness) {
+			p.restart(a)
+			p.RunFor(apart)
+		}
+	}
+	if !outlastsWitnessFromForgottenTimeline(t, rollOut) {
+		t.Error("its confirmed retirement is undone")
+	}
+}
+
+func outlastsWitnessFromForgottenTimeline(t *testing.T, beforeItsReturn func(*play)) bool {
 	p := newPlay(t, 0)
 	center, g, late := p.centers[1], p.targets[1], p.targets[0].agent
 	retire := func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id)}) }
 	for _, step := range []func(){
 		func() { p.cutOff(1) }, func() { p.blackOut(p.centers[0]) }, func() { p.start(g.agent, late) }, late.PowerCut, p.cutOrHeal,
-		g.agent.PowerCut, func() { p.cutOff(4) }, retire, p.cutOrHeal, func() { p.start(late) },
+		g.agent.PowerCut, func() { p.cutOff(4) }, retire, p.cutOrHeal, func() { beforeItsReturn(p) }, func() { p.start(late) },
 	} {
 		step()
 		p.RunFor(settles)
 	}
-	if _, retired := p.has(center, ledger.Retired, g.id); !retired {
-		t.Error("its confirmed retirement is undone")
-	}
+	_, retired := p.has(center, ledger.Retired, g.id)
+	return retired
 }
 
 // Two gateways were neighbors only on an island with a timeline of its own. Long after the heal one is retired, while the other restarts.

@@ -8,8 +8,10 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/run/recorded"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/recorder"
 )
 
 // This file adds to the search what comes within seconds of something else: storms, steps just after a heal,
@@ -70,7 +72,7 @@ func (p *play) awaitDark(center *recorded.Agent, g *target, limit time.Duration)
 	})
 }
 
-// storm takes the power from a few witnesses and a target within seconds. That is retired as soon as it is listed.
+// storm takes the power from a few witnesses and a target within seconds. That is retired as soon as it is listed, and as the manual promises an order.
 func (p *play) storm(center *recorded.Agent) {
 	const mostWitnesses, within = 3, 4 * time.Second
 	running := p.runningMembers()
@@ -91,9 +93,35 @@ func (p *play) storm(center *recorded.Agent) {
 		p.RunFor(time.Duration(p.random.Int64N(int64(within))))
 		blow()
 	}
-	if p.awaitDark(center, g, apart) {
+	if !p.awaitDark(center, g, apart) {
+		return
+	}
+	p.RunFor(max(g.endedAt+p.orderedFrom(center)-p.Now(), 0))
+	if center.Running() {
 		p.decide(center, g)
 	}
+}
+
+// orderedFrom returns how long after the end of a run a center's retirement must be known as the later.
+// One that has lost two fifths of the fleet cannot tell a storm from a cut, beyond which the gateway's neighbors have yet to save.
+func (p *play) orderedFrom(center *recorded.Agent) time.Duration {
+	const acrossCut = 6 * time.Second // The manual names 5 s, and the fleet's clock counts whole ones.
+	members, reached := 0, 0
+	for _, a := range p.Agents {
+		if a.Node.IsLeaf() {
+			continue
+		}
+		if members++; a.Running() && !p.apart(a, center) {
+			reached++
+		}
+	}
+	switch {
+	case 5*reached <= 3*members:
+		return register.SecondSaveWithin + apart
+	case p.heal != nil:
+		return acrossCut
+	}
+	return 0
 }
 
 func (p *play) kill(g *target) {
@@ -153,5 +181,43 @@ func (p *play) hangUpOnLookups(center *recorded.Agent) {
 	allRun := !slices.ContainsFunc(slices.Concat(p.centers, p.witness), func(a *recorded.Agent) bool { return !a.Running() })
 	if !p.awaitDark(center, g, ledger.NoticeWithin) && allRun && center.Running() {
 		p.fail("%d does not list %d", center.Node.ID(), g.id)
+	}
+}
+
+// Its lease has stood since before the cut, so its host has no sighting of its own for it.
+func TestALeafThatLosesPowerWithItsHostBeyondACutIsListed(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		// Each letter is a step: the leaf dies, is retired, or its side has a blackout.
+		steps string
+		dark  bool
+	}{
+		"retired while it runs": {"rb", true}, "and another blackout": {"rbb", true},
+		"dead before": {"drb", false}, "retired once the host is back": {"br", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newPlayWith(t, 0, (*play).addLeaves)
+			center := p.centers[0]
+			g := p.targets[slices.IndexFunc(p.targets, func(g *target) bool { return p.staysWith[g.agent] == p.Agents[fleetSize-2] })]
+			steps := map[rune]func(){
+				'd': g.agent.PowerCut, 'b': func() { p.blackOut(p.centers[1]) },
+				'r': func() { center.Decide(recorder.Request{IDs: skipplus.Only(g.id)}) },
+			}
+			p.RunFor(sureWithin)
+			p.cutOff(4)
+			for _, step := range c.steps {
+				p.RunFor(settles)
+				steps[step]()
+			}
+			p.RunFor(apart)
+			if _, retired := p.has(center, ledger.Retired, g.id); !retired {
+				t.Fatal("it was never retired")
+			}
+			p.settle()
+			if _, dark := p.has(center, ledger.Dark, g.id); dark != c.dark {
+				t.Errorf("it is dark: %t", dark)
+			}
+		})
 	}
 }

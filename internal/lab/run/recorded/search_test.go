@@ -430,7 +430,7 @@ func (p *play) settle() {
 func (p *play) judge() {
 	for _, center := range p.centers {
 		if _, complete := center.List(ledger.Dark); !complete {
-			p.fail("%d has no complete list", center.Node.ID())
+			p.fail("%d has no complete list: %+v", center.Node.ID(), center.Trust())
 		}
 		p.mustBeUndamaged(center)
 		if err := p.judgeHistory(center); err != nil {

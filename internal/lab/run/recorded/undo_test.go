@@ -110,3 +110,30 @@ func TestAReturnThatAHungDiskHeldUpKeepsItsTime(t *testing.T) {
 		t.Error("the second retirement is lost")
 	}
 }
+
+// It has long been compared with its neighbors. Then a large decision is made elsewhere, which its link takes long to fetch.
+func TestAnAgentThatIsFetchingDoesNotVouchForItsRetirements(t *testing.T) {
+	t.Parallel()
+	const many = 20_000
+	p := newPlay(t, 0)
+	near, far := p.centers[0], p.centers[1]
+	near.Stop()
+	for id := range skipplus.ID(many) {
+		near.Inventory = append(near.Inventory, 1<<40+id<<20)
+	}
+	p.start(near)
+	p.Degrade(p.Nodes()[fleetSize-1:], link.Profile{DelayMs: 400})
+	p.RunFor(time.Minute)
+	near.Decide(recorder.Request{IDs: skipplus.WholeLine})
+	var partFor time.Duration
+	for range 60 {
+		p.RunFor(time.Second)
+		count := far.Retirements().Summary().Len
+		if count > 0 && count < many && far.Keeper().Fetched().Level {
+			partFor += time.Second
+		}
+	}
+	if partFor > 0 || !far.Keeper().Fetched().Level {
+		t.Errorf("it vouches for a part for %v, and in the end has %+v", partFor, far.Keeper().Fetched())
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/recorder"
+	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
 // story has a site cut off, and a center on one side that retires a gateway of the other. That side loses power, and all of it but the gateway returns.
@@ -374,6 +375,30 @@ func TestARunBeyondACutIsListedThoughNeighborsInTheSiteSawItEnd(t *testing.T) {
 		p.settle()
 		if _, dark := p.has(center, ledger.Dark, g.id); !dark {
 			t.Errorf("seed %d: it has run after its retirement, and stays retired", seed)
+		}
+	}
+}
+
+// The witness saves that it may be cut off, and loses power before any neighbor has answered its alarm.
+func TestARetirementOutlastsAWitnessThatDiedAtItsAlarm(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		p := newPlay(t, seed)
+		center, g, witness := p.centers[0], p.targets[1], p.Agents[7]
+		p.RunFor(10 * time.Minute)
+		for _, a := range []*recorded.Agent{g.agent, p.Agents[4], p.Agents[8]} {
+			a.PowerCut()
+		}
+		p.RunUntil(apart, func() bool { return witness.SyncedFolder().LoadSightings(store.MachineClock{}).NextSave > 0 })
+		witness.PowerCut()
+		p.RunFor(7 * time.Second)
+		q := center.Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+		if !p.RunUntil(apart, func() bool { return q.Done }) || q.Err != nil || q.Count != 1 {
+			t.Fatalf("seed %d: %d are retired, with %v", seed, q.Count, q.Err)
+		}
+		p.settle()
+		if _, dark := p.has(center, ledger.Dark, g.id); dark {
+			t.Errorf("seed %d: its confirmed retirement is undone", seed)
 		}
 	}
 }
