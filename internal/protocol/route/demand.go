@@ -21,6 +21,8 @@ const (
 	// With certificates they go only from provedLoad. Each stranger that gets a list asks every member for its proof,
 	// which takes a datagram of its own, while answers to calls leave in bundles.
 	provedLoad = 2 * hotLoad
+	// A member that is short of CPU bears only lagLoad, since its whole feeder may share its core. Each collector calls it every lagCallEvery at most.
+	lagLoad, lagCallEvery = 0.01, 100 * time.Millisecond
 	// One collector can send a list every collectEvery, besides its calls.
 	collectEvery, maxCollectors = 40 * time.Millisecond, 16
 )
@@ -112,6 +114,8 @@ func (r *Router) crowd() uint8 {
 	switch {
 	case r.Port.Notarized() && !r.Pacer.Slowed():
 		most = provedLoad
+	case r.shortOfCPU():
+		most = lagLoad
 	case r.Pacer.State() >= pacer.Full:
 		most = busyLoad
 	}
@@ -120,6 +124,9 @@ func (r *Router) crowd() uint8 {
 	}
 	return uint8(min(1+r.demand.ranges.Share(now, collectEvery)/rangeMemories, maxCollectors))
 }
+
+// shortOfCPU outlasts a lag that recurs by some seconds, or the crowd would return as soon as collectors had ended that.
+func (r *Router) shortOfCPU() bool { return !r.Self.Calm() && r.Self.Warns(base.WarnShortOfCPU) }
 
 // listed counts the roster's ids in a range, up to maxNear.
 func (r *Router) listed(ids skipplus.Range) (count int) {
