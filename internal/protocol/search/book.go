@@ -55,7 +55,8 @@ func (a *asker) callBooked(s *search, e *entry, q *wire.Query) bool {
 	a.Call(q, wire.Pointer{ID: e.ID, Address: address}, true)
 	takes := a.waits.callTakes(s)
 	// The copy has a dead gateway's kin deny it as soon as they would have.
-	if s.lavish && !e.likely() {
+	// It also covers a lost call to one that is marked as narrow, whose next word at first hand may be long in coming.
+	if s.lavish && (!e.likely() || a.Table.Shielded(e.ID)) {
 		q.Copy, takes = 1, a.waits.routeTakes(s)
 		a.Launch(q)
 	}
