@@ -92,10 +92,20 @@ func rest(n *overlay.Neighbor) base.Time {
 	switch {
 	case n.Slack() >= slowLink:
 		return 2 * n.Slack()
+	case n.Lagging() && n.Overrun():
+		return max(base.AdjacentEvery, restedLags*min(n.Shortage().Lag, base.MaxLag))
 	case n.Lagging():
 		return base.AdjacentEvery
 	}
 	return 0
+}
+
+// adjacentEvery is the time between the routine probes of an adjacent neighbor.
+func adjacentEvery(n *overlay.Neighbor) base.Time {
+	if n.Lagging() {
+		return max(rest(n), n.Slack())
+	}
+	return max(base.AdjacentEvery, n.Slack())
 }
 
 // prompt reports whether a neighbor answers as soon as most do.

@@ -70,7 +70,11 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 
 // OnSought takes in a third gateway's word that it hears both this one and another.
 func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
-	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() && !m.Stray && (!h.oneWay(n) || m.Answering && h.inReach(from.Pointer)) {
+	n := h.table.Neighbors.At(m.By)
+	if n != nil && m.Overrun > 0 {
+		n.HearOverrun(h.self.Now, m.Overrun)
+	}
+	if n != nil && n.Probing() && !m.Stray && (!h.oneWay(n) || m.Answering && h.inReach(from.Pointer)) {
 		n.HeardBy(h.self.Now, m.Waited.Duration(), h.self.Lag, from.Address)
 	}
 	if m.Answering {
@@ -165,11 +169,17 @@ func (h *Helpers) Refute(share pacer.Share) {
 			told = append(told, n.Pointer)
 		}
 	}
-	if first := h.fitting(told); len(first) > 0 {
-		h.port.Begin()
-		h.port.Put(&wire.Seek{Answering: true, Pointers: first})
-		h.pacer.Send(h.messenger, share)
-		h.Seek(h.messenger, told[len(first):], true)
-	}
+	h.sendAnswer(h.messenger, wire.Seek{Pointers: told}, share)
 	h.messenger = netip.AddrPort{}
+}
+
+// sendAnswer has a messenger tell some gateways that this one lives. The first datagram goes at once.
+func (h *Helpers) sendAnswer(messenger netip.AddrPort, m wire.Seek, share pacer.Share) {
+	told := m.Pointers
+	if m.Answering, m.Pointers = true, h.fitting(told); len(m.Pointers) > 0 {
+		h.port.Begin()
+		h.port.Put(&m)
+		h.pacer.Send(messenger, share)
+		h.Seek(messenger, told[len(m.Pointers):], true)
+	}
 }

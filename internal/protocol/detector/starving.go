@@ -60,15 +60,6 @@ func (o *Own) describeLag(m *wire.Sync) {
 	m.Overrun = o.overrun()
 }
 
-// NoteOverrun notes that this turn is cut short, since other gateways of the process have waited long for theirs.
-func (o *Own) NoteOverrun() { o.cutShortAt.Set(o.self.Now) }
-
-// overrun reports whether this gateway's process has more work than time. Its waits then grow manyfold from one turn to the next,
-// since all who miss an answer ask again. A neighbor may know nobody else there, and would take it for a lone straggler.
-func (o *Own) overrun() bool {
-	return o.self.SteadyLag() >= base.LongPause && o.cutShortAt.Held() && o.self.Now-o.cutShortAt.Get() < safety.OverrunLasts
-}
-
 // TellLag tells all neighbors of a grave shortage, while it still can, again if that gets far worse or its process is overrun, and when it is over.
 // News of a lesser one would only be more work for all. It reports whether there is news that cannot wait its turn.
 func (d *Detector) TellLag() (urgent bool) {
@@ -86,7 +77,10 @@ func (d *Detector) TellLag() (urgent bool) {
 		}
 		o.toldLag = s
 		o.tell(o.self.Now, func(n *overlay.Neighbor) bool { return !n.Lagging() }) // those allow for lag already
-		return again || o.self.Starved() && !o.busy()
+		if again {
+			return !d.Helpers.announceOverrun(s.Lag)
+		}
+		return o.self.Starved() && !o.busy()
 	case s.Lag == 0 && told != 0 && o.self.Calm():
 		o.toldLag = peer.Shortage{}
 		o.tellLagIsOver()

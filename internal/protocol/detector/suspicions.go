@@ -89,6 +89,9 @@ func (d *Detector) check(id skipplus.ID, n *overlay.Neighbor) bool {
 	if n == nil || d.self.Now-n.HeardAt() <= d.pacer.Timeout(n.EchoTakes()) {
 		return false
 	}
+	if n.Lagging() && d.self.Now-n.HeardAt() < safety.OverrunLasts*3/4 {
+		return false // that explains it. If this gateway is its only way, vouch has it probed
+	}
 	d.Shun(n)
 	return true
 }

@@ -12,6 +12,8 @@ const (
 	swampedToldFor, lagOverToldIn = 2 * time.Second, 2 * time.Second
 	// laggardsToldEvery spaces the same news to neighbors that have lagged too.
 	laggardsToldEvery = 250 * time.Millisecond
+	// A neighbor that is overrun is left for restedLags times its lag between two probes, which is well within the time that its word holds.
+	restedLags = 3
 	// readingLasts is how long any echo makes a sample of a good link needless.
 	readingLasts = 600 * time.Millisecond
 	// probesApart is the least time between the routine probes of the two adjacent neighbors.

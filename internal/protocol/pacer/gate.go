@@ -17,7 +17,7 @@ const (
 	SpareRepair
 	// Echoes are repair that is not paced.
 	Echoes
-	// Burst may take all that is left, unpaced. It is for a last gasp, and for a train.
+	// Burst may take all that is left, unpaced. It is for a last gasp, a train, and word of an overrun.
 	Burst
 	// Lookups are all that is not repair.
 	Lookups
@@ -65,19 +65,23 @@ type gate struct {
 	crowdedAt base.Time
 	// bracedAt is when a neighbor's power last failed.
 	bracedAt base.Time
-	peak     int
+	// For a round from rationedAt, the limit is ration datagrams.
+	rationedAt base.Time
+	ration     int
+	peak       int
 }
 
 func newGate(round base.Time, budget int) gate {
 	bytes := base.DefaultRoundBytes * budget / base.DefaultBudget
 	return gate{
-		round:     round,
-		limit:     usage{budget, bytes},
-		drainedAt: base.LongAgo,
-		recent:    make([]sending, budget),
-		idleAt:    base.LongAgo,
-		crowdedAt: base.LongAgo,
-		bracedAt:  base.LongAgo,
+		round:      round,
+		limit:      usage{budget, bytes},
+		drainedAt:  base.LongAgo,
+		recent:     make([]sending, budget),
+		idleAt:     base.LongAgo,
+		crowdedAt:  base.LongAgo,
+		bracedAt:   base.LongAgo,
+		rationedAt: base.LongAgo,
 	}
 }
 
@@ -116,11 +120,20 @@ func (g *gate) opensAt(now base.Time, s Share) base.Time {
 		at = max(now, g.drainedAt-promptLag)
 	}
 	braced := s != Burst && (now-g.bracedAt).Abs() < g.round && g.total.datagrams*4 >= g.limit.datagrams*3
-	if braced || g.total.datagrams == g.limit.datagrams || g.total.bytes+wire.MaxDatagramBytes > g.limit.bytes ||
-		lane.datagrams*8 >= g.limit.datagrams*part || lane.bytes > 0 && (lane.bytes+wire.MaxDatagramBytes/2)*8 > g.limit.bytes*part {
+	most := g.most(now, s)
+	if braced || g.total.datagrams >= most || g.total.bytes+wire.MaxDatagramBytes > g.limit.bytes ||
+		lane.datagrams*8 >= most*part || lane.bytes > 0 && (lane.bytes+wire.MaxDatagramBytes/2)*8 > g.limit.bytes*part {
 		at = max(at, g.recent[g.head].at+g.window())
 	}
 	return at
+}
+
+// most is the limit on datagrams in this round. A burst is not rationed.
+func (g *gate) most(now base.Time, s Share) int {
+	if s != Burst && (now-g.rationedAt).Abs() < g.round {
+		return min(max(g.ration, base.MinBudget), g.limit.datagrams)
+	}
+	return g.limit.datagrams
 }
 
 // window is a little longer than a round, since a datagram leaves a moment after it is metered.
@@ -188,6 +201,7 @@ func (g *gate) room(now base.Time) int {
 	if g.opensAt(now, Lookups) > now {
 		return 0
 	}
-	room := min(g.limit.datagrams*eighths[Lookups]/8-g.lookup.datagrams, g.limit.datagrams-g.total.datagrams)
+	most := g.most(now, Lookups)
+	room := min(most*eighths[Lookups]/8-g.lookup.datagrams, most-g.total.datagrams)
 	return min(room, (g.limit.bytes-g.total.bytes)/SmallPacket)
 }

@@ -60,6 +60,9 @@ func (p *Pacer) Admits(s Share) bool { return p.gate.admits(p.self.Now, s) }
 // and its answer to a neighbor's last gasp would leave nothing for its own.
 func (p *Pacer) Brace() { p.gate.bracedAt = p.self.Now }
 
+// Ration lowers the budget for the round that begins now.
+func (p *Pacer) Ration(datagrams int) { p.gate.rationedAt, p.gate.ration = p.self.Now, datagrams }
+
 // Hush holds repair and lookups back for a moment, so that the link's queue drains.
 func (p *Pacer) Hush(period base.Time) {
 	g, until := &p.gate, p.self.Now+period

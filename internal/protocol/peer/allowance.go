@@ -67,6 +67,9 @@ func (a *said) Cost() base.Time { return max(period(a.cost), base.UsualCost) }
 // Lagging reports whether it says that it is so short of CPU that queries should go round it.
 func (a *said) Lagging() bool { return period(a.lag) >= NotableLag }
 
+// Overrun reports whether it says that its process has more work than time.
+func (a *said) Overrun() bool { return a.overrun }
+
 // Jam reports whether it last said that its link may jam without warning, and whether it has.
 func (a *said) Jam() (fragile, jammed bool) { return a.fragile, a.fragile && a.flooded }
 

@@ -14,6 +14,8 @@ type Conditions struct {
 	Lag       base.Time
 	Shortages Shortages
 	Onsets    Onsets
+	// Overrun: its turns are cut short, so echoes may be dropped unread.
+	Overrun bool
 	// Suspects is how many it has.
 	Suspects int
 	// Flooded: its link is full. Storm: many have failed together. Hemmed: only one or two still answer, so it may be behind a block itself.

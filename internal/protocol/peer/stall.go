@@ -91,9 +91,22 @@ func (o *Onsets) Note(now base.Time) {
 // NoteHousemate notes that it has the IP address of a gateway that starves.
 func (w *Watch) NoteHousemate() { w.housemate = true }
 
+// HearOverrun takes in its word that it is overrun, which has come through another gateway. Its next Sync replaces that.
+func (w *Watch) HearOverrun(now base.Time, lag uint8) {
+	if w.saidCheck != w.said.check() {
+		return // the junk must stay visible
+	}
+	stall := uint8(2*min(period(lag), base.MaxLag)/wire.StallUnit) + 1
+	w.said.lag, w.said.stall, w.said.overrun, w.overrunAt = lag, max(w.said.stall, stall), true, now
+	w.saidCheck = w.said.check()
+}
+
+// statedAt is when word of its processor last came.
+func (w *Watch) statedAt() base.Time { return max(w.heardAt, w.overrunAt) }
+
 // forgetLag lets word of a lag lapse, since a far neighbor's next word may be minutes away.
 func (w *Watch) forgetLag(now base.Time) {
-	s, age := w.Shortage(), now-w.heardAt
+	s, age := w.Shortage(), now-w.statedAt()
 	if s.Lag > 0 && !s.Grave() && !w.Probing() && (age > busyLasts || age > lagLasts && s.Kept()) {
 		w.said.lag, w.said.stall = 0, 0
 		w.saidCheck = w.said.check()
@@ -107,7 +120,7 @@ func (t Trial) statedLag() base.Time { return min(period(t.w.said.lag), base.Max
 
 // stall is how long it may fail to answer for want of a processor: what it has stated, or what others show of a machine that it may share with them.
 func (t Trial) stall() base.Time {
-	if t.w.said.overrun && t.w.challenge.FirstAt-t.w.heardAt < safety.OverrunLasts {
+	if t.w.said.overrun && t.w.challenge.FirstAt-t.w.statedAt() < safety.OverrunLasts {
 		return safety.LongestStall
 	}
 	// What it stated may be long over, unless another expects as much.
@@ -134,6 +147,33 @@ func (t Trial) mayStarveToo() bool {
 		until -= safety.Starving - safety.LongestFade
 	}
 	return t.w.challenge.FirstAt < until
+}
+
+// sparedUntil is how long a lack of CPU explains missed tries, so that they make no suspect. Doubt has all its other neighbors try it too,
+// which would keep it short of CPU. Others are not called any sooner than this, so no verdict of a prompt judge comes later for it.
+func (t Trial) sparedUntil() base.Time {
+	switch {
+	case t.w.condemned:
+	case t.c.Overrun && !t.w.reported:
+		return t.w.challenge.FirstAt + safety.LongestStall // its silence here shows nothing, and prompt gateways will report the dead
+	case t.w.Lagging():
+		return t.silentSince() + t.w.Fade() - safety.Verdict
+	}
+	return base.LongAgo
+}
+
+// sparingGap is the least time between the opening tries, where a processor at either end is short.
+func (t Trial) sparingGap() (gap base.Time) {
+	if t.w.Doubted() || t.w.condemned {
+		return 0
+	}
+	if left := t.sparedUntil() - t.c.Now; left > safety.LoneStall {
+		gap = min(left, safety.LoneStall/2+t.lag())
+	}
+	if t.c.Lag >= NotableLag && (t.w.Lagging() || !t.w.reported) {
+		gap = max(gap, 2*t.lag()) // a try and its echo each wait for two turns
+	}
+	return gap
 }
 
 // stalledGap is the time between tries while silence does not count. The allowance may shrink meanwhile.

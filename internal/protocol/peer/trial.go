@@ -149,7 +149,7 @@ func (t Trial) triesLeft() int {
 func (t Trial) Try(self *base.Self, linkGap base.Time) uint32 {
 	w, now := t.w, t.c.Now
 	nonce := self.Try(&w.challenge)
-	gap := max(linkGap, t.lag()/2)
+	gap := max(linkGap, t.lag()/2, t.sparingGap())
 	switch {
 	case w.excusedUntil > now:
 		gap = max(gap, t.wait(), min(floodedGap, w.excusedUntil-now)) // silence that counts must not go untried

@@ -79,11 +79,14 @@ type Seek struct {
 	// Poll: nobody is missed. The question is only whether the receiver and they reach each other.
 	Poll     bool
 	Pointers []Pointer
+	// Overrun, unless zero, says that the sender's process has more work than time. It is that one's lag, as in a Sync.
+	Overrun uint8
 }
 
 func (m *Seek) fields(c *codec) {
 	c.flags(&m.Answering, &m.Poll)
 	c.pointers(&m.Pointers)
+	integer(c, &m.Overrun, 1)
 }
 
 // Sought says that the sender has just heard the gateway By, and so is a way to it. Unless Answering, By seeks the receiver.
@@ -96,6 +99,8 @@ type Sought struct {
 	Direct bool
 	// Poll is as in the Seek. Such a question is no word of the asker.
 	Poll bool
+	// Overrun is as in the Seek, which By has sent.
+	Overrun uint8
 	Queued
 }
 
@@ -103,6 +108,7 @@ func (m *Sought) fields(c *codec) {
 	c.pointer(&m.By)
 	c.flags(&m.Answering, &m.Stray, &m.Direct, &m.Poll)
 	integer(c, &m.Waited, 1)
+	integer(c, &m.Overrun, 1)
 }
 
 // Dial comes through a relay, and asks for a Dial with Back both by that way and directly.

@@ -1,21 +1,23 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/judge/check"
 	"fernmoor.example/fernmoor/internal/lab/run/generate"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// overrunFleet has 30 gateways in one process, whose host withholds 70% of its core. That gets slower until it is just short of the fleet's load.
-func overrunFleet(t *testing.T, period time.Duration) (f fleet, m *Machine, slow []*Node, calls []*Call) {
-	const size, first, count, speed = 300, 100, 30, 0.055
+// fleetWithProcess has some gateways, from the hundredth on, in one process. That computes in no time so far.
+func fleetWithProcess(t *testing.T, seed uint64, size, count int) (f fleet, m *Machine, slow []*Node) {
+	const first = 100
 	t.Parallel()
-	f, m = fleet{NewWorld(Settings{Seed: 1}), t}, &Machine{OneProcess: true}
+	f, m = fleet{NewWorld(Settings{Seed: seed}), t}, &Machine{OneProcess: true}
 	for i := range size {
 		if id := skipplus.ID((i + 1) * idSpacing); i >= first && i < first+count {
 			slow = append(slow, f.AddTo(m, id, FieldLink))
@@ -23,8 +25,15 @@ func overrunFleet(t *testing.T, period time.Duration) (f fleet, m *Machine, slow
 			f.Add(id, FieldLink)
 		}
 	}
+	f.must(f.Converge(f.Nodes()))
+	return f, m, slow
+}
+
+// overrunFleet has 30 gateways in one process, whose host withholds 70% of its core. That gets slower until it is just short of the fleet's load.
+func overrunFleet(t *testing.T, period time.Duration) (f fleet, m *Machine, slow []*Node, calls []*Call) {
+	const speed = 0.055
+	f, m, slow = fleetWithProcess(t, 1, 300, 30)
 	nodes := slices.Clone(f.Nodes())
-	f.must(f.Converge(nodes))
 	f.Steal(slow, 0.7)
 	calls = f.load(nodes, period)
 	for _, times := range []float64{8, 4, 2, 1} {
@@ -69,5 +78,60 @@ func TestAStormBesideSlowHostsPassesWhenItsRepairIsDone(t *testing.T) {
 	}
 	if !r.OK || 200*r.Answers.GaveUp > r.Answers.Count {
 		t.Error(r.Summary())
+	}
+}
+
+// evictionsBut counts the evictions from now on, but for those of some gateways.
+func (f fleet) evictionsBut(dead ...*Node) *int {
+	count := new(int)
+	f.OnEvent = func(_ time.Duration, _ *Node, e base.Event) {
+		if e.Kind == base.EventPeerLost && !slices.ContainsFunc(dead, func(n *Node) bool { return n.ID() == e.Peer.ID }) {
+			*count++
+		}
+	}
+	return count
+}
+
+// The feeder is asked for as often as the most popular one among 60,000. Its gateways get their turns, but cannot read all that comes.
+func TestACrowdOnASlowProcessGetsNobodyEvictedAndIsMostlyAnswered(t *testing.T) {
+	const speed, perSecond, seconds = 0.04, 250, 20
+	f, m, slow := fleetWithProcess(t, 1, 200, 30)
+	m.SetSpeed(speed)
+	origins, evictions := except(f.Nodes(), slow...), f.evictionsBut()
+	var calls []*Call
+	for i := range perSecond * seconds {
+		calls = append(calls, RangeCall(skipplus.Range{From: slow[0].ID(), To: slow[len(slow)-1].ID()}))
+		origins[i%len(origins)].Ask(f.Now()+time.Duration(i)*time.Second/perSecond, calls[i])
+	}
+	f.RunFor(seconds * time.Second)
+	complete := 0
+	for _, call := range f.finish(calls) {
+		if a := call.Answer; a.Outcome == search.Complete {
+			if complete++; len(a.Members) != len(slow) {
+				t.Fatalf("%v got %d members at %v", call.Origin.ID(), len(a.Members), call.Ended)
+			}
+		}
+	}
+	if *evictions > 0 || complete < len(calls)/2 {
+		t.Errorf("%d were evicted, and %d of %d ranges were complete. The longest wait was %v", *evictions, complete, len(calls), m.Load().LongestStall)
+	}
+}
+
+// The alarm of a storm elsewhere gives an idle process seconds of work at once.
+func TestAnAlarmGetsNobodyInASlowProcessEvicted(t *testing.T) {
+	const speed = 0.033
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			f, m, slow := fleetWithProcess(t, 1+seed, 300, 60)
+			m.SetSpeed(speed)
+			f.RunFor(5 * time.Second)
+			dead := slices.Clone(f.Nodes()[250:260])
+			cutPower(dead)
+			evictions := f.evictionsBut(dead...)
+			f.load(except(f.Up(), slow...), 10*time.Second)
+			if f.RunFor(15 * time.Second); *evictions > 0 {
+				t.Errorf("%d of the living were evicted. The longest wait was %v", *evictions, m.Load().LongestStall)
+			}
+		})
 	}
 }
