@@ -21,10 +21,16 @@ Leaves and members share the search for uplinks, and the socket. A member must k
 ## A lost site
 
 A host trusts the lack of a lease after the leaf's keep-alive and 215 s. L2 rests on eight tries in that time, since it allows 30% loss.
-At 5 minutes that is a try every 62 s. Empty datagrams would take 1.2 MB a month at that pace, so a plan of 2 MB cannot hold.
+At 5 minutes that is a try every 62 s. Empty datagrams would take 1.2 MB a month at that pace, so a plan of 2 MB cannot hold that way.
+
+But those tries are needed only if the holder cannot speak for the leaf: it has failed, or is cut off. The leaf learns of either at its next keep-alive, and then has 200 s for them.
 
 | Option | MB a month at 5 minutes, in the simulator |
 |---|---|
 | A try every 9 s, slowing to 25 s | 21.6 |
-| A try every 25 s and an eighth of the keep-alive (chosen) | Under 6 |
+| A try every 25 s and an eighth of the keep-alive | Under 6, and 13.8 on real agents, with ARP |
+| Resting while the holder is not cut off (chosen) | Under 2 |
 | Listing the leaf with a longer keep-alive meanwhile | Not built. A lost site would rewrite every entry, and the other site would be unsure for an hour after a restart |
+
+At first, leaves with no plan slowed down too. The search with leaves then broke L4 at seed 900191: one site was paused, the holder stopped, and the first site's return found a leaf 40 s from its next try.
+No pace serves both L4 and L5 there, so the plan decides.

@@ -1,6 +1,6 @@
-# A lost site takes a leaf over its plan
+# A lost site took a leaf over its plan
 
-Status: open.
+Status: fixed.
 
 ## Found by
 A model, as a tester of leaves on real agents.
@@ -9,16 +9,16 @@ A model, as a tester of leaves on real agents.
 With one site off, a leaf with a keep-alive of 5 minutes used 66 MB a month of a plan of 2.
 
 ## Cause
-Slow tries ignored the keep-alive and the plan.
+Slow tries ignored the plan.
 
 ## Fix
-In part. They follow both, down to the eight tries that a returning site waits for. See [a leaf's ways](../leaves-ways.md).
+A leaf with a plan rests, for as long as its holder says that it is not cut off. The holder calls it when the other site is back. See [a leaf's ways](../leaves-ways.md).
 
 ## Cost
-A site that returns gets such a leaf back within 25 s and an eighth of its keep-alive, unless it can call it.
+If the holder fails before the other site has the leaf again, the leaf cannot be called until its next keep-alive has failed, and is denied with the mark meanwhile. A leaf with no plan tries as often as before.
 
 ## Tried in vain
 See [a leaf's ways](../leaves-ways.md).
 
 ## Test
-`TestALostSiteCostsASlowLeafLittle`
+`TestALeafKeepsToItsPlanWhileASiteIsOff`, `TestARestingLeafIsCalledBackToASiteThatReturns`, `TestARestingLeafIsNotDeniedIfItsHolderIsLostAsTheOtherSiteReturns`

@@ -39,9 +39,9 @@ type lostCalls struct {
 // lostCallRings in a row are seldom mere loss.
 const lostCallRings = 4
 
-// countLostCall is for each keep-alive.
-func (e *entry) countLostCall() {
-	if c := &e.lostCalls; e.rings >= lostCallRings {
+// countLostCall is for each keep-alive. One that is late, or of a new run, has another reason for the silence.
+func (e *entry) countLostCall(now base.Time) {
+	if c := &e.lostCalls; e.rings >= lostCallRings && now < e.until && !e.overdue(now) {
 		c.count, c.lostAfter = min(c.count+1, hostid.ShortBinding), c.quiet
 	}
 }

@@ -64,7 +64,7 @@ func (h *Host) hold(from *session.Sender, m *wire.Hold) (held *wire.Held) {
 	}
 	moved := e.source.IsValid() && e.source != from.Source
 	e.countMove(moved)
-	e.countLostCall()
+	e.countLostCall(h.Self.Now)
 	if m.Goodbye {
 		e.left, e.power, e.until = true, m.Power, h.Self.Now
 		h.calls.noteGoodbye(h.Self.Now, e.id)
@@ -218,6 +218,9 @@ func (h *Host) answer(e *entry, m *wire.Hold, moved bool) *wire.Held {
 	held.Direct, held.CutOff, held.Uncallable = e.direct(), held.Unlisted && !h.Spreading(), e.uncallable()
 	held.Enlisting = held.Unlisted && h.enlisting.knowsSpread()
 	held.Full = h.List.Saved().Full() && !h.List.Saved().Knows(e.id)
+	if m.Alone {
+		h.cover(e, &held)
+	}
 	if !e.proved {
 		held.Stamp, e.rungAt = h.stamp(), h.Self.Now
 	}

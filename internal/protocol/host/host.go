@@ -183,6 +183,7 @@ func (h *Host) sweep() {
 	h.keepSightings(seen.lapsed)
 	h.greetFellows(seen.alone)
 	h.listAlone(seen.alone)
+	h.rouseResting(seen.alone)
 	h.shareSleepers()
 	h.wakeSleepers()
 	h.reviewInherited()

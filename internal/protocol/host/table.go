@@ -109,6 +109,8 @@ type entry struct {
 	// moves counts the keep-alives in a row that came from a new address.
 	moves     uint8
 	lostCalls lostCalls
+	// tellsOwed: it may be resting, and is to be told so many times that the other site is back.
+	tellsOwed uint8
 }
 
 // leasedUntil is when the last lease of any run lapses.

@@ -234,6 +234,9 @@ func (l *Leaf) Receive(now base.Time, source netip.AddrPort, datagram []byte) {
 	case *wire.Ring:
 		l.port.post(from.reach(), &wire.Rung{Stamp: m.Stamp}, true)
 		l.onRing(l.siteOf(from.ID), restarted && l.siteOf(from.ID).holder == from.ID)
+		if s := l.siteOf(from.ID); m.OtherSiteBack {
+			l.noteCover(s, s.covers, false)
+		}
 	case *wire.Outcome:
 		l.onOutcome(from.ID, m)
 	}

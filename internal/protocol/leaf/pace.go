@@ -17,6 +17,8 @@ const (
 	slowTries = (safety.SlowGrace - safety.Grace) / safety.SlowTryEvery
 	// slowTryBytes is about what one costs. They may have one in lostSiteOneIn of a plan.
 	slowTryBytes, lostSiteOneIn = 120, 3
+	// A site that the holder does not hear either is tried once in so many keep-alives.
+	restingKeepalives = 4
 
 	// unlistedGap is the time between renewals while the members are being told of this leaf.
 	// It grows once that has taken longer than a join does.
@@ -30,17 +32,31 @@ const (
 )
 
 // slowGap is the time between the tries of a lost site.
-// While the other holds the leaf it keeps to the plan, as far as the lost site's hosts wait for it.
+// While the other holds the leaf it keeps to its plan, if it has one. That may be slower than the lost site's hosts wait for,
+// so the holder must cover for the leaf. If it fails or is cut off, the leaf knows in time for all its tries.
 func (l *Leaf) slowGap(s *site, alone bool) base.Time {
 	gap := min(max((l.self.Now-s.since)/strandedSlowing, strandedGap), safety.SlowTryEvery)
-	if alone {
+	plan := l.config.Plan.Bytes
+	if alone || plan == 0 {
 		return gap
 	}
-	affordable := l.config.Keepalive / lostSiteOneIn
-	if plan := l.config.Plan.Bytes; plan > 0 {
-		affordable = max(affordable, month/base.Time(max(plan/lostSiteOneIn/slowTryBytes, 1)))
+	affordable := month / base.Time(max(plan/lostSiteOneIn/slowTryBytes, 1))
+	awaited, holder := safety.SlowTryEvery+l.config.Keepalive/slowTries, l.other(s)
+	switch {
+	case affordable <= awaited || !holder.covers || holder.failing:
+		return max(gap, min(affordable, awaited))
+	case holder.otherOff:
+		return restingKeepalives * max(affordable, l.config.Keepalive)
 	}
-	return max(gap, min(affordable, safety.SlowTryEvery+l.config.Keepalive/slowTries))
+	return max(affordable, l.config.Keepalive)
+}
+
+// noteCover takes in a holder's word. A lost site is tried at once if it may be needed, or is back.
+func (l *Leaf) noteCover(s *site, covers, otherOff bool) {
+	if lostSite := l.other(s); lostSite.state == lost && (s.covers && !covers || s.otherOff && !otherOff) {
+		lostSite.hurry(l.self.Now)
+	}
+	s.covers, s.otherOff = covers, otherOff
 }
 
 // unlistedGap is the time to the next renewal of a leaf that waits to be acknowledged.

@@ -65,6 +65,8 @@ type site struct {
 	full bool
 	// cutOff: it has said that it cannot tell the members of this leaf. uncallable: or that its calls are lost.
 	cutOff, uncallable bool
+	// covers and otherOff are as it has last said.
+	covers, otherOff bool
 	// direct, if valid, is the leaf's own address, from which the holder has seen it come. hidden: it has seen another.
 	direct netip.AddrPort
 	hidden bool
@@ -374,6 +376,7 @@ func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
 	l.prepareFellows(s)
 	s.dueAt = s.since + period - ((s.since-l.phase)%period+period)%period
 	s.listed, s.enlisting, s.member = !m.Unlisted, m.Enlisting, m.Member
+	l.noteCover(s, m.Covers, m.OtherSiteOff)
 	s.full, s.cutOff, s.uncallable = m.Full, m.CutOff, m.Uncallable
 	if !l.self.Joined && m.Unlisted && !m.Member.IsValid() && !m.Full {
 		s.dueAt = min(s.dueAt, now+l.unlistedGap())

@@ -90,6 +90,9 @@ type Held struct {
 	Hosts []Pointer
 	// Member, if valid, is where a member or another leaf runs with the leaf's id.
 	Member netip.AddrPort
+	// These are for a leaf that is alone. Covers: the host is not cut off, so its lease is enough for now.
+	// OtherSiteOff: it hears no host of the other site.
+	Covers, OtherSiteOff bool
 }
 
 func (m *Held) fields(c *codec) {
@@ -98,6 +101,7 @@ func (m *Held) fields(c *codec) {
 	integer(c, &m.Stamp, 4)
 	c.pointers(&m.Hosts)
 	c.address(&m.Member)
+	c.flags(&m.Covers, &m.OtherSiteOff)
 }
 
 // DigestOfHosts returns that of a Held's list. It is zero for none.
@@ -114,11 +118,16 @@ func DigestOfHosts(hosts []Pointer) uint16 {
 type Ring struct {
 	// Stamp is the host's clock, in microseconds.
 	Stamp uint32
+	// OtherSiteBack: the host hears that again.
+	OtherSiteBack bool
 }
 
-func (m *Ring) fields(c *codec) { integer(c, &m.Stamp, 4) }
+func (m *Ring) fields(c *codec) {
+	integer(c, &m.Stamp, 4)
+	c.flags(&m.OtherSiteBack)
+}
 
 // Rung answers a Ring, and repeats its stamp.
-type Rung Ring
+type Rung struct{ Stamp uint32 }
 
 func (m *Rung) fields(c *codec) { integer(c, &m.Stamp, 4) }

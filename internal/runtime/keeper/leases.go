@@ -15,7 +15,7 @@ import (
 const leasesEvery, leaseTakes = 5 * time.Second, 20 * time.Millisecond
 
 func (k *Keeper) leaseClock() store.LeaseClock {
-	return store.LeaseClock{MachineClock: k.config.Clock, WallOrigin: time.Duration(time.Now().UnixNano()) - k.driver.Clock()}
+	return store.LeaseClock{MachineClock: k.config.Clock, WallOrigin: time.Duration(k.driver.TimeOfDay().UnixNano()) - k.driver.Clock()}
 }
 
 func (f *Folder) recallLeases(saved *gateway.HostSaved) {

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/leaf"
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 // withEachTrust runs a test with a fleet key, and with certificates.
@@ -134,15 +135,55 @@ func TestHostsThatRestartKeepTheLeasesOfSlowLeaves(t *testing.T) {
 	})
 }
 
-func TestALostSiteCostsASlowLeafLittle(t *testing.T) {
-	const wanted = 5 * time.Minute
-	plan, _ := leaf.NewPlan(2, wanted, false)
+// newRestingFleet has leaves with a plan, whose first site has been off for some keep-alives.
+func newRestingFleet(t *testing.T, authority *issuer.Authority, wanted time.Duration, monthlyMB float64) *leafFleet {
+	plan, _ := leaf.NewPlan(monthlyMB, wanted, false)
 	equip := func(n *Node) { n.MakeLeaf(LeafSettings{Keepalive: wanted, Plan: plan}) }
-	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4, equip: equip})
+	f := unstartedLeafFleetUnder(t, authority, leafShape{hostsPerSite: 1, leaves: 12, equip: equip})
+	f.must(f.warmUpAll(slices.Concat(f.members, f.hosts), f.leaves))
 	cutPower(f.site(0))
-	f.RunFor(2 * wanted)
-	if used := f.monthlyMB(f.leaves, 20*time.Minute); used > 6 {
-		t.Errorf("a leaf uses %.1f MB a month", used)
+	f.RunFor(2*wanted + time.Minute)
+	return f
+}
+
+func TestALeafKeepsToItsPlanWhileASiteIsOff(t *testing.T) {
+	for wanted, plan := range map[time.Duration]float64{keepalive: 20, 5 * time.Minute: 2} {
+		for name, authority := range map[string]*issuer.Authority{"key": nil, "certificates": issuer.New("fleet")} {
+			t.Run(wanted.String()+", "+name, func(t *testing.T) {
+				f := newRestingFleet(t, authority, wanted, plan)
+				if used := f.monthlyMB(f.leaves, 28*wanted); used > plan {
+					t.Errorf("a leaf uses %.1f MB a month", used)
+				}
+			})
+		}
+	}
+}
+
+func TestARestingLeafIsCalledBackToASiteThatReturns(t *testing.T) {
+	f := newRestingFleet(t, nil, 5*time.Minute, 2)
+	for _, n := range f.leaves {
+		n.nat.timeout = 6 * time.Minute
+	}
+	f.RunFor(20 * time.Minute)
+	f.start(f.site(0)...)
+	f.RunFor(30 * time.Second)
+	cutPower(f.site(1))
+	f.mustList(allLeaves, false, f.leaves)
+}
+
+func TestARestingLeafIsNotDeniedIfItsHolderIsLostAsTheOtherSiteReturns(t *testing.T) {
+	for name, lose := range map[string]func(*leafFleet){
+		"off":     func(f *leafFleet) { cutPower(f.site(1)) },
+		"cut off": func(f *leafFleet) { f.sever(f.site(1), slices.Concat(f.site(0), f.members)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRestingFleet(t, nil, 5*time.Minute, 2)
+			f.Degrade(f.leaves, link.Profile{Loss: 0.3})
+			lose(f)
+			f.start(f.site(0)...)
+			f.RunFor(5*time.Minute + 200*time.Second)
+			f.scanEach(f.leaves, 3*time.Minute)
+		})
 	}
 }
 

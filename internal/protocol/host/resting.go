@@ -1,0 +1,40 @@
+package host
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/hostid"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// A leaf whose plan cannot pay for the tries of a lost site rests, for as long as its holder is not cut off.
+
+// backTells is how often such a leaf is called once that site is back, unless it gets there.
+const backTells = 3
+
+// hearsOtherSite reports whether any of a leaf's hosts there is not missing.
+func (h *Host) hearsOtherSite(leaf skipplus.ID) bool {
+	ranking := h.List.Hosts().Rank(leaf)
+	others := ranking.In((hostid.Site(h.Self.ID) + 1) % hostid.Sites)
+	return slices.ContainsFunc(others, h.hears)
+}
+
+// cover completes the answer to a leaf that is alone.
+func (h *Host) cover(e *entry, held *wire.Held) {
+	held.Covers, held.OtherSiteOff = h.Spreading(), !h.hearsOtherSite(e.id)
+	if hasPlan := e.callEvery() > 0; hasPlan && held.OtherSiteOff {
+		e.tellsOwed = backTells
+	}
+}
+
+// rouseResting takes the leaves that are alone, in order. It spends a quarter of a round's budget at most.
+func (h *Host) rouseResting(alone []skipplus.ID) {
+	room := h.Self.Budget / 4
+	for _, id := range alone {
+		if e := h.leases.byID[id]; room > 0 && e != nil && e.tellsOwed > 0 && h.hearsOtherSite(id) {
+			room, e.tellsOwed = room-1, min(e.tellsOwed, backTells)-1
+			h.owe(&h.outcomes, owed{to: e.source, message: &wire.Ring{Stamp: h.stamp(), OtherSiteBack: true}})
+		}
+	}
+}
