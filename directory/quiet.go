@@ -45,7 +45,7 @@ func PlainCursor(cursor string) string {
 	return plain
 }
 
-// SplitCursor returns the start of a cursor that release 0.7.0 can read, and the rest.
+// SplitCursor returns the start of a cursor that the preview of 0.7.0 can read, and the rest.
 func SplitCursor(cursor string) (start, rest string) {
 	if strings.Count(cursor, cursorMark) < 2 {
 		return cursor, ""

@@ -28,6 +28,6 @@ An outage may be left out only if it is known to be short, so the delay must cou
 | Keep the order, and send the `down` with its `up` if the outage may have been long | The alarm comes only when the outage is over, and the cursor between the two needs a mark too. |
 | Release all before one that is due | One leaf would raise an alarm for every gateway that is restarting. |
 | Send at once each `down` that was not witnessed | Every blink of a leaf would be an alarm. |
-| **Release by the start, and put the last one's rank in the cursor** | Reading the stretch again holds each down that ranks higher. A cursor of 0.7.0 has no rank, and so holds all. |
+| **Release by the start, and put the last one's rank in the cursor** | Reading the stretch again holds each down that ranks higher. A cursor of the preview of 0.7.0 has no rank, and so holds all. |
 
-The forwarder keeps that rank apart in its state, so that 0.7.0 can still read the file. Each release begins a new epoch after the other, since a number would stand for another message.
+The forwarder keeps that rank apart in its state, so that the preview of 0.7.0 can still read the file. Each release begins a new epoch after the other, since a number would stand for another message.

@@ -15,7 +15,7 @@ A decision names those before it, and 0.6.1 drops the names. The next decision t
 Such a list ends with a zero and the version at which it was cut. A decision that may lie before that goes by its marks, as it did under 0.6.1.
 
 ## Cost
-8 bytes for such an entry. A list that 0.7.0 has already continued has no such end, and can still have a gateway listed.
+8 bytes for such an entry. A list that the preview of 0.7.0 has already continued has no such end, and can still have a gateway listed.
 
 ## Test
 `TestNamesThatWereCutShortCastNoDoubtOnWhatCameBefore` in protocol/register.

@@ -16,7 +16,7 @@ A stored `up` that ends nothing has the id `none`, and the quiet feed leaves ids
 The manual has [a new rule](../two-feeds.md), which does not rely on ids to keep an outage open.
 
 ## Cost
-13 bytes for each such `up`. Those that 0.7.0 has stored still have no id, so a consumer of the old rule is safe only from the upgrade on.
+13 bytes for each such `up`. Those that the preview of 0.7.0 has stored still have no id, so a consumer of the old rule is safe only from the upgrade on.
 
 ## Test
 `TestAConsumerThatGoesByIDsHasEachOutageOnce` in lab/run/recorded. Each of its searches judges a consumer of the new rule.

@@ -135,6 +135,15 @@ func (f *Follower) takeCheck(found leafsearch.Finding, began base.Time) {
 	if slices.ContainsFunc(found.Unheard, f.feeds.goesOn) {
 		l.checkAt = min(l.checkAt, now+recheckAfter)
 	}
+	f.leaves.forgetIfWithdrawn(l)
+}
+
+// forgetIfWithdrawn is for a leaf that news has brought back after it left the list. No host would ever lift its mark.
+func (ls *leaves) forgetIfWithdrawn(l *leaf) {
+	i, found := ls.search(l.id)
+	if found && !l.up && l.checkAt == base.Never && ls.listed.Withdrawn(l.id) {
+		ls.all = slices.Delete(ls.all, i, i+1)
+	}
 }
 
 // takeCall does the same for a call. Silence is no suspicion, since a NAT may have forgotten the leaf.

@@ -69,7 +69,7 @@ type ancestry struct {
 	cutAt uint64
 }
 
-// cutMark is no name, and is followed by cutAt. Release 0.7.0 passes both on as names.
+// cutMark is no name, and is followed by cutAt. The preview of 0.7.0 passes both on as names.
 const cutMark = noName
 
 func ancestryOf(e Entry) (a ancestry) {

@@ -31,7 +31,7 @@ type place struct {
 	Run   uint32    `json:"run,omitempty"`
 	Began time.Time `json:"began,omitzero"`
 	Reset progress  `json:"reset,omitzero"`
-	// DownAfter is the epoch's. Release 0.7.0 sent downs in another order, and has another name for it, so each begins an epoch after the other.
+	// DownAfter is the epoch's. The preview of 0.7.0 sent downs in another order, and has another name for it, so each begins an epoch after the other.
 	DownAfter time.Duration `json:"held_ns,omitempty"`
 	// Unrepeatable is the number up to which messages may have been chosen while the agent could not save. Those would not be chosen again.
 	Unrepeatable uint64 `json:"unrepeatable,omitempty"`
@@ -39,7 +39,7 @@ type place struct {
 	Last json.RawMessage `json:"last,omitempty"`
 }
 
-// storedPlace keeps the last part of a cursor apart, which release 0.7.0 cannot read.
+// storedPlace keeps the last part of a cursor apart, which the preview of 0.7.0 cannot read.
 type storedPlace struct {
 	place
 	Released string `json:"released,omitempty"`

@@ -113,7 +113,7 @@ func (p *play) judgeFeeds() {
 	}
 }
 
-// openByID is a consumer that goes by ids alone, as the manual of 0.7.0 had it. It returns the gateways with an open outage.
+// openByID is a consumer that goes by ids alone, as the manual of the preview of 0.7.0 had it. It returns the gateways with an open outage.
 func openByID(events []store.Event) []skipplus.ID {
 	open, seen := map[string]skipplus.ID{}, map[string]bool{}
 	for _, e := range events {

@@ -221,3 +221,21 @@ func TestALeafThatLosesPowerWithItsHostBeyondACutIsListed(t *testing.T) {
 		})
 	}
 }
+
+// Its hosts take it off the list as they become sure of it, and a center's watch then asks them about it.
+func TestARetiredLeafLeavesNoMarkOnceItsHostsAreSure(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		p := newPlayWith(t, seed, (*play).addLeaves)
+		g := p.targets[slices.IndexFunc(p.targets, func(g *target) bool { return g.agent != nil && g.agent.Node.IsLeaf() })]
+		p.blackOut(p.centers[0])
+		p.RunFor(time.Minute + time.Duration(seed)*7*time.Second)
+		p.centers[0].Decide(recorder.Request{IDs: skipplus.Only(g.id)})
+		p.settle()
+		for _, center := range p.centers {
+			if trust := center.Trust(); !trust.Complete() {
+				t.Errorf("seed %d: %d has %+v", seed, center.Node.ID(), trust)
+			}
+		}
+	}
+}
