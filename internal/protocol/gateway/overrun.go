@@ -38,7 +38,7 @@ const (
 )
 
 // Skim is Receive for a datagram that the driver has no time for.
-func (g *Gateway) Skim(now base.Time, source netip.AddrPort, datagram []byte) (depth Depth) {
+func (g *Gateway) Skim(now base.Time, source netip.AddrPort, datagram []byte) Depth {
 	g.setClock(now)
 	g.detector.Own.NoteSkipped()
 	if _, known := g.table.Neighbors.LastHeader(base.Unmapped(source)); !known {
@@ -46,9 +46,8 @@ func (g *Gateway) Skim(now base.Time, source netip.AddrPort, datagram []byte) (d
 		return Unopened
 	}
 	g.skimmed = Opened
-	g.Receive(now, source, datagram)
-	depth, g.skimmed = g.skimmed, Unopened
-	return depth
+	g.receive(source, datagram)
+	return g.skimmed
 }
 
 // skips reports whether a message is left out. What stays are tries and echoes, and word of who may be denied.
