@@ -11,11 +11,11 @@
 
 ## Hosts that do not sign
 
-A fleet must roll from 0.7.0, whose hosts sign no Tell. So a forger would claim to be such a host.
+A fleet must roll from the preview of 0.7.0, whose hosts sign no Tell. So a forger would claim to be such a host.
 
 Remembering which hosts have signed was the first idea. It fails for an origin that starts while the host is off, and it refuses a host that is rolled back.
 
-So the old host must prove that it is old, with what it already does: it signs any token that it is sent. Later releases refuse to sign tokens with a certain beginning. A signature for one shows that the run is of 0.7.0, and stands for up to two minutes.
+So the old host must prove that it is old, with what it already does: it signs any token that it is sent. Later releases refuse to sign tokens with a certain beginning. A signature for one shows that the run is of that preview, and stands for up to two minutes.
 
 ## Telling leaves of a revoked host
 

@@ -30,7 +30,7 @@ tag=$hex$hex$hex$hex
 
 # remove_agent_files FOLDER
 remove_agent_files() {
-	for name in authorities checked ended-keys fleet group.key hosting lineage link lock outage peers removed revokers roster runs sightings sightings.handovers sightings.leased sightings.past tie unfetched; do
+	for name in authorities checked ended-keys fleet group.key hosting leases lineage link lock outage peers removed revokers roster runs sightings sightings.handovers sightings.leased sightings.past spread tie unfetched; do
 		rm -f "$1/$name" "$1/$name".v2-* "$1/.$name"[0-9]* || true
 	done
 	rm -f "$1"/outage.* "$1"/.outage.* "$1"/.permit-* "$1"/former-$tag* "$1"/interim-* "$1"/.interim-* || true

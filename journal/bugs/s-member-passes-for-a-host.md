@@ -15,10 +15,10 @@ An origin checked that the host had once signed for its address, and that a Tell
 An Ask can carry a challenge, and the host then signs its Tell. A watch takes no running or goodbye without that. A lookup needs it only for the first word on each leaf, as it needs a member's signature only once. [The options](../host-signatures.md) are in the journal.
 
 ## Cost
-12 bytes an Ask and 74 a Tell, with a signature at the host and a check at the origin, for each check of a watch and each first lookup of a leaf. A host of 0.7.0 costs an origin one more round trip after a minute or two without a question.
+12 bytes an Ask and 74 a Tell, with a signature at the host and a check at the origin, for each check of a watch and each first lookup of a leaf. A host of the preview of 0.7.0 costs an origin one more round trip after a minute or two without a question.
 
 ## Tried in vain
 Nothing.
 
 ## Test
-`TestAMemberThatSeesTheTrafficCannotSpeakForAHost`, `TestAHostOfTheFirstReleaseIsBelievedOnceItHasProvedThatItIsOne`.
+`TestAMemberThatSeesTheTrafficCannotSpeakForAHost`, `TestAHostOfThePreviewIsBelievedOnceItHasProvedThatItIsOne`.

@@ -21,4 +21,4 @@ None.
 Nothing.
 
 ## Test
-`TestPackages`, in `conventions.sh`.
+`TestPackages`, in `conventions.sh`, and `TestAPurgeKnowsEveryFile`.

@@ -12,7 +12,7 @@ In the simulator, the holder of a host's old credentials read a leaf's datagrams
 The reload kept the host's exchange key on purpose, since the host could otherwise call no leaf until that had spoken.
 
 ## Fix
-A new certificate brings a new exchange key. The host calls a leaf under the old key until it speaks, then offers the new badge, and takes either key. After the first datagram under the new one, or eight offers, the old one is dead. Leaves of 0.7.0 follow this too.
+A new certificate brings a new exchange key. The host calls a leaf under the old key until it speaks, then offers the new badge, and takes either key. After the first datagram under the new one, or eight offers, the old one is dead. Leaves of the preview of 0.7.0 follow this too.
 
 ## Cost
 One badge for each leaf and reload, as at a host's restart.

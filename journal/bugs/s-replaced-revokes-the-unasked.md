@@ -14,7 +14,7 @@ The command dropped the error of its question, and took no serial number for ano
 ## Fix
 It revokes only once each gateway has named another serial number. A leaf's hosts answer for it.
 
-The same mistake was in five more places, which were found by reading. An old copy of the folder took `retry` for a mistyped id. The check after `--serial` took a marked denial for a gateway that is gone, and so did a roll call. A renewal went ahead though a listed gateway had not answered. A leaf took new credentials though its hosts had not answered.
+The same mistake was in four more places, which were found by reading. An old copy of the folder took `retry` for a mistyped id. The check after `--serial` took a marked denial for a gateway that is gone, and so did a roll call. A renewal went ahead though a listed gateway had not answered.
 
 ## Cost
 A dark gateway's old certificate can be revoked only without `--replaced`. A renewal waits for a gateway that is listed and does not answer.

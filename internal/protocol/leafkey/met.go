@@ -106,7 +106,7 @@ func (h *Hosts) Met(withKeyFile bool) (met []wire.Acquaintance) {
 // AskAboutMet asks a host that does not hold the leaf. That answers only if some are revoked.
 func (h *Hosts) AskAboutMet(to netip.AddrPort, withKeyFile bool) {
 	if met := h.Met(withKeyFile); len(met) > 0 {
-		// Under the run's own boot, a host of release 0.7.0 would begin a lease by its answer.
+		// Under the run's own boot, a host of the preview of 0.7.0 would begin a lease by its answer.
 		h.post(to, h.own.greeter, pack(&wire.Badge{Boot: h.Boot() ^ 2, Holds: allPieces, Met: met})[0])
 	}
 }

@@ -17,7 +17,7 @@ import (
 // Any member can write a host's name and address on a datagram, so a host signs what only a member itself could:
 // for a watch each word that a leaf runs or has said goodbye, and for a lookup the first word that it runs.
 
-// A host of release 0.7.0 signs no word, so a forger would claim to be one. But that release signs any token,
+// A host of the preview of 0.7.0 signs no word, so a forger would claim to be one. But that build signs any token,
 // and later ones none that begins with unsigningMark. The nonces of such tokens end in unsigningTry, as no other does.
 const (
 	unsigningMark = "0.7.0"

@@ -16,7 +16,7 @@ import (
 )
 
 // CheckReload checks the Profile, Settings, Seeds and Credentials of a config, and returns what puts them into use.
-// A leaf asks its hosts about other credentials, which may take [leafkey.TrialLasts].
+// A leaf asks its hosts about other credentials, and a member its neighbors, which may take 14 s.
 // The rest should be as at the start. Nothing changes before that call, which cannot fail. Only one reload may be under way.
 func (n *Node) CheckReload(config Config) (apply func(), _ error) {
 	// Only the start looks the names of its own addresses up.
@@ -50,7 +50,8 @@ func (n *Node) CheckReload(config Config) (apply func(), _ error) {
 	}, nil
 }
 
-// tryAtNeighbors refuses a certificate of another authority unless most neighbors that answer already trust that.
+// tryAtNeighbors refuses a certificate of another authority if most neighbors that answer do not trust that yet.
+// If none does, the gateway is cut off, and another reload undoes this one.
 // Other rows of this process may be taking it in the same reload.
 func (n *Node) tryAtNeighbors(own, old *credential.Credentials) error {
 	if own.Issuer == "" || own.Root == old.Root {
@@ -75,21 +76,22 @@ func (n *Node) tryAtNeighbors(own, old *credential.Credentials) error {
 			}
 		}
 	}
-	switch {
-	case answered == 0 && len(neighbors) > 0:
-		return invalid.Errorf("no neighbor has said whether it trusts their authority: reload it again")
-	case 2*distrusting > answered:
+	if 2*distrusting > answered {
 		return invalid.Errorf("%d of this gateway's %d neighbors do not trust their authority: "+
 			"give those the new ca.crt and reload them first, or restart it if that is meant", distrusting, len(neighbors))
 	}
 	return nil
 }
 
+// hostsSilentFor outlasts a fade and a round trip.
+const hostsSilentFor = 10 * time.Second
+
 // tryAtHosts refuses credentials with which a leaf would lose its hosts. One that hears no host has none to lose.
 func (n *Node) tryAtHosts(own *credential.Credentials) error {
 	const lookEvery = 20 * time.Millisecond
 	var fit leafkey.Fit
-	for end := time.Now().Add(leafkey.TrialLasts); time.Now().Before(end); time.Sleep(lookEvery) {
+	giveUpAt := time.Now().Add(hostsSilentFor)
+	for end := giveUpAt; time.Now().Before(end); time.Sleep(lookEvery) {
 		fit = leafkey.Fits
 		n.call(func() {
 			if leaf, isLeaf := n.role.(*gateway.Leaf); isLeaf {
@@ -99,10 +101,11 @@ func (n *Node) tryAtHosts(own *credential.Credentials) error {
 		if fit >= leafkey.Fits {
 			break
 		}
+		if fit != leafkey.Unanswered && end.Equal(giveUpAt) {
+			end = time.Now().Add(leafkey.TrialLasts) // Another host may yet take them.
+		}
 	}
 	switch fit {
-	case leafkey.Unanswered:
-		return invalid.Errorf("this leaf's hosts have not said whether they would take them: reload it again")
 	case leafkey.Revoked:
 		return keeper.ErrRevoked
 	case leafkey.IssuerUntrusted:

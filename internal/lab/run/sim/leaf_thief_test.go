@@ -143,8 +143,8 @@ func TestAMemberThatSeesTheTrafficCannotSpeakForAHost(t *testing.T) {
 	}
 }
 
-// A host of release 0.7.0 signs no word on leaves, but any token.
-func TestAHostOfTheFirstReleaseIsBelievedOnceItHasProvedThatItIsOne(t *testing.T) {
+// A host of the preview of 0.7.0 signs no word on leaves, but any token.
+func TestAHostOfThePreviewIsBelievedOnceItHasProvedThatItIsOne(t *testing.T) {
 	f := newCertifiedLeafFleet(t, issuer.New("fleet"), 1, 2)
 	m, n := newImpostor(f), f.leaves[1]
 	f.mustList(skipplus.Only(f.leaves[0].ID()), false, f.leaves[:1])
