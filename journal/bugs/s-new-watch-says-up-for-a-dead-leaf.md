@@ -21,4 +21,4 @@ One call of about 110 bytes for each leaf as such a watch begins. One that canno
 Nothing.
 
 ## Test
-`TestANewWatchSaysUpOnlyOfLeavesThatHaveRunSinceItBegan` and `TestAListThatOnlyAwaitsALeafsWordDarkensNobody`. For the client, `TestALeafThatANewStreamOnlyAwaitsIsNotDownUntilThatLacksIt`.
+`TestANewWatchSaysUpOnlyOfLeavesThatHaveRunSinceItBegan` and `TestAListThatOnlyAwaitsALeafsWordDarkensNobody`. For dates, `TestALeafRanWhenItWasLastHeard` and `TestALeafThatIsASuspectNoMoreStillRanOnlyWhenItWasLastHeard`. For the client, `TestALeafThatANewStreamOnlyAwaitsIsNotDownUntilThatLacksIt`.

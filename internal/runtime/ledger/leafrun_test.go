@@ -70,3 +70,18 @@ func TestAListThatOnlyAwaitsALeafsWordDarkensNobody(t *testing.T) {
 		t.Errorf("the dark are %q, and the list is %+v", dark, trust)
 	}
 }
+
+func TestALeafThatIsASuspectNoMoreStillRanOnlyWhenItWasLastHeard(t *testing.T) {
+	b := newBench(t)
+	b.run(600)
+	heardAt := b.now
+	b.watch.Note(leafUp(time.Millisecond), b.now)
+	b.run(10)
+	b.note(watch.Suspect, 1)
+	b.run(10)
+	b.watch.Note(leafUp(20*time.Second), b.now)
+	down := watch.Event{Kind: watch.Down, Gateway: wire.Pointer{ID: 1}, Reason: watch.ReasonSilent, SilentFor: time.Minute}
+	if after := b.watch.Note(down, b.now); after.After(heardAt) {
+		t.Errorf("it was heard at %v, and is said to have run until %v", heardAt, after)
+	}
+}

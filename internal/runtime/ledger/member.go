@@ -97,6 +97,9 @@ func (c clock) between(after, by instant) Date {
 // spokeAfter returns a time after which a gateway surely ran, whose return was heard at a time. It may have died while its word was on the way.
 // That time follows its last outage and retirement, or the next outage would pass for the same.
 func (m *member) spokeAfter(heardAt, now instant) instant {
+	if m.living() && heardAt < now { // A leaf's word may be older than a suspicion, which is no outage.
+		return max(heardAt.add(-safety.LongestRoundTrip), m.aliveAt)
+	}
 	return min(max(heardAt.add(-safety.LongestRoundTrip), max(m.at, m.retiredAt).add(time.Millisecond)), now)
 }
 
