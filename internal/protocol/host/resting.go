@@ -9,8 +9,9 @@ import (
 )
 
 // A leaf whose plan cannot pay for the tries of a lost site rests, for as long as its holder is not cut off.
+// Any other slows down in the end.
 
-// backTells is how often such a leaf is called once that site is back, unless it gets there.
+// backTells is how often either is called once that site is back, unless it gets there.
 const backTells = 3
 
 // hearsOtherSite reports whether any of a leaf's hosts there is not missing.
@@ -23,7 +24,7 @@ func (h *Host) hearsOtherSite(leaf skipplus.ID) bool {
 // cover completes the answer to a leaf that is alone.
 func (h *Host) cover(e *entry, held *wire.Held) {
 	held.Covers, held.OtherSiteOff = h.Spreading(), !h.hearsOtherSite(e.id)
-	if hasPlan := e.callEvery() > 0; hasPlan && held.OtherSiteOff {
+	if held.OtherSiteOff {
 		e.tellsOwed = backTells
 	}
 }

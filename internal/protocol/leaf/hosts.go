@@ -114,7 +114,7 @@ func (l *Leaf) knock() base.Time {
 	for _, seed := range l.config.Seeds {
 		known := slices.ContainsFunc(l.hosts, func(h host) bool { return h.Address == seed })
 		if seed.IsValid() && !known {
-			l.config.Ways.Choose(seed, base.Time(l.seedTries)*time.Second)
+			l.config.Ways.Choose(seed, base.Time(l.seedTries)*time.Second, false)
 			l.knockAt(wire.Pointer{Address: seed})
 		}
 	}

@@ -66,7 +66,8 @@ type Machine interface {
 // Ways are a machine's uplinks and ports. It must not call the leaf.
 type Ways interface {
 	// Choose comes before each try of a host, with how long those before have gone unanswered.
-	Choose(host netip.AddrPort, unanswered base.Time)
+	// With direct, its site has last seen the leaf with no NAT.
+	Choose(host netip.AddrPort, unanswered base.Time, direct bool)
 	// Taken says how the way now differs from what [Machine.SourceFor] gives. The usual uplink is not valid.
 	Taken(host netip.AddrPort) (uplink netip.Addr, otherPort bool)
 	// Answered is told of each datagram from a host.
@@ -76,7 +77,7 @@ type Ways interface {
 // oneWay has nothing to choose.
 type oneWay struct{}
 
-func (oneWay) Choose(netip.AddrPort, base.Time)        {}
+func (oneWay) Choose(netip.AddrPort, base.Time, bool)  {}
 func (oneWay) Taken(netip.AddrPort) (netip.Addr, bool) { return netip.Addr{}, false }
 func (oneWay) Answered(netip.AddrPort)                 {}
 

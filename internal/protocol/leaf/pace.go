@@ -55,6 +55,7 @@ func (l *Leaf) slowGap(s *site, alone bool) base.Time {
 func (l *Leaf) noteCover(s *site, covers, otherOff bool) {
 	if lostSite := l.other(s); lostSite.state == lost && (s.covers && !covers || s.otherOff && !otherOff) {
 		lostSite.hurry(l.self.Now)
+		lostSite.since = max(lostSite.since, l.self.Now-safety.Grace) // It slows down anew.
 	}
 	s.covers, s.otherOff = covers, otherOff
 }

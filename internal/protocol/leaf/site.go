@@ -116,7 +116,7 @@ func (l *Leaf) terms(to netip.AddrPort) wire.Terms {
 func (l *Leaf) chooseWays() {
 	for i := range l.sites {
 		if s := &l.sites[i]; s.state == trying && l.self.Now >= s.dueAt {
-			l.config.Ways.Choose(l.hosts.find(s.holder).address(), l.self.Now-s.since)
+			l.config.Ways.Choose(l.hosts.find(s.holder).address(), l.self.Now-s.since, s.direct.IsValid())
 		}
 	}
 }
@@ -299,7 +299,7 @@ func (l *Leaf) trySlowly(s *site) {
 func (l *Leaf) tryEachAddress(s *site, h *host, hold wire.Hold, eagerness leafkey.Eagerness) {
 	for _, address := range slices.Compact([]netip.AddrPort{h.Address, h.address()}) {
 		if chosen := s.state == trying && h.ID == s.holder && address == h.address(); !chosen {
-			l.config.Ways.Choose(address, l.self.Now-s.since)
+			l.config.Ways.Choose(address, l.self.Now-s.since, s.direct.IsValid())
 		}
 		l.postInFull(wire.Pointer{ID: h.ID, Address: address}, hold, eagerness)
 	}

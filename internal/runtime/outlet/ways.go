@@ -39,14 +39,14 @@ type hostWays struct {
 }
 
 // Choose is [leaf.Ways.Choose].
-func (o *Outlet) Choose(host netip.AddrPort, unanswered base.Time) {
+func (o *Outlet) Choose(host netip.AddrPort, unanswered base.Time, direct bool) {
 	if o.routes.Network().Has(host.Addr()) {
 		return
 	}
 	w := o.waysTo(host)
 	switch w.taken = w.proved; {
 	case unanswered >= uplinkTrial:
-		o.explore(host, w, unanswered)
+		o.explore(w, o.otherWays(host, direct), unanswered)
 	case unanswered > 0 || w.proved == way{}:
 		w.turn = 0
 	case w.wait > 0:
@@ -69,15 +69,17 @@ func (o *Outlet) waysTo(host netip.AddrPort) *hostWays {
 }
 
 // explore takes turns between the way that has worked and each of the others.
-func (o *Outlet) explore(host netip.AddrPort, w *hostWays, unanswered base.Time) {
+func (o *Outlet) explore(w *hostWays, ways []way, unanswered base.Time) {
 	if unanswered >= safety.Grace {
 		w.proved, w.taken, w.wait, w.gap = way{}, way{}, 0, 0
 	}
 	if w.turn++; w.turn%2 == 0 {
 		return
 	}
-	w.tried = o.otherWays(host)
-	others := slices.DeleteFunc(append([]way{{}}, w.tried...), func(other way) bool { return other == w.proved })
+	if w.tried = ways; !slices.Contains(ways, w.proved) {
+		w.tried = append(ways[:len(ways):len(ways)], w.proved)
+	}
+	others := slices.DeleteFunc(append([]way{{}}, ways...), func(other way) bool { return other == w.proved })
 	if len(others) == 0 {
 		return
 	}
@@ -86,13 +88,14 @@ func (o *Outlet) explore(host netip.AddrPort, w *hostWays, unanswered base.Time)
 	}
 }
 
-func (o *Outlet) otherWays(host netip.AddrPort) (ways []way) {
+// otherWays has no other port where there is no translation, since a firewall may admit only the usual one.
+func (o *Outlet) otherWays(host netip.AddrPort, direct bool) (ways []way) {
 	if o.socket.Address().Addr().IsUnspecified() {
 		for _, uplink := range o.routes.Uplinks(host.Addr()) {
 			ways = append(ways, way{Uplink: uplink})
 		}
 	}
-	if o.routes.Network().IsRouted(host.Addr()) {
+	if !direct && o.routes.Network().IsRouted(host.Addr()) {
 		ways = append(ways, way{spare: true})
 	}
 	return ways

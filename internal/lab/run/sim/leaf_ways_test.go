@@ -171,6 +171,20 @@ func TestARestingLeafIsCalledBackToASiteThatReturns(t *testing.T) {
 	f.mustList(allLeaves, false, f.leaves)
 }
 
+func TestLeavesAreBackAtASiteThatWasLongOffThoughTheirFirstTriesAreLost(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 20})
+	cutPower(f.site(0))
+	f.RunFor(45 * time.Minute)
+	f.start(f.site(0)...)
+	mend := f.Block(f.leaves, f.site(0))
+	f.RunFor(18 * time.Second)
+	mend()
+	f.RunFor(12 * time.Second)
+	if status := f.hosts[0].HostStatus(); status.Leases < len(f.leaves) {
+		t.Errorf("the host has %d leases", status.Leases)
+	}
+}
+
 func TestARestingLeafIsNotDeniedIfItsHolderIsLostAsTheOtherSiteReturns(t *testing.T) {
 	for name, lose := range map[string]func(*leafFleet){
 		"off":     func(f *leafFleet) { cutPower(f.site(1)) },
