@@ -77,7 +77,7 @@ func (o *Outlet) explore(w *hostWays, ways []way, unanswered base.Time) {
 		return
 	}
 	if w.tried = ways; !slices.Contains(ways, w.proved) {
-		w.tried = append(ways[:len(ways):len(ways)], w.proved)
+		w.tried = slices.Concat(ways, []way{w.proved})
 	}
 	others := slices.DeleteFunc(append([]way{{}}, ways...), func(other way) bool { return other == w.proved })
 	if len(others) == 0 {
