@@ -22,15 +22,18 @@ func TestAWatchFollowsRealGatewaysUntilItsOwnStops(t *testing.T) {
 	defer cancel()
 	pull, stop := iter.Pull2(fleet[0].Watch(ctx, fernmoor.Prefix(directorytest.FeederID(2, 1), 16)))
 	defer stop()
-	synced := false
+	// A stall of this process may lawfully make the watch stale. Only that, and the synced that ends it after the first, are passed over.
+	listed, stale := false, false
 	next := func() (fernmoor.Event, error) {
 		for {
-			// A stall of this process may lawfully make the watch stale for a while.
 			switch event, err, _ := pull(); {
-			case event.Kind == fernmoor.EventSynced && !synced:
-				synced = true
-				return event, err
-			case err != nil, event.Kind == fernmoor.EventUp && !synced, event.Kind == fernmoor.EventDown:
+			case event.Kind == fernmoor.EventHeartbeat:
+			case event.Kind == fernmoor.EventStale:
+				stale = listed
+			case event.Kind == fernmoor.EventSynced && stale:
+				stale = false
+			default:
+				listed = listed || event.Kind == fernmoor.EventSynced
 				return event, err
 			}
 		}

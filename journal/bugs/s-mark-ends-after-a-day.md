@@ -14,7 +14,7 @@ By design. Time was the only way for a fleet that had really shrunk to lose its 
 ## Fix
 A day lowers the remembered size only if three fifths of it are still counted, so that no mark depends on it. Otherwise the operator's word does: `expect_gateways`, or retiring the missing (`census/retired.go`).
 
-While the roster still has the missing, the size becomes its ids less the retired. That needs no memory, so a gateway that was off during the retirements gets there too. The ids of the missing expire after a week or two. From then on, only retirements that are new to the gateway count, or years of old ones would end the mark at a restart.
+While the roster still has the missing, the size counts as its ids less the retired. That needs no memory, so a gateway that was off during the retirements gets there too. The ids of the missing expire after a week or two. From then on, only retirements that are new to the gateway count, or years of old ones would end the mark at a restart.
 
 A vote that was withdrawn as the size fell to 16 or less was not told to the neighbors, and three of eight stayed marked. It is now.
 

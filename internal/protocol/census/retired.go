@@ -12,26 +12,31 @@ type retired struct {
 	total, listed int
 }
 
-// FollowRetirements takes the retired off the size of a fleet of which about half is missing, or more. That ends the mark of one that has really shrunk.
-// The register and the roster must have caught up.
+// FollowRetirements counts them, so that they end the mark of a fleet that has really shrunk. The register and the roster must have caught up.
 func (c *Census) FollowRetirements(table register.Table) {
 	before, most := c.retired, c.roster.Most()
 	now := c.countRetired(table, most)
 	c.retired.Set(now)
-	if now.total == 0 || !c.intact() || !(Reach{Now: c.counts[0], Before: c.size}).nearly() {
-		return
-	}
-	size := max(most-now.listed-c.conversions, 1)
 	// The ids of the missing expire after a week or two, and a roster may have been built anew. Then only new retirements can be theirs.
-	if (Reach{Now: most, Before: c.size}).fallen() {
-		if !before.Held() {
-			return
-		}
-		size = max(size, c.size-(now.total-before.Get().total))
+	added := now.total - before.Get().total
+	if c.intact() && before.Held() && added > 0 && c.outlasts(most) && (Reach{Now: c.counts[0], Before: c.size}).nearly() {
+		c.lowerSize(min(max(c.size-added, c.unretired(now)), c.size))
 	}
-	if size < c.size {
-		c.lowerSize(size)
+}
+
+// outlasts reports whether the size is of many more than a roster has.
+func (c *Census) outlasts(rosterLen int) bool { return Reach{Now: rosterLen, Before: c.size}.fallen() }
+
+func (c *Census) unretired(r retired) int { return max(r.rosterLen-r.listed-c.conversions, 1) }
+
+// activeSize is the remembered size less the retired. It is not saved, since a retirement can end.
+func (c *Census) activeSize() int {
+	r := c.retired.Get()
+	if r.listed == 0 || c.outlasts(r.rosterLen) {
+		return c.size
 	}
+	// The size is an estimate, and the roster may have ids that were retired before it was taken.
+	return min(c.size, max(c.unretired(r), c.size*c.unretired(r)/r.rosterLen))
 }
 
 // countRetired counts again only if the register or the roster has changed.

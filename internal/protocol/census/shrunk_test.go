@@ -57,3 +57,19 @@ func playLongPartition(t *testing.T, waits []time.Duration) {
 		t.Errorf("once all are retired, %d are still warned, and one answers %+v", warned(left), denial)
 	}
 }
+
+func TestTheMarkReturnsWhenTheRetirementsEnd(t *testing.T) {
+	world, nodes := converged(t, 40)
+	world.RunFor(counted)
+	left, version := nodes[:8], uint64(0)
+	world.Partition(left)
+	for _, marked := range []int{0, len(left)} {
+		version = register.Reversed(version)
+		for _, n := range nodes[len(left):] {
+			left[0].WriteRetirements(register.Retirement(n.ID(), version, 1))
+		}
+		if world.RunFor(2 * counted); warned(left) != marked {
+			t.Errorf("%d are warned, want %d", warned(left), marked)
+		}
+	}
+}

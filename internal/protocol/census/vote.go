@@ -78,7 +78,7 @@ func (c *Census) Revote() (changed bool) {
 	if (2*reach.Now < reach.Before || reach.nearly() && !handful) && (c.self.Joined || c.saidSize() > 0) {
 		v.steps.Set(uint8(min(math.Round(stepsToDouble*math.Log2(float64(reach.Before))), math.MaxUint8)))
 	}
-	ofMore := middleSize([]uint8{earlier}) > safety.SiteSize // They were told of that vote, before the size was lowered.
+	ofMore := middleSize([]uint8{earlier}) > safety.SiteSize // They were told of that vote, before many were retired.
 	return (earlier > 0) != (c.Vote() > 0) && (!handful || c.returning() || ofMore)
 }
 
@@ -88,7 +88,7 @@ func (c *Census) knownSize() int {
 	case c.expected.size > 0:
 		return c.expected.size
 	case c.counted && c.intact():
-		return c.size
+		return c.activeSize()
 	}
 	return c.saidSize()
 }
@@ -107,7 +107,7 @@ func (c *Census) gainsaid() bool {
 
 // changing reports whether a count is worth its cost. A fall by goodbyes shows in the audits and the neighbors' votes.
 func (c *Census) changing() bool {
-	audited := Reach{Now: c.counts[0], Before: max(c.size, c.expected.size)}
+	audited := Reach{Now: c.counts[0], Before: max(c.activeSize(), c.expected.size)}
 	return c.Vote() > 0 || c.dying() || c.returning() && c.counts[0] == 0 && !c.gainsaid() || c.counts[0] > 0 && audited.fallen() || c.saidSize() > 0
 }
 

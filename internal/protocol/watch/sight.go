@@ -45,17 +45,26 @@ type doubts []doubt
 // follow returns the doubts about some ids, each as old as the oldest earlier one that it touches.
 func (ds doubts) follow(ids idSet, now base.Time) (next doubts) {
 	for _, r := range ids {
-		since := now
-		first := sort.Search(len(ds), func(i int) bool { return ds[i].ids.To >= r.From })
-		for _, d := range ds[first:] {
-			if d.ids.From > r.To {
-				break
-			}
-			since = min(since, d.since)
-		}
-		next = append(next, doubt{r, since})
+		next = append(next, doubt{r, ds.oldest(r, now)})
 	}
 	return next
+}
+
+// oldest returns when the oldest doubt about any of some ids began, or now if there is none.
+func (ds doubts) oldest(ids skipplus.Range, now base.Time) base.Time {
+	first, since := sort.Search(len(ds), func(i int) bool { return ds[i].ids.To >= ids.From }), now
+	for _, d := range ds[first:] {
+		if d.ids.From > ids.To {
+			break
+		}
+		since = min(since, d.since)
+	}
+	return since
+}
+
+// since is oldest for one id.
+func (ds doubts) since(id skipplus.ID, now base.Time) base.Time {
+	return ds.oldest(skipplus.Only(id), now)
 }
 
 // begunBy returns the ids that were in doubt by a time.

@@ -67,9 +67,29 @@ func (w *Watcher) tellSilence(id skipplus.ID, before, now sight) {
 	if now.missed == 0 || now.doubted || !before.doubted && before.missed == now.missed {
 		return
 	}
+	w.noteLongSilence(id, now.missed.Duration())
+}
+
+// longInDoubt reports whether a member may have had one. Doubt begins about a probe after a death.
+func (w *Watcher) longInDoubt(m *member) bool {
+	return w.Self.Now-w.doubts.since(m.ID, w.Self.Now)+base.AdjacentEvery >= LongSilence
+}
+
+// noteEndOfDoubt follows the answer of a member that is no suspect. Those beside it say nothing if they have had their verdict, or were dead too.
+func (w *Watcher) noteEndOfDoubt(m *member, run uint32) {
+	askedInVain := m.owed && !m.inBulk && m.question.Tries > 1
+	unanswered := askedInVain && w.Self.Now-m.question.FirstAt-m.roundTrip+base.AdjacentEvery >= LongSilence
+	restarted := run != m.run && (m.foundLate || w.longInDoubt(m))
+	if unanswered || restarted {
+		w.noteLongSilence(m.ID, LostAfter)
+	}
+	m.foundLate = false
+}
+
+func (w *Watcher) noteLongSilence(id skipplus.ID, lasted base.Time) {
 	for _, c := range w.clients {
 		if c.silent != nil && c.ranges.contains(id) {
-			c.silent(id, now.missed.Duration())
+			c.silent(id, lasted)
 			return
 		}
 	}

@@ -59,9 +59,9 @@ func (s suspicion) tell(m *member) {
 
 // missedSince is when a member's silence was first noticed. On poor links those beside it do so many seconds before this gateway.
 func (s suspicion) missedSince(m *member) base.Time {
-	since := s.watcher.Self.Now
+	since := s.watcher.doubts.since(m.ID, s.watcher.Self.Now) // Inside a stretch that has died, it is asked late.
 	if m.question.Open() {
-		since = m.question.FirstAt
+		since = min(since, m.question.FirstAt)
 	}
 	for _, beside := range s.watcher.members.around(skipplus.Only(m.ID), 1) {
 		side := base.SideOf(beside.ID, m.ID)

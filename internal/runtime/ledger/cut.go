@@ -94,7 +94,7 @@ func (l *Ledger) noteHeal(from, to, now instant) {
 	h.from, h.to, h.seenAt, h.until = min(h.from, from), max(h.to, to), now, max(h.until, now.add(NoticeWithin))
 }
 
-// widenAcrossHeals moves the dates of those that may still run, and not have been found yet, up to now. Where no watch vouches, the next one does that.
+// widenAcrossHeals moves the dates of those that may still run, and not have been found yet, up to now. Where no watch has them in sight, the next one does that.
 func (l *Ledger) widenAcrossHeals(now instant) {
 	if l.revived = slices.DeleteFunc(l.revived, func(r revival) bool { return now >= r.to.add(NoticeWithin) }); len(l.revived) == 0 {
 		l.revived = nil
@@ -102,7 +102,7 @@ func (l *Ledger) widenAcrossHeals(now instant) {
 	if len(l.heals) == 0 {
 		return
 	}
-	vouched, cuts, revived := l.vouched(), l.cutsShown(now), l.takeRevivedBeyondCuts()
+	seen, cuts, revived := l.inSight(), l.cutsShown(now), l.takeRevivedBeyondCuts()
 	l.widenReturns(cuts, revived)
 	var unseen hull
 	for id, silence := range revived {
@@ -116,7 +116,7 @@ func (l *Ledger) widenAcrossHeals(now instant) {
 		if len(cuts) > 0 && cuts[0].ids.Contains(m.ID) {
 			cut = cuts[0]
 		}
-		if !m.living() && m.at < now && vouched.has(m.ID) {
+		if !m.living() && m.at < now && seen.has(m.ID) {
 			l.widen(m, cut, &unseen, now)
 		} else if m.living() && cut.shown && cut.to >= l.cutsToldAt && l.survivors[m.ID] == (gap{}) {
 			l.noteUnseen(m, cut.from.lessNotice(), &unseen)

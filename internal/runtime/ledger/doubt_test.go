@@ -42,3 +42,18 @@ func TestAStaleWatchBlursOnlyTheDatesThatItHasLostFromSight(t *testing.T) {
 		}
 	}
 }
+
+func TestAHealWhileTheWatchIsStaleForOthersBlursTheDatesBeyondTheCut(t *testing.T) {
+	b := newBench(t, 1, 2, 3, 4, 5, 6)
+	b.run(100)
+	b.note(watch.Down, 2, 3, 4)
+	b.run(50)
+	b.watch.Doubt(watch.Doubt{IDs: []skipplus.Range{skipplus.Only(6)}, Lost: true})
+	b.note(watch.Stale, 0)
+	b.note(watch.Up, 2, 4)
+	b.run(100)
+	b.note(watch.Synced, 0)
+	if got, want := b.dark(), "3 70 to 190 (first 100)"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

@@ -7,8 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
 const token = "a-token-that-is-long-enough"
@@ -28,12 +31,15 @@ func (g *grid) killFeeder(feeder int) {
 	}
 }
 
-// tripFeeder has each send a last gasp. Such a death needs no verdict, which a stall of this process may put off until its date is a span.
-func (g *grid) tripFeeder(feeder int) {
-	for _, gateway := range g.feeders[feeder] {
-		gateway.LastGasp()
-	}
+// witnessCrash kills a feeder, and waits until the agent has it as dark.
+// If stalls of this process have put the verdicts off until their dates are lawfully spans, the test has nothing to check.
+func (g *grid) witnessCrash(feeder int, awaitDark func()) {
+	began := time.Now()
 	g.killFeeder(feeder)
+	awaitDark()
+	if took := time.Since(began); took > watch.LostAfter {
+		g.t.Skipf("the verdicts took %v", took)
+	}
 }
 
 // neverSaysLive fails the test if this page, from now on, has that word for a moment. A line crew takes it for energized.
@@ -109,8 +115,7 @@ func besideTLS(t *testing.T) []string {
 func TestARetirementNeedsTheTokenAndCanBeUndone(t *testing.T) {
 	g := startGrid(t, append(besideTLS(t), "--picture", "0/0")...)
 	g.awaitMetric("fernmoor_dark_gateways 0")
-	g.tripFeeder(2)
-	g.awaitMetric("fernmoor_dark_gateways 3")
+	g.witnessCrash(2, func() { g.awaitMetric("fernmoor_dark_gateways 3") })
 
 	// No page was open, and the deaths were witnessed all the same.
 	p := g.open("#watch 0/0")

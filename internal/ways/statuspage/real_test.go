@@ -138,8 +138,9 @@ func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
 
 	// The feeder dies while no page is open.
 	p.do(chromedp.Navigate("about:blank"))
-	g.tripFeeder(2)
-	nodetest.Eventually(t, "the file has three dark", func() bool { return g.stored(" dark ") == 3 })
+	g.witnessCrash(2, func() {
+		nodetest.Eventually(t, "the file has three dark", func() bool { return g.stored(" dark ") == 3 })
+	})
 	p.goBack()
 	p.sees("real-back", "result", "0002 0001 Coldwater")
 	p.neverClear()
@@ -160,7 +161,7 @@ func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
 	p.await("!" + green)
 	g.must(g.feeders[3][1].Close())
 	g.startAgent()
-	firstSeen := strings.Replace(witnessed, "The last went", "Lost power", 1) + ". It may have run unseen since"
+	firstSeen := strings.Replace(witnessed, "The last went", "Went silent", 1) + ". It may have run unseen since"
 	feederRow := witnessed + ", or ran unseen until as late as"
 	for _, want := range []string{"4 gateways dark", "Not watched from", "It went between", feederRow, firstSeen} {
 		p.sees("real-restart", "result", want)

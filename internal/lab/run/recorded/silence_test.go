@@ -46,3 +46,60 @@ func TestEachLongSilenceOnPoorLinksIsInTheHistory(t *testing.T) {
 		}
 	})
 }
+
+// slowFleet has a center, and a few gateways with a round trip of 2.4 s. Those make the verdicts near them slow.
+func slowFleet(seed uint64, slow ...int) *recorded.Fleet {
+	f := datedFleet(seed, 0)
+	for _, more := range []float64{400, 800} {
+		for _, place := range slow {
+			f.Degrade(f.Nodes()[place:place+1], link.Profile{DelayMs: more})
+		}
+		f.RunFor(time.Minute)
+	}
+	return f
+}
+
+// mustShow demands that each of some gateways has a down or a gap from an outage.
+func mustShow(t *testing.T, f *recorded.Fleet, out []*recorded.Agent, outage func()) {
+	t.Helper()
+	before, _ := f.Agents[0].History()
+	outage()
+	f.RunFor(time.Minute)
+	events, err := f.Agents[0].History()
+	for _, a := range out {
+		shows := func(e store.Event) bool {
+			return e.IDs.Contains(a.Node.ID()) && (e.Kind == ledger.KindGap || e.Kind == ledger.KindDown)
+		}
+		if err != nil || !slices.ContainsFunc(events[len(before):], shows) {
+			t.Errorf("the outage of %d is in no event and no gap: %v", a.Node.ID(), err)
+		}
+	}
+}
+
+func TestASlowGatewaysSilenceIsInTheHistory(t *testing.T) {
+	search(t, func(t *testing.T, seed uint64) {
+		f := slowFleet(seed, troubled)
+		mustShow(t, f, f.Agents[troubled:troubled+1], func() {
+			heal := f.Partition(f.Nodes()[troubled : troubled+1])
+			f.RunFor(14 * time.Second)
+			heal()
+		})
+	})
+}
+
+func TestAFeederThatReturnsBeforeItsVerdictsIsInTheHistory(t *testing.T) {
+	search(t, func(t *testing.T, seed uint64) {
+		f := slowFleet(seed, 14, 25, 29)
+		feeder := f.Agents[16:24]
+		mustShow(t, f, feeder, func() {
+			for _, a := range feeder {
+				a.PowerCut()
+			}
+			f.RunFor(8 * time.Second)
+			for _, a := range feeder {
+				a.Start()
+				f.RunFor(250 * time.Millisecond)
+			}
+		})
+	})
+}
