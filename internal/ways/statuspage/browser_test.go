@@ -106,13 +106,21 @@ func (p phone) shoot(step string) {
 
 func (p phone) enter(field chromedp.CSS, text string) {
 	p.t.Helper()
+	p.awaitUncovered(field)
 	p.await(fmt.Sprintf(`document.querySelector(%q).value = "", true`, field))
 	p.do(chromedp.SendKeys(field, text+"\r"))
 }
 
 func (p phone) click(target chromedp.CSS) {
 	p.t.Helper()
+	p.awaitUncovered(target)
 	p.do(chromedp.Click(target))
+}
+
+// awaitUncovered waits until no dialog lies over an element. The page behind it may show a change before the request that made it has ended.
+func (p phone) awaitUncovered(target chromedp.CSS) {
+	p.t.Helper()
+	p.await(fmt.Sprintf(`document.querySelector("dialog:modal")?.contains(document.querySelector(%q)) ?? true`, target))
 }
 
 func (p phone) text(selector string) string {
