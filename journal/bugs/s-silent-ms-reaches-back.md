@@ -12,13 +12,13 @@ A gateway started, was found, and crashed half a second later. The next denial c
 A run answers lookups before any neighbor has taken it in, and the denier went by its last loss of a neighbor.
 
 ## Fix
-Any call of a gateway that is not acknowledged starts the count again, as a loss does. And a run with no neighbor gives its word only after three rounds, by which time it has called the peers that it remembers.
+Any call of a gateway that is not acknowledged starts the count again, as a loss does. And a run with no neighbor gives its word only after a round and a half, by which time its first calls have left.
 
 ## Cost
-A gateway that restarts is found up to 0.3 s later.
+A query that comes in a run's first 0.15 s is answered only at its next try.
 
 ## Tried in vain
-The first half alone left 10 of 18 wrong: runs of under 0.2 s were found before their first calls had left.
+The first half alone left 10 of 18 wrong: runs of under 0.2 s were found before their first calls had left. Keeping silent for three rounds let a crash loop with runs of 0.2 s hold up its feeder. Keeping silent only until its first datagram left 6 wrong.
 
 ## What is left
 If that call is lost, or the run remembers no peer, the denier still does not know of it. On a lossy link the count can also begin at a lost probe, about a second before the gateway's last answer to another.

@@ -120,7 +120,7 @@ func (p phone) click(target chromedp.CSS) {
 // awaitUncovered waits until no dialog lies over an element. The page behind it may show a change before the request that made it has ended.
 func (p phone) awaitUncovered(target chromedp.CSS) {
 	p.t.Helper()
-	p.await(fmt.Sprintf(`document.querySelector("dialog:modal")?.contains(document.querySelector(%q)) ?? true`, target))
+	p.await(fmt.Sprintf(`((dialog) => !dialog?.checkVisibility() || dialog.contains(document.querySelector(%q)))(document.getElementById("change"))`, target))
 }
 
 func (p phone) text(selector string) string {
