@@ -70,8 +70,6 @@ type member struct {
 	owed, again, inBulk bool
 	// missed: it has been up, and has missed the quick tries. The clients may not have been told yet.
 	missed bool
-	// foundLate: since its last answer, a search has ended a long doubt about it.
-	foundLate bool
 	// surroundings is the hash of its last update.
 	surroundings uint32
 }

@@ -252,7 +252,7 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 		case m.lead() != gateway.Address:
 			w.follow(m, gateway)
 		case m.doubtedAt <= s.began:
-			m.doubtedAt, m.foundLate = base.Never, m.foundLate || w.longInDoubt(m)
+			m.doubtedAt = base.Never
 		}
 	}
 }

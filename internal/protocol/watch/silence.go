@@ -79,11 +79,10 @@ func (w *Watcher) longInDoubt(m *member) bool {
 func (w *Watcher) noteEndOfDoubt(m *member, run uint32) {
 	askedInVain := m.owed && !m.inBulk && m.question.Tries > 1
 	unanswered := askedInVain && w.Self.Now-m.question.FirstAt-m.roundTrip+base.AdjacentEvery >= LongSilence
-	restarted := run != m.run && (m.foundLate || w.longInDoubt(m))
+	restarted := run != m.run && w.longInDoubt(m)
 	if unanswered || restarted {
 		w.noteLongSilence(m.ID, LostAfter)
 	}
-	m.foundLate = false
 }
 
 func (w *Watcher) noteLongSilence(id skipplus.ID, lasted base.Time) {
