@@ -93,6 +93,9 @@ func (l *load) askFrom(ctx context.Context, origin int, ids fernmoor.Range) (fro
 	for ; ; origin++ {
 		from = l.sites[origin%len(l.sites)]
 		turns := from.turns.Load()
+		if from.meant != asMember && !from.steadySince(turns) {
+			continue // A new leaf holds a request until it has joined, which takes longer than a client waits.
+		}
 		if found, err = ask(ctx, from.client, ids); err == nil || ctx.Err() != nil || from.steadySince(turns) {
 			return from, found, err
 		}
