@@ -18,7 +18,7 @@ Before a downgrade, the package checks the settings, and looks for hosts in the 
 The package of 0.6.1 first prints a next step that does not apply.
 
 ## Tried in vain
-Nothing.
+At first a retired host counted too. With no host left to take it off the list, the refusal never ended, as a second model found.
 
 ## Test
-`TestPackages`, in `manual.sh`.
+`TestPackages`, in `manual.sh`, and `TestARetiredHostKeepsNoFolderFromARollback`.
