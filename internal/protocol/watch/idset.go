@@ -41,6 +41,20 @@ func (s idSet) shared(other idSet) (both idSet) {
 	return both
 }
 
+// holdsShared reports whether it has all ids that are in both of two others. It allocates nothing.
+func (s idSet) holdsShared(a, b idSet) bool {
+	for _, r := range a {
+		from, to := b.meeting(r)
+		for _, o := range b[from:to] {
+			both := skipplus.Range{From: max(r.From, o.From), To: min(r.To, o.To)}
+			if at, end := s.meeting(both); at == end || s[at].From > both.From || s[at].To < both.To {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // with returns the ids that are in either set.
 func (s idSet) with(other idSet) idSet {
 	both := slices.Clone(s)

@@ -115,10 +115,13 @@ func (c *client) name(ids idSet, lost bool) {
 	if lost {
 		named = &c.lost
 	}
-	if added := ids.shared(c.ranges).without(*named); len(added) > 0 {
-		*named = named.with(added)
-		c.tell(Doubt{IDs: added, Lost: lost})
+	// Each pass comes here for each stale watch. Its garbage would lie among what new watches keep, and pin a page for each.
+	if named.holdsShared(ids, c.ranges) {
+		return
 	}
+	added := ids.shared(c.ranges).without(*named)
+	*named = named.with(added)
+	c.tell(Doubt{IDs: added, Lost: lost})
 }
 
 func (c *client) tell(doubt Doubt) {
