@@ -101,6 +101,9 @@ func (e *exchange) finishErrand() {
 	c := e.caller
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if e.turn != nil {
+		e.chargeAsParked(parkedErrandBytes)
+	}
 	if e.finished = true; !c.errands.writing && c.errands.underWay[0] == e {
 		c.errands.writing = true
 		c.server.scribes.Start(c.writeErrands)

@@ -33,8 +33,11 @@ type exchange struct {
 	turn    <-chan struct{}
 	done    chan struct{}
 	closing sync.Once
-	// refusalsAfter is under the caller's mutex.
+	// These are under the caller's mutex. next is the exchange whose turn follows.
 	refusalsAfter int
+	next          *exchange
+	parkedAnswer  []byte
+	parkedBytes   int
 
 	// errand is nil if a handler answers. started and finished are under the caller's mutex.
 	errand            Errand
@@ -111,7 +114,8 @@ func (e *exchange) Close() error {
 			c.writeRefusals(count)
 		}
 		c.server.release(e.class, int(e.heldBytes.Load()))
-		close(e.done)
+		c.server.accounts[parked].release(e.parkedBytes)
+		e.passTurn()
 	})
 	return nil
 }

@@ -23,6 +23,8 @@ const (
 	Bulk
 	// arriving is the memory for heads that are not whole yet.
 	arriving
+	// parked is that for answers which wait for earlier ones of their connection.
+	parked
 	classes
 )
 
@@ -31,10 +33,14 @@ var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Report: 5 <<
 
 // bytesAt is what they may hold with a [Config.Scale].
 func (c Class) bytesAt(scale int) int64 {
-	if c == Local || c == arriving {
+	switch c {
+	case Local, arriving:
 		return classBytes[c]
+	case parked:
+		return parkingPerScale * int64(scale-1)
+	default:
+		return classBytes[c] * int64(scale)
 	}
-	return classBytes[c] * int64(scale)
 }
 
 // keptFromPipelines of the memory for questions is for connections that have none under way.
@@ -144,7 +150,7 @@ func Release(ctx context.Context, bytes int) {
 	}
 }
 
-// holdOnly is for the request's own handler.
+// holdOnly is for whoever is working on the request.
 func (e *exchange) holdOnly(bytes int64) {
 	e.caller.server.accounts[e.class].release(int(e.heldBytes.Swap(bytes) - bytes))
 }
