@@ -90,8 +90,8 @@ type fullAgent struct {
 	url string
 }
 
-func serveLargest(t *testing.T, scale int) *fullAgent {
-	l := &largest{Fake: directorytest.NewFake(1, 2), holding: make(chan struct{}, 2*maxHistoryReaders), due: make(chan struct{})}
+func serveLargest(t *testing.T, scale, downs int) *fullAgent {
+	l := &largest{Fake: directorytest.NewFake(1, 2), downs: downs, holding: make(chan struct{}, 2*maxHistoryReaders), due: make(chan struct{})}
 	l.Changes, l.Self.Joined = make(chan fernmoor.Event), true
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -165,7 +165,7 @@ func TestEveryRequestIsTakenAtItsStatedMaximum(t *testing.T) {
 		"GET /metrics":                 {query: "district=64"},
 	}
 	var spec struct{ Paths map[string]map[string]any }
-	if err := json.NewDecoder(serveLargest(t, ordinaryScale).open(http.StatusOK, "GET /openapi.json", "")).Decode(&spec); err != nil {
+	if err := json.NewDecoder(serveLargest(t, ordinaryScale, 0).open(http.StatusOK, "GET /openapi.json", "")).Decode(&spec); err != nil {
 		t.Fatal(err)
 	}
 	for path, methods := range spec.Paths {
@@ -175,7 +175,7 @@ func TestEveryRequestIsTakenAtItsStatedMaximum(t *testing.T) {
 			if !listed {
 				t.Errorf("%s is not tried", name)
 			}
-			a := serveLargest(t, ordinaryScale)
+			a := serveLargest(t, ordinaryScale, 0)
 			close(a.due)
 			a.expect(a.open(http.StatusOK, strings.Replace(name, "{id}", id, 1)+"?"+request.query, request.body), "")
 		}
@@ -184,7 +184,7 @@ func TestEveryRequestIsTakenAtItsStatedMaximum(t *testing.T) {
 
 func TestAnyAgentTakesTwoReportsOnTheWholeFleetAndACenterAFullBatchToo(t *testing.T) {
 	for _, scale := range []int{ordinaryScale, centerScale} {
-		a := serveLargest(t, scale)
+		a := serveLargest(t, scale, 0)
 		reports := []io.Reader{a.open(http.StatusOK, "GET /v1/health?prefix=0/0", ""), a.open(http.StatusOK, "GET /v1/health?prefix=0/0", "")}
 		if t.Failed() {
 			return
@@ -202,7 +202,7 @@ func TestAnyAgentTakesTwoReportsOnTheWholeFleetAndACenterAFullBatchToo(t *testin
 }
 
 func TestFullBatchesFollowOneAnotherAndOneThatIsTooLarge(t *testing.T) {
-	a, batch := serveLargest(t, ordinaryScale), fullBatch()
+	a, batch := serveLargest(t, ordinaryScale, 0), fullBatch()
 	for range 3 {
 		_, _ = io.Copy(io.Discard, a.open(http.StatusRequestEntityTooLarge, "POST /v1/lookups", " "+batch))
 		_, _ = io.Copy(io.Discard, a.open(http.StatusOK, "POST /v1/lookups", batch))
@@ -211,8 +211,7 @@ func TestFullBatchesFollowOneAnotherAndOneThatIsTooLarge(t *testing.T) {
 
 func TestReadersGetPastALargeOutageAndThenLeaveRoomForAllWatches(t *testing.T) {
 	for _, c := range []struct{ scale, readers, downs int }{{centerScale, 4, fullPartition}, {centerScale, 1, fullFleet}, {ordinaryScale, 2, 8000}} {
-		a := serveLargest(t, c.scale)
-		a.downs = c.downs
+		a := serveLargest(t, c.scale, c.downs)
 		var reading sync.WaitGroup
 		for range c.readers {
 			reading.Go(func() {

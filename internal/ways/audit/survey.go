@@ -230,12 +230,19 @@ func (s *survey) record(result fernmoor.Result) {
 	s.progress(len(s.findings), len(s.ids))
 }
 
+func placeOf(twin fernmoor.Peer) string {
+	if !twin.Address.IsValid() {
+		return "behind NAT"
+	}
+	return "at " + twin.Address.String()
+}
+
 func findingOf(result fernmoor.Result) Finding {
 	switch {
 	case result.Err == nil, errors.Is(result.Err, fernmoor.ErrConflict):
 		finding := Finding{Outcome: Found, Address: result.Gateway.Address, Conflict: about(result.ID, result.Conflict)}
 		if both := finding.Conflict; len(both) > 1 {
-			finding.Note = fmt.Sprintf("conflict: two gateways use this id, at %s and at %s", both[0].Address, both[1].Address)
+			finding.Note = fmt.Sprintf("conflict: two gateways use this id, %s and %s", placeOf(both[0]), placeOf(both[1]))
 		}
 		return finding
 	case !errors.Is(result.Err, fernmoor.ErrNotFound):

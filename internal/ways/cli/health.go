@@ -110,7 +110,11 @@ func (f *statusFlags) showTag(cmd *cobra.Command, agent *client.Client, typed st
 	if err != nil {
 		return err
 	}
-	counts, err := directory.CountByTag(directory.WithMaxAge(cmd.Context(), directory.LongestMaxAge), agent, r, f.by, f.noteProgress(cmd))
+	ctx := cmd.Context()
+	if !cmd.Flags().Changed("max-age") {
+		ctx = directory.WithMaxAge(ctx, directory.LongestMaxAge)
+	}
+	counts, err := directory.CountByTag(ctx, agent, r, f.by, f.noteProgress(cmd))
 	if errors.Is(err, fernmoor.ErrInvalid) { // An agent that knows no leaves takes no age.
 		counts, err = directory.CountByTag(cmd.Context(), agent, r, f.by, f.noteProgress(cmd))
 	}

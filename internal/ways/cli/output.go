@@ -72,7 +72,7 @@ func remarks(caveats fernmoor.Caveats, advice answer.Advice) string {
 	}
 	for i := 1; i < len(caveats.Conflict); i += 2 {
 		shown, other := caveats.Conflict[i-1], caveats.Conflict[i]
-		fmt.Fprintf(&lines, "Conflict: two gateways use the id %s, at %s and at %s. Either may be the copy.\n", shown.ID, addressText(shown.Address), other.Address)
+		fmt.Fprintf(&lines, "Conflict: two gateways use the id %s, at %s and at %s. Either may be the copy.\n", shown.ID, addressText(shown.Address), addressText(other.Address))
 	}
 	for _, id := range caveats.Relayed {
 		fmt.Fprintf(&lines, "%s is relayed: some gateways cannot reach it directly, so its address may not work from here.\n", id)

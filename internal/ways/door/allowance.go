@@ -8,7 +8,7 @@ const (
 	// slack is what any gateway may hold, for which the usual limits leave room.
 	slack = 11 << 20
 	// idleBurst connections with no request are let in although memory is short.
-	idleBurst = 256
+	idleBurst = 128
 	// Watches last, so they get only one part in watchShare of a reduced allowance. So do connections.
 	watchShare, connectionShare = 3, 3
 )

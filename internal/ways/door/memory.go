@@ -51,7 +51,7 @@ const (
 	// allBytes is for requests and connections together. Their limits add up to more than an agent has, so idle connections give way.
 	allBytes = 36 << 20
 	// What a connection holds, as measured: its stack and buffers.
-	plainBytes, sealedBytes = 7 << 10, 24 << 10
+	plainBytes, sealedBytes = 9 << 10, 24 << 10
 )
 
 // shedIdle closes idle connections while memory is short. Those with TLS cost much to make again, so they stay unless the allowance is reduced.
