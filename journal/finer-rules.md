@@ -85,7 +85,7 @@ Until there can be proof, several losses at once are *held*. Each waits for at m
 Only *news* takes a hold past the deadline, to 27 s at most, and only for losses within 3 s of its start. News is word of two of those that few neighbors hold, or of one that is slow or whose own neighbors do not answer. A side that is cut off, beside a distant gateway, needs none, and a gateway whose own link has faded has none.
 One gateway's hold goes two hops, and spreads from where it meets another's, or a gateway that has word from across. Holds ride on Syncs, and a narrow gateway that misses most keeps them 3 s longer.
 
-A gateway that finds its place after the block began is an *arrival*, which the far side has not lost. It sends a veto on its own id to the ways every 1.5 s, and they lodge it on every side. In a fleet of over 1,024, one on the large side does so for a minute only.
+A gateway that finds its place after the block began is an *arrival*, which the far side has not lost. It sends a veto on its own id to the ways every 1.5 s, and they lodge it on every side. In a fleet of over 1,024, one on the large side does so for a minute only, and those who could deny it keep it as a loss behind the tie.
 
 A *spoke* reaches three neighbors at most, beside a tie that another has told of. While its relay has a queue, it repeats no try or call through that within twice the wait.
 

@@ -109,8 +109,23 @@ func (j *Join) Describe(n *overlay.Neighbor, m *wire.Standing) {
 		m.Unsure, m.Merged = wire.SpanOf(max(j.Tenure.UnsureFor(n.ID), j.Table.UntoldFor())), j.Self.Joined && j.founding.merged
 	}
 	if n.Joining && !j.Self.Joined {
-		m.Unsure, m.Unanswered = wire.SpanOf(safety.Patience), wire.SpanOf(min(j.triesOthersFor(), j.Tenure.Repair()))
+		m.Unsure, m.Unanswered = wire.SpanOf(safety.Patience), wire.SpanOf(max(min(j.triesOthersFor(), j.Tenure.Repair()), j.crossesFor()))
 	}
+}
+
+// crossesFor is how long other joiners must not take themselves for cut off, since this one or another has reached the fleet across a block.
+// Each hop takes some off, so the word cannot keep itself alive.
+func (j *Join) crossesFor() base.Time {
+	relayed := 0
+	for i := 0; i < len(j.Table.Neighbors) && j.Tenure.Port.HasPaths(); i++ {
+		if j.Detector.Ways().Relayed(j.Table.Neighbors[i]) {
+			relayed++
+		}
+	}
+	if relayed >= fewEnds && j.Table.Anchored() { // loss brings in one or two
+		return safety.Patience
+	}
+	return j.waits.foundAt - j.Self.Now - j.Tenure.Repair()
 }
 
 // triesOthersFor is how much longer a silent seed or lost peer keeps this gateway from founding a fleet.
@@ -125,6 +140,9 @@ func (j *Join) triesOthersFor() base.Time {
 func (j *Join) OnStanding(n *overlay.Neighbor, m *wire.Standing) {
 	j.hearFounder(n, m)
 	if w, now := &j.waits, j.Self.Now; !j.Self.Joined {
+		if hop := j.Tenure.Repair(); w.foundAt < now+hop && m.Unanswered.Duration() > 2*hop {
+			j.Detector.TellAll(func(other *overlay.Neighbor) bool { return other.Joining && other != n })
+		}
 		w.sureAt, w.foundAt = max(w.sureAt, now+m.Unsure.Duration()), max(w.foundAt, now+m.Unanswered.Duration())
 		if at := now + m.Unlisted.Duration(); m.Roster != 0 && (!w.vouched || at < w.listedAt) {
 			w.listedAt, w.vouched = at, true

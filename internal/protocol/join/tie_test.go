@@ -35,11 +35,32 @@ func TestAJoinerThatHangsOnTheEndOfAPairWaitsForATie(t *testing.T) {
 		r.Pass(usualWaits)
 		r.mustBeJoined(name, false)
 		r.hearTie(safety.VetoLasts)
-		r.Pass(safety.ArrivalTakes + moment)
-		r.mustBeJoined(name+", and a tie has come", true)
+		r.Pass(safety.VetoEvery + time.Second)
+		r.mustBeJoined(name+", and a tie has come", false)
+		receipt := wire.Veto{Arrived: true, Awaited: true, Named: []wire.Named{{ID: r.Self.ID}}}
+		r.Tenure.OnVeto(repairtest.From(near), &receipt)
+		r.Pass(time.Second)
+		r.mustBeJoined(name+", and its veto has crossed", true)
 	}
 
 	untold := behindEnd(t, true)
 	untold.Pass(usualWaits + safety.Patience)
 	untold.mustBeJoined("once a proof has had its time", true)
+}
+
+func TestWordOfAJoinerThatReachesAcrossABlockIsPassedOnAndLapses(t *testing.T) {
+	r := newRig(t, false, near, edge)
+	unanswered := func() time.Duration {
+		var m wire.Standing
+		r.Neighbor(edge).Joining = true
+		r.join.Describe(r.Neighbor(edge), &m)
+		return m.Unanswered.Duration()
+	}
+	r.join.OnStanding(r.Neighbor(near), &wire.Standing{Unanswered: wire.SpanOf(safety.Patience)})
+	if told := unanswered(); told < safety.Patience/2 || told >= safety.Patience {
+		t.Errorf("it asks the next to wait for %v", told)
+	}
+	if r.Self.Now += safety.Patience; unanswered() > r.Tenure.Repair()+moment {
+		t.Errorf("after its time, it asks the next to wait for %v", unanswered())
+	}
 }

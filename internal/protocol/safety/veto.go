@@ -31,8 +31,8 @@ const (
 	TieRemembered = 4 * LongestVeto
 	// ArrivalLasts is the lease of a gateway that has joined behind it. Each of two ways may keep a renewal for half of VetoEvery.
 	ArrivalLasts = VetoLasts + VetoEvery
-	// ArrivalTakes lets the first such veto be lost, and the second spread.
-	ArrivalTakes = VetoEvery + time.Second
+	// ArrivalKept is how long those who could deny it keep that. A way that is full and narrow can pass no renewal for 10 s.
+	ArrivalKept = 2 * ArrivalLasts
 )
 
 // MostArrivals is how many such leases one field link can keep renewed.
@@ -41,6 +41,12 @@ const MostArrivals = 1024
 // Bridge is how long after a block's first missed try its vetoes may come, if the only bridge has this round trip.
 // An accusation and its answer take a call's trips. The rest is for the accusation to be made, and the vetoes to spread.
 func Bridge(roundTrip time.Duration) time.Duration { return VetoEvery + callTrips*roundTrip }
+
+// LaggingWay is the same if that bridge has this lag. Each step takes a turn, and a turn's budget is too little for all who ask.
+func LaggingWay(lag time.Duration) time.Duration { return Bridge(3 * lag) }
+
+// LongestLaggingWay is the most of that for which losses wait with no word at all. A storm's answers must still come within 10 s.
+const LongestLaggingWay = 6 * time.Second
 
 // SlowEnd is how long after that try word may come of a silent gateway with this round trip, or of those behind it, if only one neighbor still reaches it.
 // It must miss several tries before it is sought. No storm waits longer for that than for the slowest bridge.
@@ -53,6 +59,13 @@ func SlowEnd(roundTrip time.Duration) time.Duration {
 func Stretch(hold, roundTrip time.Duration) time.Duration {
 	const quick = 200 * time.Millisecond
 	return time.Duration(float64(min(hold, HoldDeadline)) * max(roundTrip-quick, 0).Seconds())
+}
+
+// Untold is how much longer than a lease a way may leave a gateway without testimony, if it can give a few at this period.
+// Dozens may be waiting for their turns.
+func Untold(every time.Duration) time.Duration {
+	const usual, turns = 600 * time.Millisecond, 16
+	return min(turns*max(every-usual, 0), TieRemembered/2)
 }
 
 // SlowTie is how long the proof of a tie may take if it must cross such a link: for the end to be sought, to seek in turn, and to testify.

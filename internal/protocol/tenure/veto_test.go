@@ -96,3 +96,24 @@ func TestAMomentOfDirectEchoesBringsNobodyToThisSideOfATie(t *testing.T) {
 		r.MustJudge("after its verdict", near, want)
 	}
 }
+
+func TestInALargeFleetAnArrivalIsKeptForAsLongAsItsTie(t *testing.T) {
+	for listed, want := range map[int]tenure.Standing{safety.MostArrivals: tenure.Absent, safety.MostArrivals + 1: tenure.Vetoed} {
+		r := tenured(t, lower, near, edge)
+		r.Self.Listed = listed
+		arrival := func() *wire.Veto {
+			return &wire.Veto{Lasts: wire.SpanOf(safety.ArrivalLasts), Hops: 1, Named: []wire.Named{{ID: inside}}}
+		}
+		r.Tenure.OnVeto(repairtest.From(lower), arrival())
+		r.Pass(safety.ArrivalKept - moment)
+		r.MustJudge("while a full way passes no renewal", inside, tenure.Vetoed)
+		r.Tenure.OnVeto(repairtest.From(lower), arrival())
+		for age := base.Time(0); age < 2*safety.TieRemembered; age += safety.VetoEvery {
+			r.Tenure.OnTie(repairtest.From(lower), &wire.Tie{Lasts: wire.SpanOf(safety.VetoLasts), Hops: 1, AgeTenths: uint32(age.Seconds() * 10)})
+			r.Pass(safety.VetoEvery)
+		}
+		r.MustJudge("long after its last renewal", inside, want)
+		r.Pass(safety.LongestVeto)
+		r.MustJudge("once the tie has ended", inside, tenure.Absent)
+	}
+}

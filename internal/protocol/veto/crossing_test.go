@@ -244,3 +244,20 @@ func TestAPoorLinkNeedsNoLongerProofWhereTheBridgeSeesAWall(t *testing.T) {
 		t.Errorf("it named %d", named)
 	}
 }
+
+func TestATieOutlastsTheRestOfAWayThatCanSeldomTestify(t *testing.T) {
+	for every, want := range map[time.Duration]bool{step: false, 2 * time.Second: true} {
+		r := bereft(right[:2]...)
+		r.forgetInViews(right[:2]...)
+		r.pass(safety.LongestVeto, func() { r.testimony(wire.Testimony{Walled: true, Every: wire.SpanOf(every)}, 0, right[:2]...) })
+		if !r.Tied() {
+			t.Fatal("it has no tie")
+		}
+		if r.pass(2*safety.LongestVeto, idle); r.Tied() != want {
+			t.Errorf("30 s after the word of a way that testifies every %v, a tie: %v", every, !want)
+		}
+		if r.pass(2*safety.LongestVeto, idle); r.Tied() {
+			t.Errorf("the tie of a way that testifies every %v does not lapse", every)
+		}
+	}
+}

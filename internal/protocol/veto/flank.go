@@ -61,13 +61,19 @@ func (v *Flanks) flank(id skipplus.ID, side base.Side, since base.Time) uint64 {
 }
 
 // silentSince is when a loss was first missed, or last heard of. Older answers than a veto's longest are not kept.
+// A slow neighbor's first tries lie seconds apart, and chance may have taken those before any block. So only the last that led to its loss count.
 func (v *Flanks) silentSince(id skipplus.ID) base.Time {
 	since := v.Self.Now - safety.LongestVeto
 	if l := v.find(id); l != nil {
-		since = max(since, l.missedAt, min(l.heardUntil-safety.VetoLasts, v.Self.Now))
+		since = max(since, l.missedAt, min(max(l.silentAt, l.heardUntil-safety.VetoLasts), v.Self.Now))
 	}
 	if n := v.Table.Neighbors.Find(id); n != nil && n.Probing() {
 		since = max(since, n.Challenge().FirstAt)
+	}
+	for other, at := range v.reached.All() {
+		if other == id {
+			since = max(since, at)
+		}
 	}
 	return since
 }
@@ -100,8 +106,11 @@ func (v *Flanks) unflanked(id skipplus.ID) bool {
 // wary reports whether word of others that fell silent with a gateway may yet come. It ends, since a flank may be blocked from this gateway alone.
 // A storm that is under way has all neighbors watched, and its front would leave no flank alive to answer.
 func (v *Flanks) wary(id skipplus.ID) bool {
+	if v.amongFew() {
+		return false
+	}
 	if n := v.Table.Neighbors.Find(id); n != nil && !n.PresumedDead() {
-		return n.Doubted() && (v.amongPoorLinks() || n.Slowed || n.Slowest() >= slowEnd)
+		return n.Doubted() && (v.amongPoorLinks() || n.Slowed || v.lagsAlone(n) || n.Slowest() >= slowEnd)
 	}
 	l := v.find(id)
 	if l == nil || l.missedAt == base.LongAgo {
@@ -109,7 +118,7 @@ func (v *Flanks) wary(id skipplus.ID) bool {
 	}
 	since := v.silentSince(id)
 	switch silence := v.Self.Now - since; {
-	case silence >= safety.LongestVeto || !l.narrow && !l.poorWitness && !v.amongPoorLinks():
+	case silence >= safety.LongestVeto || !l.narrow && !l.poorWitness && !v.laggards.Has(id) && !v.amongPoorLinks():
 		return false
 	case silence < safety.VetoLasts:
 		return true
@@ -117,6 +126,9 @@ func (v *Flanks) wary(id skipplus.ID) bool {
 		return !v.inStorm(since) && silence < safety.HoldDeadline+safety.Stretch(safety.HoldDeadline, v.meanTrip())
 	}
 }
+
+// amongFew reports whether the fleet is a handful. One stretch is then all of it, and every trial waits for the slowest way.
+func (v *Flanks) amongFew() bool { return v.Self.Listed <= safety.SiteSize }
 
 func (v *Flanks) amongPoorLinks() bool {
 	return v.Pacer.Lossy() || safety.Stretch(safety.HoldDeadline, v.Pacer.RoundTrip()) > 0
@@ -224,10 +236,25 @@ func (v *Flanks) reviewFlanks() {
 	}
 }
 
+// lagsAlone reports whether a neighbor is short of CPU, and this gateway has not lately been. Where both are, the trials allow for it.
+func (v *Flanks) lagsAlone(n *overlay.Neighbor) bool {
+	return n.Lagging() && v.Self.Calm() && !v.Self.Lagging()
+}
+
 // noteLaggard follows a loss.
 func (v *Flanks) noteLaggard(n *overlay.Neighbor) {
-	if n.Lagging() {
+	if v.lagsAlone(n) {
 		v.laggards.Renew(n.ID, v.Self.Now, maxFlanks)
+	}
+}
+
+// heardLaggard dates its silence anew. It may have been presumed dead for its lag alone, before any block.
+func (v *Flanks) heardLaggard(id skipplus.ID) {
+	if !v.laggards.Has(id) {
+		return
+	}
+	if l := v.find(id); l != nil {
+		l.silentAt = v.Self.Now
 	}
 }
 

@@ -16,9 +16,9 @@ import (
 // hiddenOne lies beyond all neighbors on the right, and never is the longest span.
 const hiddenOne, never = 300, wire.Span(255)
 
-type oneLoss skipplus.ID
-
-func (l oneLoss) Lost(s veto.Stretch) bool { return s.Beside(skipplus.ID(l)) }
+func oneLoss(id skipplus.ID) veto.LostBeside {
+	return func(s veto.Stretch) bool { return s.Beside(id) }
+}
 
 func (r *rig) hearHidden(m wire.Hidden) {
 	m.Lasts, m.Subject = wire.SpanOf(safety.VetoLasts), coretest.Peer(hiddenOne)
@@ -130,6 +130,35 @@ func TestALaggardHasATurnToAnswerAfterItsFlanks(t *testing.T) {
 		}
 		if r.pass(time.Second, idle); r.Shadows(lost) {
 			t.Errorf("with a lag of %v, it waits for a second turn", lag)
+		}
+	}
+}
+
+func TestATryThatWasLostLongBeforeALossDoesNotDateIt(t *testing.T) {
+	r, lost := newRig(), right[1]
+	r.miss(lost)
+	r.echo(right[2])
+	r.wait(safety.HoldDeadline)
+	r.PresumedDead(r.Neighbor(lost))
+	if r.hearHidden(wire.Hidden{DirectAgo: never}); !r.Shadows(lost) {
+		t.Error("an answer from before the block has released it")
+	}
+}
+
+func TestASuspectThatALaggardStillListsCountsAsHiddenForItsTurns(t *testing.T) {
+	suspect, lost, way := right[2], right[1], left[0]
+	for lag, want := range map[time.Duration]bool{0: false, time.Second: true} {
+		r := newRig()
+		r.Neighbor(way).Synced(r.Self.Now, &wire.Sync{Neighbor: true, Wanted: true, Joined: true, Lag: uint8(lag / wire.SlackUnit)})
+		r.wait(step)
+		r.lose(lost)
+		r.miss(suspect)
+		r.ReviewHidden(oneLoss(lost))
+		if r.wait(safety.Verdict); r.Shadows(lost) != want {
+			t.Errorf("with a lag of %v, the loss beside it waits: %v", lag, !want)
+		}
+		if r.wait(safety.HoldDeadline); r.Shadows(lost) {
+			t.Errorf("with a lag of %v, it waits past the deadline", lag)
 		}
 	}
 }

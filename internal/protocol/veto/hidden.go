@@ -27,21 +27,15 @@ type hidden struct {
 
 // Hiders find such gateways, and tell of them.
 type Hiders struct {
+	*Load
+	*Leases
 	*Flanks
+	*Bridge
 	soughtAt base.Time
 }
 
-// Losses are the former neighbors that have gone silent.
-type Losses interface {
-	// Lost reports whether any lies in a stretch, other than at its middle.
-	Lost(Stretch) bool
-}
-
-// hiddenReview is one look for such gateways.
-type hiddenReview struct {
-	*Hiders
-	losses Losses
-}
+// LostBeside reports whether any former neighbor that has gone silent lies in a stretch, other than at its middle.
+type LostBeside func(Stretch) bool
 
 // Stretch is the part of the ring around an id that has no neighbor which answers directly.
 type Stretch struct {
@@ -70,8 +64,8 @@ func (v *Hiders) stretchAround(id skipplus.ID) Stretch {
 }
 
 // hasCompany reports whether this gateway misses another in the stretch around one.
-func (v hiddenReview) hasCompany(s Stretch) bool {
-	return v.losses.Lost(s) || slices.ContainsFunc(v.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Doubted() && s.Beside(n.ID) })
+func (v *Hiders) hasCompany(s Stretch, lost LostBeside) bool {
+	return lost(s) || slices.ContainsFunc(v.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Doubted() && s.Beside(n.ID) })
 }
 
 // onSmallSide reports whether this gateway may be behind a block. Word of who answers directly must not cross that, since it is false on the other side.
@@ -83,7 +77,7 @@ func (v *Hiders) OnHidden(from *session.Sender, m *wire.Hidden) {
 	if from.Via.IsValid() || m.Alone && apart {
 		return
 	}
-	if ago := m.DirectAgo.Duration(); ago < safety.LongestVeto && !apart {
+	if ago := m.DirectAgo.Duration(); ago < safety.LongestVeto && !apart && !v.lags(from.ID) {
 		v.reached.Renew(m.Subject.ID, sentAt-ago, maxFlanks)
 	}
 	v.hide(m.Subject, sentAt+min(m.Lasts.Duration(), safety.LongestVeto), m.Alone)
@@ -109,50 +103,72 @@ func (v *Hiders) hide(subject wire.Pointer, until base.Time, alone bool) {
 }
 
 // ReviewHidden looks for such gateways, and passes on what is news. It also drops junk.
-func (v *Hiders) ReviewHidden(losses Losses) {
+func (v *Hiders) ReviewHidden(lost LostBeside) {
 	now := v.Self.Now
 	if v.hidden = slices.DeleteFunc(v.hidden, func(h hidden) bool {
 		return h.until < now-safety.VetoEvery || h.until > now+safety.LongestVeto || h.passedUntil > h.until || h.since > now
 	}); len(v.hidden) == 0 {
 		v.hidden = nil
 	}
-	if !v.Self.Joined {
+	if !v.Self.Joined || v.amongFew() {
 		return
 	}
 	// One whose own link has just come back hears of everybody through others.
 	if (now-v.soughtAt).Abs() >= reviewEvery/2 && !v.Detector.Own.Returned() {
 		v.soughtAt = now
-		hiddenReview{v, losses}.seekHidden()
+		v.seekHidden(lost)
 	}
 	for i := range v.hidden {
-		hiddenReview{v, losses}.passHidden(&v.hidden[i])
+		v.passHidden(&v.hidden[i], lost)
 		v.Self.RepairBy(now + 2*reviewEvery)
 	}
 }
 
 // seekHidden goes through those that have been heard through another while they were missed here, and those that answer only through a relay.
-func (v hiddenReview) seekHidden() {
+func (v *Hiders) seekHidden(lost LostBeside) {
+	var renewalTakes base.Time // more than usual, if the word comes through one that is short of CPU
+	for _, n := range v.Table.Neighbors {
+		if v.lagsAlone(n) && !n.PresumedDead() {
+			takes := safety.LaggingWay(n.Shortage().Lag)
+			renewalTakes = max(renewalTakes, takes-safety.VetoLasts)
+			v.awaitLaggard(n, min(takes, safety.LongestLaggingWay), lost)
+		}
+	}
 	for i := range v.leases {
 		switch l, n := &v.leases[i], v.Table.Neighbors.Find(v.leases[i].id); {
 		case !l.apart(v.Self.Now):
 		case n == nil:
-			v.witnessHidden(wire.Pointer{ID: l.id, Address: l.address}, l.directAt-v.Pacer.RoundTrip(), l.heardUntil)
+			v.witnessHidden(wire.Pointer{ID: l.id, Address: l.address}, l.directAt-v.Pacer.RoundTrip(), l.heardUntil+renewalTakes, lost)
 		case n.Doubted():
-			v.witnessHidden(n.Pointer, n.DirectAt-n.RoundTrip(), l.heardUntil)
+			v.witnessHidden(n.Pointer, n.DirectAt-n.RoundTrip(), l.heardUntil+renewalTakes, lost)
 		}
 	}
 	for i := 0; i < len(v.Table.Neighbors) && v.Port.HasPaths(); i++ {
 		if n := v.Table.Neighbors[i]; !n.Doubted() && v.Detector.Ways().Relayed(n) {
-			v.witnessHidden(n.Pointer, n.DirectAt-n.RoundTrip(), n.EchoedAt()+safety.VetoLasts)
-			v.witnessAlone(n)
+			v.witnessHidden(n.Pointer, n.DirectAt-n.RoundTrip(), n.EchoedAt()+safety.VetoLasts, lost)
+			v.witnessAlone(n, lost)
+		}
+	}
+}
+
+// awaitLaggard takes a suspect for hidden while a neighbor that is short of CPU still lists it, and has not had the turns in which to say that it runs.
+// That one may be the only way to a whole stretch, where others know nothing of it. The dead of each storm beside it wait too, so only the first count.
+func (v *Hiders) awaitLaggard(way *overlay.Neighbor, takes base.Time, lost LostBeside) {
+	for _, n := range v.Table.Neighbors {
+		if !n.Accused() || n.Lagging() || !v.Table.Hints.Holds(way.Slot, n.ID) {
+			continue
+		}
+		missedAt := n.Challenge().FirstAt
+		if until := missedAt + takes; until > v.Self.Now && !v.inStorm(missedAt) && v.hasCompany(v.stretchAround(n.ID), lost) {
+			v.hide(n.Pointer, until, false)
 		}
 	}
 }
 
 // witnessHidden gives this gateway's own word. That grows with the block's age, so a false one is brief, and a full link can miss renewals.
 // It holds no loss from before the gateway's last direct answer, or each survivor of a moving storm would hold all its dead.
-func (v hiddenReview) witnessHidden(subject wire.Pointer, directAt, until base.Time) {
-	if !base.Usable(subject.Address) || v.returned(subject.ID) || !v.hasCompany(v.stretchAround(subject.ID)) {
+func (v *Hiders) witnessHidden(subject wire.Pointer, directAt, until base.Time, lost LostBeside) {
+	if !base.Usable(subject.Address) || v.returned(subject.ID) || !v.hasCompany(v.stretchAround(subject.ID), lost) {
 		return
 	}
 	for _, h := range v.hidden {
@@ -160,13 +176,15 @@ func (v hiddenReview) witnessHidden(subject wire.Pointer, directAt, until base.T
 			until += (v.Self.Now - h.since) / 3
 		}
 	}
-	v.reached.Renew(subject.ID, directAt, maxFlanks)
+	if !v.lags(subject.ID) && !v.laggards.Has(subject.ID) { // or the two may miss each other on one side of a block
+		v.reached.Renew(subject.ID, directAt, maxFlanks)
+	}
 	v.hide(subject, min(until, v.Self.Now+safety.LongestVeto), false)
 }
 
 // witnessAlone tells of a neighbor behind a relay whose own view has nobody between it and gateways that answer directly. It is the way to nobody.
-func (v hiddenReview) witnessAlone(n *overlay.Neighbor) {
-	if !n.InOrder() || !v.hasCompany(v.stretchAround(n.ID)) || v.onSmallSide() {
+func (v *Hiders) witnessAlone(n *overlay.Neighbor, lost LostBeside) {
+	if !n.InOrder() || !v.hasCompany(v.stretchAround(n.ID), lost) || v.onSmallSide() {
 		return
 	}
 	view, at, beside := v.Table.ViewOf(n), n.EchoedAt(), []*overlay.Neighbor{n}
@@ -191,7 +209,7 @@ func (v hiddenReview) witnessAlone(n *overlay.Neighbor) {
 }
 
 // passHidden tells the neighbors, if the word concerns this gateway, and they have not been told as much of the same stretch.
-func (v hiddenReview) passHidden(h *hidden) {
+func (v *Hiders) passHidden(h *hidden, lost LostBeside) {
 	now := v.Self.Now
 	if h.until < h.passedUntil+max(safety.VetoEvery*2/3, (h.until-now)/4) || h.until < now+leastGrace {
 		return
@@ -204,7 +222,7 @@ func (v hiddenReview) passHidden(h *hidden) {
 			}
 		}
 	}
-	if !s.has(h.ID) || !v.hasCompany(s) {
+	if !s.has(h.ID) || !v.hasCompany(s, lost) {
 		return
 	}
 	h.passedUntil = h.until
@@ -222,7 +240,7 @@ func (v *Hiders) tellHidden(word *wire.Hidden, first bool) {
 		left = len(v.Table.Neighbors)
 	}
 	for _, i := range v.Self.Random.Perm(len(v.Table.Neighbors)) {
-		if n := v.Table.Neighbors[i]; left > 0 && v.answersDirectly(n) && v.hasRoom(n, first) {
+		if n := v.Table.Neighbors[i]; left > 0 && v.answersDirectly(n) && (first || !n.Lagging()) && v.hasRoom(n, first) {
 			v.Pacer.Post(pacer.Chores, n.Address, word)
 			left--
 		}
@@ -234,11 +252,17 @@ func (v *Hiders) tellHidden(word *wire.Hidden, first bool) {
 func (v *Hiders) wordOf(h *hidden) *wire.Hidden {
 	ago := safety.LongestVeto + roundGap
 	for id, at := range v.reached.All() {
-		if id == h.ID && !v.onSmallSide() {
+		if id == h.ID && !v.onSmallSide() && (h.alone || !v.isWayTo(id)) {
 			ago = min(ago, v.Self.Now-at)
 		}
 	}
 	return &wire.Hidden{Lasts: wire.SpanOf(h.passedUntil-v.Self.Now) - 1, Alone: h.alone, DirectAgo: wire.SpanOf(ago), Subject: h.Pointer}
+}
+
+// isWayTo reports whether a gateway answers here while others miss it. Its answers then say nothing of their side.
+func (v *Hiders) isWayTo(id skipplus.ID) bool {
+	n := v.Table.Neighbors.Find(id)
+	return n != nil && v.answersDirectly(n) && slices.ContainsFunc(v.complaints, func(c complaint) bool { return c.id == id })
 }
 
 // repeatHidden adds a few to the Sync that is under way.

@@ -21,7 +21,7 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.R
 		m.Named[i].Ago = wire.SpanOf(m.Named[i].Ago.Duration() + transit)
 	}
 	if m.Arrived {
-		v.onArrived(m)
+		v.onArrived(from, m)
 		return
 	}
 	if v.hurriesMaydays() && len(m.Named) == 1 && m.Named[0].ID == from.ID {
@@ -45,6 +45,9 @@ func (v *Vetoes) OnTie(from *session.Sender, m *wire.Tie, lost func(func(Loss) b
 		v.noteEnds(from.Address, m.Far)
 	}
 	if m.Hops == 0 && !v.hasProof() {
+		if !v.Self.Joined && !from.Via.IsValid() && !m.Awaited {
+			v.renewTie(&wire.Tie{Lasts: wire.SpanOf(m.Lasts.Duration() - v.transit(from.ID)), AgeTenths: m.AgeTenths, Way: m.Way})
+		}
 		return // a single blocked gateway misses everybody, so it takes a second proof to show that it has a side
 	}
 	word := *m
@@ -131,6 +134,7 @@ func (v *Vetoes) HeardFrom(from *session.Sender) {
 	v.EndInquest(from.ID)
 	v.heardThroughJam(from)
 	v.noteVoice(from)
+	v.heardLaggard(from.ID)
 	if len(v.complaints) == 0 {
 		return
 	}

@@ -59,6 +59,9 @@ func (r *rig) pass(period time.Duration, each func()) (named []skipplus.ID) {
 		r.review()
 	}
 	for _, sent := range repairtest.Only[*wire.Veto](r.Take()) {
+		if sent.Message.Arrived && sent.Message.Awaited {
+			continue // a receipt
+		}
 		for _, gateway := range sent.Message.Named {
 			named = append(named, gateway.ID)
 		}

@@ -1,6 +1,10 @@
 package chaos
 
-import "testing"
+import (
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+)
 
 func TestEveryFamilyOfDistrictsCanBeSavedAsText(t *testing.T) {
 	for _, family := range Families() {
@@ -11,6 +15,16 @@ func TestEveryFamilyOfDistrictsCanBeSavedAsText(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestADistrictBehindAPairInBadWeatherIsSeldomDenied(t *testing.T) {
+	t.Parallel()
+	const fleets = 8
+	var shown []error
+	for nth := range uint64(fleets) {
+		shown = append(shown, denialsIn(t, InWeather.Generate(100+nth).AnswersOnly(), 1)...)
+	}
+	knownbug.AtMost(t, "n-weak-pair-is-proved-too-late", knownbug.Rate{Most: 3, Of: fleets}, shown)
 }
 
 func TestNobodyInABlockedDistrictIsDenied(t *testing.T) {
