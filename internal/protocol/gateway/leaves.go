@@ -276,6 +276,10 @@ func (l *leaves) hearMember(from wire.Pointer, message wire.Message) bool {
 		if l.host != nil {
 			l.host.OnAsk(from, m)
 		}
+	case *wire.Vouch:
+		if l.host != nil {
+			l.host.OnVouch(from, m)
+		}
 	case *wire.Renewed:
 		if l.host != nil {
 			l.host.OnRenewed(from.ID, m)

@@ -14,11 +14,19 @@ import (
 // backTells is how often either is called once that site is back, unless it gets there.
 const backTells = 3
 
-// hearsOtherSite reports whether any of a leaf's hosts there is not missing.
 func (h *Host) hearsOtherSite(leaf skipplus.ID) bool {
+	_, heard := h.heardInOtherSite(leaf)
+	return heard
+}
+
+// heardInOtherSite returns the best of a leaf's hosts there that this one hears, if any.
+func (h *Host) heardInOtherSite(leaf skipplus.ID) (skipplus.ID, bool) {
 	ranking := h.List.Hosts().Rank(leaf)
 	others := ranking.In((hostid.Site(h.Self.ID) + 1) % hostid.Sites)
-	return slices.ContainsFunc(others, h.hears)
+	if i := slices.IndexFunc(others, h.hears); i >= 0 {
+		return others[i], true
+	}
+	return 0, false
 }
 
 // cover completes the answer to a leaf that is alone.

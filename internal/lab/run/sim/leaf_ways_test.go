@@ -135,6 +135,43 @@ func TestHostsThatRestartKeepTheLeasesOfSlowLeaves(t *testing.T) {
 	})
 }
 
+func TestAHostThatReturnsRevivesNoLeafThatHasStoppedMeanwhile(t *testing.T) {
+	for name, meanwhile := range map[string]func(*leafFleet){
+		"the other site runs":     func(*leafFleet) {},
+		"the other site restarts": func(f *leafFleet) { f.start(f.hosts[1]) },
+		"the other site is off":   func(f *leafFleet) { cutPower(f.hosts[1:]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 12})
+			stopped := f.leaves[:4]
+			f.slowDown(stopped)
+			f.RunFor(time.Minute)
+			cutPower(f.hosts[:1])
+			stop := func() {
+				for _, n := range stopped {
+					n.Stop()
+				}
+				f.RunFor(5 * time.Second)
+			}
+			stop()
+			f.start(stopped...)
+			f.RunFor(20 * time.Second)
+			stop()
+			meanwhile(f)
+			f.start(f.hosts[0])
+			f.RunFor(30 * time.Second)
+			for _, n := range stopped {
+				call := LookupCall(n.ID())
+				call.MaxAge = time.Hour
+				answer := f.patiently(call)
+				if answer.Outcome == search.Found || answer.Outcome == search.Retry && f.hosts[1].core != nil {
+					t.Errorf("%v gets %v", n.ID(), answer.Outcome)
+				}
+			}
+		})
+	}
+}
+
 // newRestingFleet has leaves with a plan, whose first site has been off for some keep-alives.
 func newRestingFleet(t *testing.T, authority *issuer.Authority, wanted time.Duration, monthlyMB float64) *leafFleet {
 	plan, _ := leaf.NewPlan(monthlyMB, wanted, false)
