@@ -206,6 +206,9 @@ func (w *Watcher) add(gateway wire.Pointer, spread base.Time) {
 // remove tells the clients that a member is down, and forgets it.
 func (w *Watcher) remove(m *member, reason string, partitioned bool) {
 	event := m.event(Down)
+	if reason == ReasonSilent {
+		event.Missed = wire.SpanOf(w.Self.Now - suspicion{w}.missedSince(m))
+	}
 	event.Partitioned, event.Reason, event.Returns = partitioned, reason, w.returnsOf(m)
 	w.tell(m, event)
 	if partitioned && !w.partitioned {

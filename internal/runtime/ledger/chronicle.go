@@ -83,7 +83,7 @@ func (c *chronicle) markDowns(leaves watch.IDSet) (end func()) {
 	return func() { c.marking, c.markedLeaves = false, nil }
 }
 
-// enterDown is for a gateway that has just been darkened. MissedAt is when it was first tried in vain, or zero if it was no suspect.
+// enterDown is for a gateway that has just been darkened. MissedAt is when it was first tried in vain, or zero.
 // The verdict on a silent one is witnessed, but not its death. That followed the last probe that it answered.
 func (l *Ledger) enterDown(m *member, missedAt, now instant) {
 	if !l.chronicles(m.ID) {

@@ -8,6 +8,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -236,24 +237,46 @@ func (w *Watch) noteSuspect(id skipplus.ID, since instant) {
 	}
 }
 
+// loss is how a watch has lost a gateway. The last two are as in [watch.Event].
+type loss struct {
+	why       cause
+	witnessed bool
+	silentFor time.Duration
+	missed    wire.Span
+}
+
+// missedAt returns when the gateway was first tried in vain, or zero if that is not known.
+func (lost loss) missedAt(m *member, now instant) (at instant) {
+	if lost.missed == math.MaxUint8 { // It says no more than that.
+		return 0
+	}
+	if lost.missed > 0 {
+		at = now.add(-lost.missed.Duration())
+	}
+	if m.phase == suspect {
+		at = min(cmp.Or(at, m.at), m.at)
+	}
+	return at
+}
+
 // darken dates the death of a gateway that was living.
-func (l *Ledger) darken(m *member, why cause, witnessed bool, silentFor time.Duration, now instant) {
+func (l *Ledger) darken(m *member, lost loss, now instant) {
+	witnessed, silentFor, missedAt := lost.witnessed, lost.silentFor, lost.missedAt(m, now)
 	until := l.watchedUntil(m.ID)
 	if witnessed && l.vouchedSince(skipplus.Only(m.ID)) == nil {
 		until = max(until, now.add(-watch.LostAfter)) // It may have been in doubt since.
 	} else if witnessed {
 		until = now // A gateway that is cut off still watches its own side.
 	}
-	var missedAt instant
 	if m.phase == suspect {
-		until, missedAt = min(until, m.at), m.at
+		until = min(until, m.at)
 	}
 	ranAt := until.add(-NoticeWithin)
 	if silentFor > 0 { // Nobody sees a leaf fall silent between its keep-alives.
 		ranAt = now.add(-silentFor)
 	}
 	m.aliveAt = max(m.aliveAt, ranAt)
-	m.phase, m.cause, m.at, m.witnessed = dark, why, now, witnessed && silentFor == 0
+	m.phase, m.cause, m.at, m.witnessed = dark, lost.why, now, witnessed && silentFor == 0
 	m.twin, m.listed = nil, 0
 	l.touch(m)
 	l.enterDown(m, missedAt, now)

@@ -66,7 +66,7 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 		}
 		if i, found := l.search(id); found {
 			if m := l.members[i]; m.living() {
-				l.darken(m, causeOf(event.Reason), w.witnesses(id), event.SilentFor, now)
+				l.darken(m, loss{causeOf(event.Reason), w.witnesses(id), event.SilentFor, event.Missed}, now)
 			}
 			return l.clock.history(l.members[i]).After
 		}
@@ -110,7 +110,7 @@ func (w *Watch) catchUp(synced *watch.Event, now instant) {
 			switch {
 			case synced.Unheard.Has(m.ID):
 			case m.living() && m.listed < w.opened:
-				l.darken(m, silent, false, l.mayBeSilentFor(m, synced.Leases, now), now)
+				l.darken(m, loss{why: silent, silentFor: l.mayBeSilentFor(m, synced.Leases, now)}, now)
 			case !m.living() && !seen.has(m.ID) && !listened:
 				l.recheck(m, now)
 			}

@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/run/recorded"
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
@@ -31,6 +35,44 @@ func TestASilentDownSaysFromWhenItsOutageMayHaveLasted(t *testing.T) {
 		}
 		if near < 3 {
 			t.Errorf("only %d of 3 are dated within %v", near, usualMargin)
+		}
+	})
+}
+
+// The gateways inside a feeder that dies have no neighbor left to miss them. Poor links elsewhere make their verdicts slow.
+func TestNorIsADeadFeedersStartAfterItsDeath(t *testing.T) {
+	search(t, func(t *testing.T, seed uint64) {
+		const size, feeder, usualMargin = 32, 6, 8 * time.Second
+		f := recorded.NewFleet(seed)
+		for i := range skipplus.ID(size) {
+			f.Add(1+i, sim.FieldLink, i == 0)
+		}
+		center := f.Agents[0]
+		f.Seeds = append(f.Seeds, center.Node.Address())
+		for _, a := range f.Agents {
+			a.Start()
+		}
+		if seed%2 == 1 {
+			f.Degrade([]*sim.Node{f.Nodes()[6], f.Nodes()[17], f.Nodes()[28]}, link.Profile{DelayMs: 1200})
+		}
+		for _, first := range []int{8, 20} {
+			f.RunFor(2 * time.Minute)
+			diedAt := center.TimeOfDay()
+			for _, a := range f.Agents[first : first+feeder] {
+				a.PowerCut()
+			}
+			f.RunFor(time.Minute)
+			events, _ := center.History()
+			downs := slices.DeleteFunc(events, func(e store.Event) bool { return e.Kind != ledger.KindDown || e.Noted.Before(diedAt) })
+			for _, down := range downs {
+				early := diedAt.Sub(down.After)
+				if early < 0 || down.Witnessed && early > usualMargin {
+					t.Errorf("%d died at %v, and is dated %+v", down.IDs.From, diedAt, down.Date)
+				}
+			}
+			if len(downs) != feeder {
+				t.Errorf("it has %d downs", len(downs))
+			}
 		}
 	})
 }
