@@ -399,5 +399,6 @@ func (l *leaves) audit() {
 		l.host.Audit()
 	} else if l.g.self.Joined {
 		l.list.Withdraw(l.g.self.ID) // An earlier run may have been a host.
+		l.standInForHosts()
 	}
 }

@@ -34,11 +34,11 @@ func (t *table) survey(now base.Time, witness skipplus.ID) (s survey) {
 			continue
 		}
 		leased, twinned := now < e.leasedUntil(), e.twin(now).IsValid()
-		lapsed := e.wasLeased && !leased
+		lapsed := e.wasLeased && !leased || e.wasPresent && now >= e.until
 		if lapsed || e.hadTwin != twinned {
 			s.lapsed = append(s.lapsed, e.id)
 		}
-		e.wasLeased, e.hadTwin = leased, twinned
+		e.wasLeased, e.wasPresent, e.hadTwin = leased, now < e.until, twinned
 		if e.own {
 			s.countOwn(now, e)
 		}

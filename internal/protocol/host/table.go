@@ -101,8 +101,8 @@ type entry struct {
 	retiredAt base.Time
 	// awaited: a watch has been told that it does not answer, and is to have news of its next word.
 	awaited bool
-	// wasLeased and hadTwin are as at the last sweep.
-	wasLeased, hadTwin bool
+	// At the last sweep, some run wasLeased, the present one was with wasPresent, and it hadTwin.
+	wasLeased, wasPresent, hadTwin bool
 	// It was last rung at rungAt. So many rings have gone unanswered, and the last answer took roundTrip.
 	rungAt, roundTrip base.Time
 	rings             uint8

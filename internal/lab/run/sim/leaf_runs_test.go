@@ -485,3 +485,42 @@ func TestAWatchKeepsNoTwinThatHasStoppedBesideASlowOne(t *testing.T) {
 		t.Errorf("it ends with %+v", last[slow.ID()])
 	}
 }
+
+func TestAFleetThatHasGivenUpItsHostsMarksNothing(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 2})
+	gone, member := f.leaves[0], f.Add(f.leaves[1].ID(), FieldLink)
+	cutPower(slices.Concat(f.leaves, f.hosts))
+	f.start(member)
+	f.hosts[0].Config.Host = nil
+	f.start(f.hosts[0])
+	f.RunFor(30 * time.Second)
+	f.mustDeny(gone, true)
+	f.retire(gone)
+	f.retire(f.hosts[1])
+	f.RunFor(time.Minute)
+	f.mustList(allLeaves, false, []*Node{member})
+	member.PowerCut()
+	f.RunFor(30 * time.Second)
+	f.mustDeny(member, false)
+}
+
+func TestAnEarlierRunsLongLeaseDoesNotKeepALeafUp(t *testing.T) {
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 30})
+	f.slowDown(f.leaves[:1])
+	next := f.addLeaf()
+	next.Config.ID = f.leaves[0].ID()
+	var last watch.Kind
+	f.members[0].Watch(Watch{Ranges: []skipplus.Range{skipplus.Only(next.ID())}, Told: func(_ time.Duration, e watch.Event) {
+		if e.Kind <= watch.Down {
+			last = e.Kind
+		}
+	}})
+	f.RunFor(5 * time.Second)
+	f.leaves[0].PowerCut()
+	f.start(next)
+	f.RunFor(time.Minute)
+	next.PowerCut()
+	if f.RunFor(leaseLasts + 15*time.Second); last == watch.Up {
+		t.Error("it is still up")
+	}
+}
