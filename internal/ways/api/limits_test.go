@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -18,6 +19,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/directory"
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
 	"fernmoor.example/fernmoor/internal/ways/door"
@@ -103,12 +105,16 @@ func serveLargest(t *testing.T, scale, downs int) *fullAgent {
 	return &fullAgent{l, t, "http://" + listener.Addr().String()}
 }
 
-// open leaves the answer unread, and fails the test unless it has the code.
-func (a *fullAgent) open(code int, line, body string) io.Reader {
+func (a *fullAgent) request(line, body string) *http.Request {
 	method, target, _ := strings.Cut(line, " ")
 	request, _ := http.NewRequestWithContext(a.t.Context(), method, a.url+target, strings.NewReader(body))
 	request.Header.Set("Authorization", "Bearer token")
-	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The test's context ends it.
+	return request
+}
+
+// open leaves the answer unread, and fails the test unless it has the code.
+func (a *fullAgent) open(code int, line, body string) io.Reader {
+	response, err := http.DefaultClient.Do(a.request(line, body)) //nolint:bodyclose // The test's context ends it.
 	if err != nil {
 		a.t.Errorf("%.80s: %v", line, err)
 		return http.NoBody
@@ -226,4 +232,19 @@ func TestReadersGetPastALargeOutageAndThenLeaveRoomForAllWatches(t *testing.T) {
 			a.open(http.StatusOK, "GET /v1/watch?prefix=0/0", "")
 		}
 	}
+}
+
+func TestAnOrdinaryAgentsReaderGetsPastAWholePartition(t *testing.T) {
+	a := serveLargest(t, ordinaryScale, fullPartition)
+	close(a.due)
+	request := a.request("GET /v1/events?down_after=1m&follow=true", "")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		err = errors.New(response.Status)
+	}
+	knownbug.Always(t, "s-small-agent-holds-too-few-downs", err)
 }

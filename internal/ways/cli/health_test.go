@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
+	"fernmoor.example/fernmoor/directory"
 	"fernmoor.example/fernmoor/internal/ways/api"
 )
 
@@ -29,6 +32,27 @@ func TestStatusOfAPrefixSucceedsOnlyIfItSawEveryone(t *testing.T) {
 	} {
 		if code, output := askAgent(t, c.address, c.command); code != c.code || !strings.Contains(output, c.want) {
 			t.Errorf("%s: got %d, %.300s", c.command, code, output)
+		}
+	}
+}
+
+func TestCountingByATagCallsNoLeafUnlessItIsToldTo(t *testing.T) {
+	ages, handler := make(chan string, 100), api.Handler(api.Config{Directory: stormyFleet()})
+	agent := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/gateways" {
+			ages <- r.URL.Query().Get("max_age")
+		}
+		handler.ServeHTTP(w, r)
+	}))
+	defer agent.Close()
+	for flag, want := range map[string]time.Duration{"": directory.LongestMaxAge, " --max-age 30s": 30 * time.Second} {
+		if code, output := askAgent(t, agent.URL, "status 0101000000000000/60 --by firmware"+flag); code != exitOK {
+			t.Fatalf("got %d, %s", code, output)
+		}
+		for len(ages) > 0 {
+			if age, _ := time.ParseDuration(<-ages); age != want {
+				t.Errorf("with %q, it allows %s", flag, age)
+			}
 		}
 	}
 }

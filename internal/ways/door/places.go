@@ -67,7 +67,7 @@ func affordable(wanted, scale, files int) int {
 // take returns false if ctx ends first. Otherwise the place must be freed.
 func (p *Places) take(ctx context.Context, guest *Guest, lobby *Lobby) bool {
 	for p.full != nil && p.full() {
-		if p.evictOne(); sleep(ctx, roomPause) != nil {
+		if p.evictOne(); p.full() && sleep(ctx, roomPause) != nil {
 			return false
 		}
 	}
