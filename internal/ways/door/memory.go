@@ -29,12 +29,12 @@ const (
 )
 
 // classBytes is what all requests of a class may hold together, at an ordinary agent. Each has room for its largest request.
-var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Report: 5 << 20, Watch: 12 << 20, Bulk: 12 << 20, arriving: 2 << 20}
+var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Report: 5 << 20, Watch: 12 << 20, Bulk: 12 << 20, arriving: 1 << 20}
 
 // bytesAt is what they may hold with a [Config.Scale].
 func (c Class) bytesAt(scale int) int64 {
 	switch c {
-	case Local, arriving:
+	case Local:
 		return classBytes[c]
 	case parked:
 		return parkingPerScale * int64(scale-1)
