@@ -45,8 +45,8 @@ func TestCountingByATagCallsNoLeafUnlessItIsToldTo(t *testing.T) {
 		handler.ServeHTTP(w, r)
 	}))
 	defer agent.Close()
-	for flag, want := range map[string]time.Duration{"": directory.LongestMaxAge, " --max-age 30s": 30 * time.Second} {
-		if code, output := askAgent(t, agent.URL, "status 0101000000000000/60 --by firmware"+flag); code != exitOK {
+	for flag, want := range map[string]time.Duration{"": directory.LongestMaxAge, "--max-age=30s": 30 * time.Second} {
+		if code, output := askAgent(t, agent.URL, "status 0101000000000000/60 --by firmware "+flag); code != exitOK {
 			t.Fatalf("got %d, %s", code, output)
 		}
 		for len(ages) > 0 {
