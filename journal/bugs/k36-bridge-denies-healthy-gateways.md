@@ -70,12 +70,15 @@ Those seeds guided the work, and no others were played. At 1,000 gateways, `stor
 A side that no datagram of a bridge reaches cannot tell its wall from a plain cut, and denies with the mark. Nobody else has checked that argument, and no search has shown such a run.
 Those behind a wall that the bridge does not hold are covered only by holes, and the checker excuses their denial.
 
-By reading, a side of over 1,024 that was cut off and gets only a few links back [is still denied](n-partly-healed-district-is-denied.md). Agents of 0.6.0 know no ties, so a tied district is also denied while part of the fleet runs that.
+A side of over 1,024 that was cut off and gets only a few links back [has a fix](s-arrival-in-a-large-fleet-lapses.md). Agents of 0.6.0 know no ties, so a tied district is also denied while part of the fleet runs that.
 
 With half the fleet on 0.5.0, 2 of 300 runs of `walls` denied, and 4 of 400 on an earlier build. All six deny on 0.5.0 alone too, as do 8820079 and 8820188. Seed 7079 denied in none of 4 replays.
 Seed 70782472 denies in 7 of 40 mixed replays, and in none of 40 with this release alone. By the seeds' draw, its narrow bridge ran this release in all seven, so 0.5.0 may not be alone to blame.
 Counting answered pleas toward the word of a wall changed nothing. Also giving that word at five answered accusations, as 0.5.0 does ([patch](../patches/r031-wall-on-first-answers.patch)), left 9 of 40.
 
-[One case is new since 0.6.1](../results-0.7.md#a-new-denial), and denies in half of its replays.
+[One case is new since 0.6.1](../results-0.7.md#a-new-denial), and denied in half of its replays. [Flanks](../flanks.md) mended that family. The line that began it was not looked for.
+
+**A way that may send 8 datagrams a second** testified to each gateway so seldom that the tie lapsed, and stayed so. A proof now counts for up to 30 s longer, by how often its way says that it can testify.
+Of 74 such fleets, 9 denied before that and 5 after, with 142 and 57 wrong answers. The four that we traced came in the block's first 30 s, and three of them on its small side, where nearly all were marked. Their word came after the holds had ended.
 
 **Test.** `TestTheHardestCasesKeepThePromises` bounds these rates. The fixes have `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, `search/lastcall_test.go`, and `fernlab chaos --vary walls`.

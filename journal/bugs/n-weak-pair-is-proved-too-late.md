@@ -53,7 +53,7 @@ A block's first seconds. That is no limit: in each trace, word that tells the bl
 | Every link is poor | `every-witness-of-a-block-is-weak`: 1 of 8 and then none of 8, against 5 of 6 before | Not traced again |
 | Both ends are narrow, and the far one is blocked one way | `pair-is-blocked-one-way`: 1 of 16, and all before | Not traced again |
 | A district on 64 kbit/s is blocked one way | 1 of 20 fleets, as before | The far end's link was not yet known to be narrow, so word of it alone extended nothing |
-| Every link is in bad weather, with round trips of 0.65 s and 13% loss | 2 of 42 fleets of 100, and half before | [Three changes](../pairs-in-weather.md) made it rarer. It remains a race |
+| Every link is in bad weather, with round trips of 0.65 s and 13% loss | See [flanks](../flanks.md#denials) | [Three changes](../pairs-in-weather.md) and flanks made it rarer. It remains a race, which word that takes 11 s loses |
 
 ## Test
 `TestNobodyBehindAWeakPairIsDeniedAsTheBlockBegins`, `TestANarrowDistrictThatIsBlockedOneWayIsNotDenied` and `TestADistrictThatFadesAsItsBlockBeginsIsNotDenied`. `TestADistrictBehindAPairInBadWeatherIsNotDenied` allows two fleets of ten, and eight cases have a rate in `TestTheHardestCasesKeepThePromises`.

@@ -23,4 +23,5 @@ If such a gateway dies across the block, and no view or earlier contact has give
 Nothing. A tie that carries the date of the cut would mend only the second form.
 
 ## Test
+The fix has only tests of one gateway: no fleet of over 1,024 was played with it.
 `TestInALargeFleetAnArrivalIsKeptForAsLongAsItsTie` and `TestMoreArrivalsThanAWayCanRenewTakeTurns`.

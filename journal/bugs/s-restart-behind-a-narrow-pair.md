@@ -22,6 +22,7 @@ The inner end of the pair had 64 kbit/s. In 6 of 72 simulated runs, the far side
 | Before | 6 | 96 | 656 |
 | Receipts, and the longer lease | 3 | 7 | 878 |
 | And no founding | 0 | 0 | 950 |
+| As it stands | 0 | 0 | 746 |
 
 ## Cost
 Refusals behind such a pair, as in the table: each run has about 350 requests. A join beside a tie takes 15 s if the way runs an earlier release, or if none is named. The death of a gateway that joined behind a tie is denied 6.5 s later.
