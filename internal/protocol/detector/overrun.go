@@ -52,3 +52,10 @@ func (h *Helpers) announceOverrun(lag base.Time) bool {
 	}
 	return len(messengers) > 0
 }
+
+// hearOverrun takes in that word, as its messenger or from one. With no lag there is none.
+func (h *Helpers) hearOverrun(of wire.Pointer, lag uint8) {
+	if n := h.table.Neighbors.At(of); n != nil && lag > 0 {
+		n.HearOverrun(h.self.Now, lag)
+	}
+}

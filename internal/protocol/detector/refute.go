@@ -70,11 +70,8 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 
 // OnSought takes in a third gateway's word that it hears both this one and another.
 func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
-	n := h.table.Neighbors.At(m.By)
-	if n != nil && m.Overrun > 0 {
-		n.HearOverrun(h.self.Now, m.Overrun)
-	}
-	if n != nil && n.Probing() && !m.Stray && (!h.oneWay(n) || m.Answering && h.inReach(from.Pointer)) {
+	h.hearOverrun(m.By, m.Overrun)
+	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() && !m.Stray && (!h.oneWay(n) || m.Answering && h.inReach(from.Pointer)) {
 		n.HeardBy(h.self.Now, m.Waited.Duration(), h.self.Lag, from.Address)
 	}
 	if m.Answering {
