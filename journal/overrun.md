@@ -62,6 +62,19 @@ One seed's figure moves by a third with the luck of a build, so differences unde
 
 A feeder of 30 on one slow core was asked for 250 times a second. Of 6,250 ranges, 6,237 were refused before, 6,239 with skimming, and 1,346 with collectors too.
 
+### The whole stand-in
+
+All changes together, with those of the same day to other parts. Each cell is one run.
+
+| `storm` | Gave up | Living evicted | False denials | Longest wait, s |
+|---|---|---|---|---|
+| 4,800 on seeds 21; 22; 23, before | 3,322; 2,661; 2,743 | 119; 1; 107 | None | 3.5; 2.6; 2.9 |
+| After | 1,594; 2,440; 483 | None | None | 1.8; 1.3; 1.3 |
+| 9,600 on seed 1, before | 8,091 | 565 | 5 | |
+| After | 1,882 | 1 | None | |
+
+Storm p99 is still 10 s in all. `rejoin`, certificates and centers were not played.
+
 ### On real sockets
 
 The three builds of a row ran side by side, once, on a busy machine. Each cell is requests that gave up, of about 9,600; living evicted; false denials.
@@ -86,8 +99,10 @@ So shorter turns cost some answers near the edge, and spare evictions beyond it.
 | It sends its three tries of a reported suspect in one turn | 2,671, but one seed made nearly all of that |
 | Skim every backlog, and not only a stale one | 3,073, against 2,602 |
 | Messengers drawn from the outer neighbors | They shared the core, and had not said so yet. One gateway was evicted 12 times. Those that have just tried again are prompt |
+| A messenger only passes the word on | It had not taken that in itself, and was the last to evict |
 | Announce only a lag that has recurred | The first late turn is the only one before the verdicts: 53 evictions against 5 |
 | Probe any laggard only every four lags | Its verdict came up to 2 s later. Only an overrun one is spared so now, and no verdict of the detector's scenarios is later |
+| A flag in the gateway for the datagram that is being skimmed | Scrambled memory left it set for good. Each call now clears it |
 | Housemates share their lag (the review's) | Not redone. The announcement reaches them too, unless they are known to lag |
 
 ## What stands in the way
@@ -98,3 +113,4 @@ So shorter turns cost some answers near the edge, and spare evictions beyond it.
 4. **One false alarm costs a slow core 5 s of work.** Nothing here makes alarms rarer.
 5. **With certificates, lag sends no range to collectors,** since [their proofs would cost more](crowd-of-strangers.md). A feeder's cost still grows with its crowd, as each origin calls a member to learn of the collectors.
 6. **Vetoes for a turn that is awaited** are a tenth of what a slow core handles. Fewer denied the living in the review.
+7. **A center's watch in a storm** was not traced.

@@ -16,7 +16,7 @@ A gateway whose process is far behind read only its newest 32 datagrams. The res
 It drops strangers' datagrams unopened, and still takes in its neighbors' tries, echoes, vetoes and verdicts. While it drops any, silence proves nothing to it, as on a full link. A host counts them as its socket's drops.
 [Shorter turns, and word of the overrun through two messengers,](../overrun.md) keep the others from condemning it.
 
-That real case then had 61 evictions and no denial. A process whose turns are over 1.5 s apart all the same [can still be denied](k24-mass-rejoin-at-full-size.md).
+The storm among 9,600 now denies nobody, and evicts 1 of the living in place of 565. The real case then had 61 evictions and no denial. A process whose turns are over 1.5 s apart all the same [can still be denied](k24-mass-rejoin-at-full-size.md).
 
 ## Cost
 A gateway that dies while its process is overrun is denied 20 s later, as before. But now all its neighbors know of the overrun, and from its first late turn.

@@ -96,5 +96,12 @@ func (v *Maydays) lodgersFor(id skipplus.ID) []*overlay.Neighbor {
 	kin = slices.DeleteFunc(kin, func(n *overlay.Neighbor) bool { return n.Missing(v.Self.Now) })
 	others := slices.DeleteFunc(slices.Clone(v.Table.Neighbors), func(n *overlay.Neighbor) bool { return n.ID == id || slices.Contains(kin, n) })
 	slices.SortStableFunc(others, func(a, b *overlay.Neighbor) int { return cmp.Compare(heardAt(b), heardAt(a)) })
-	return append(kin, others[:min(closerKin-len(kin), len(others))]...)
+	lodgers := slices.Concat(kin, others[:min(closerKin-len(kin), len(others))])
+	// Each laggard on its way would keep it for a turn, so one goes to the closest kin that is prompt.
+	prompt := func(n *overlay.Neighbor) bool { return !n.Lagging() && !n.Missing(v.Self.Now) }
+	if others = slices.DeleteFunc(others, func(n *overlay.Neighbor) bool { return !prompt(n) }); len(others) > 0 && !slices.ContainsFunc(lodgers, prompt) {
+		bits := v.Self.BitsOf(id)
+		lodgers[len(lodgers)-1] = slices.MinFunc(others, func(a, b *overlay.Neighbor) int { return cmp.Compare(a.Bits^bits, b.Bits^bits) })
+	}
+	return lodgers
 }

@@ -10,8 +10,8 @@ import (
 )
 
 // denialBesideLag leaves a district one way, and has some gateways run only once in each turn.
-func denialBesideLag(t *testing.T, seed uint64, slowOnes func(district []*Node, way *Node) []*Node) error {
-	const size, districtSize, period, perSecond = 160, 20, 14 * time.Second, 20
+func denialBesideLag(t *testing.T, seed uint64, districtSize int, slowOnes func(district []*Node, way *Node) []*Node) error {
+	const size, period, perSecond = 160, 14 * time.Second, 20
 	f, nodes := newFleet(t, Settings{Seed: seed}, size)
 	f.must(f.Converge(nodes))
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -31,7 +31,7 @@ func denialBesideLag(t *testing.T, seed uint64, slowOnes func(district []*Node, 
 }
 
 func TestADistrictIsSeldomDeniedIfItOrItsOnlyWayIsShortOfCPU(t *testing.T) {
-	const seeds = 9
+	const seeds, districtSize = 9, 20
 	for name, c := range map[string]struct {
 		slowOnes func([]*Node, *Node) []*Node
 		most     int
@@ -43,7 +43,7 @@ func TestADistrictIsSeldomDeniedIfItOrItsOnlyWayIsShortOfCPU(t *testing.T) {
 			t.Parallel()
 			var shown []error
 			for seed := uint64(9); seed < 9+seeds; seed++ {
-				if err := denialBesideLag(t, seed, c.slowOnes); err != nil {
+				if err := denialBesideLag(t, seed, districtSize, c.slowOnes); err != nil {
 					shown = append(shown, fmt.Errorf("seed %d: %w", seed, err))
 				}
 			}
