@@ -151,7 +151,7 @@ func (l *Leaf) forget() {
 		phase: now + base.Time(random.Int64N(int64(l.config.Keepalive))), turn: uint8(random.Uint32()), seedAt: now,
 		checkAt: now, askAt: now + DefaultKeepalive, hurriedUntil: now, startedAt: now, heardAt: now,
 	}
-	l.pairing.servedAt = base.LongAgo
+	l.pairing.servedAt = now // It mostly will, and new terms would take a renewal in full.
 	for i := range l.sites {
 		l.sites[i].number = i
 	}

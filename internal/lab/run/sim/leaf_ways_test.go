@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/leaf"
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
@@ -235,6 +236,20 @@ func TestARestingLeafIsNotDeniedIfItsHolderIsLostAsTheOtherSiteReturns(t *testin
 			f.RunFor(5*time.Minute + 200*time.Second)
 			f.scanEach(f.leaves, 3*time.Minute)
 		})
+	}
+}
+
+func TestALeafWithAPlanStatesItsTermsOnlyAsItStarts(t *testing.T) {
+	plan, _ := leaf.NewPlan(20, keepalive, false)
+	f := newLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 4, equip: func(n *Node) { n.leaf.Plan = plan }})
+	n := f.leaves[0]
+	f.start(n)
+	f.RunFor(2 * time.Second)
+	before := n.LeafStatus().Counters
+	f.RunFor(6 * keepalive)
+	after := n.LeafStatus().Counters
+	if datagrams, bytes := after.SentDatagrams-before.SentDatagrams, after.SentBytes-before.SentBytes; bytes != datagrams*wire.TickBytes {
+		t.Errorf("it sends %d bytes in %d datagrams", bytes, datagrams)
 	}
 }
 
