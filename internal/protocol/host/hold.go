@@ -62,7 +62,7 @@ func (h *Host) hold(from *session.Sender, m *wire.Hold) (held *wire.Held) {
 	if e == nil {
 		return nil
 	}
-	moved := e.source.IsValid() && e.source != from.Source
+	moved := e.source.IsValid() && e.source != from.Source && !e.changesWay(m.Terms)
 	e.countMove(moved)
 	e.countLostCall(h.Self.Now)
 	if m.Goodbye {
@@ -207,6 +207,12 @@ func (h *Host) renew(e *entry, m *wire.Hold) {
 	} else {
 		e.aloneAt = 0
 	}
+}
+
+// changesWay reports whether the leaf itself has gone to another uplink or port, which says nothing of its NAT.
+func (r *run) changesWay(next wire.Terms) bool {
+	stated := r.terms.Seconds != 0 && next.Seconds != 0
+	return stated && (r.terms.OtherPort != next.OtherPort || r.terms.Address != next.Address)
 }
 
 func (r *run) keepalive() base.Time {

@@ -69,7 +69,6 @@ type Outlet struct {
 	served        served
 	// These are a leaf's. wayChanged says that it is to speak again.
 	ways                     map[netip.AddrPort]*hostWays
-	spare                    *spare
 	readingSpare, wayChanged bool
 }
 
@@ -167,7 +166,7 @@ func (o *Outlet) Resume() error {
 // Close closes all sockets.
 func (o *Outlet) Close() error {
 	o.flows.Close()
-	o.closeSpare()
+	o.closeSpares()
 	return o.unbind()
 }
 
@@ -190,8 +189,8 @@ func (o *Outlet) Transmit(to netip.AddrPort, datagram []byte) {
 	socket := o.socket
 	if source := o.sourceForLeaf(to); source.IsValid() {
 		options.Way.Source = source
-	} else if way := o.wayTo(to); way.spare && o.spare != nil {
-		socket = o.spare.socket
+	} else if way := o.wayTo(to); way.spare && o.ways[to].spare != nil {
+		socket = o.ways[to].spare.socket
 	} else if way.Address.IsValid() {
 		options.Way, send = way.Way, true
 	}

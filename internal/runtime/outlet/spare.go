@@ -9,7 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
-// spare is a leaf's second port. A seat has one socket, so this has a goroutine of its own.
+// spare is a leaf's second port for one host. A seat has one socket, so this has a goroutine of its own.
 type spare struct {
 	socket   *transport.Socket
 	waiter   *transport.Waiter
@@ -17,33 +17,24 @@ type spare struct {
 	closed   atomic.Bool
 }
 
-// freshenSpare reports whether there is one. Its translation may be stale too, so it is replaced unless some host answers it, or still may.
-func (o *Outlet) freshenSpare() bool {
-	if o.spare != nil && (o.gateway.Now()-o.spare.openedAt < uplinkTrial || o.spareIsProved()) {
+// freshenSpare reports whether there is one. Its translation may be stale too, so it is replaced unless the host may still answer it.
+func (o *Outlet) freshenSpare(w *hostWays) bool {
+	if w.spare != nil && o.gateway.Now()-w.spare.openedAt < uplinkTrial {
 		return true
 	}
 	socket, err := transport.Listen(netip.AddrPortFrom(o.socket.Address().Addr(), 0))
 	if err != nil {
-		return o.spare != nil
+		return w.spare != nil
 	}
 	waiter, err := transport.NewWaiter(socket)
 	if err != nil {
 		_ = socket.Close() // It has sent nothing.
-		return o.spare != nil
+		return w.spare != nil
 	}
-	o.closeSpare()
-	o.spare = &spare{socket: socket, waiter: waiter, openedAt: o.gateway.Now()}
-	go o.serveSpare(o.spare)
+	w.closeSpare()
+	w.spare = &spare{socket: socket, waiter: waiter, openedAt: o.gateway.Now()}
+	go o.serveSpare(w.spare)
 	return true
-}
-
-func (o *Outlet) spareIsProved() bool {
-	for _, w := range o.ways {
-		if w.proved.spare {
-			return true
-		}
-	}
-	return false
 }
 
 func (o *Outlet) serveSpare(s *spare) {
@@ -53,7 +44,7 @@ func (o *Outlet) serveSpare(s *spare) {
 		}
 	}
 	receive := func() {
-		if o.spare == s {
+		if !s.closed.Load() {
 			o.readingSpare = true
 			s.socket.Receive(deliver)
 			o.readingSpare = false
@@ -66,9 +57,15 @@ func (o *Outlet) serveSpare(s *spare) {
 	}
 }
 
-func (o *Outlet) closeSpare() {
-	if s := o.spare; s != nil {
+func (w *hostWays) closeSpare() {
+	if s := w.spare; s != nil {
 		s.closed.Store(true)
-		_, _, o.spare = s.waiter.Close(), s.socket.Close(), nil // Nothing is left to send.
+		_, _, w.spare = s.waiter.Close(), s.socket.Close(), nil // Nothing is left to send.
+	}
+}
+
+func (o *Outlet) closeSpares() {
+	for _, w := range o.ways {
+		w.closeSpare()
 	}
 }

@@ -36,6 +36,7 @@ type hostWays struct {
 	// The usual way is next tried after so many renewals, of a gap.
 	wait, gap int
 	usual     usualRoute
+	spare     *spare
 }
 
 // Choose is [leaf.Ways.Choose].
@@ -44,6 +45,9 @@ func (o *Outlet) Choose(host netip.AddrPort, unanswered base.Time, direct bool) 
 		return
 	}
 	w := o.waysTo(host)
+	if unanswered == 0 && !w.proved.spare {
+		w.closeSpare() // The host is about to learn of another way.
+	}
 	switch w.taken = w.proved; {
 	case unanswered >= uplinkTrial:
 		o.explore(w, o.otherWays(host, direct), unanswered)
@@ -59,6 +63,7 @@ func (o *Outlet) Choose(host netip.AddrPort, unanswered base.Time, direct bool) 
 
 func (o *Outlet) waysTo(host netip.AddrPort) *hostWays {
 	if o.ways == nil || len(o.ways) >= mostHosts {
+		o.closeSpares()
 		o.ways = map[netip.AddrPort]*hostWays{}
 		o.noteArrivals()
 	}
@@ -70,7 +75,7 @@ func (o *Outlet) waysTo(host netip.AddrPort) *hostWays {
 
 // explore takes turns between the way that has worked and each of the others.
 func (o *Outlet) explore(w *hostWays, ways []way, unanswered base.Time) {
-	if unanswered >= safety.Grace {
+	if unanswered >= safety.Grace || w.proved.spare {
 		w.proved, w.taken, w.wait, w.gap = way{}, way{}, 0, 0
 	}
 	if w.turn++; w.turn%2 == 0 {
@@ -83,7 +88,7 @@ func (o *Outlet) explore(w *hostWays, ways []way, unanswered base.Time) {
 	if len(others) == 0 {
 		return
 	}
-	if next := others[w.turn/2%len(others)]; !next.spare || o.freshenSpare() {
+	if next := others[w.turn/2%len(others)]; !next.spare || o.freshenSpare(w) {
 		w.taken = next
 	}
 }
