@@ -11,6 +11,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// strandedTimeout is how long a host with no neighbors searches among the members.
+const strandedTimeout = 250 * time.Millisecond
+
 // request is one lookup or range of a client. A lookup is a range of one id.
 type request struct {
 	asked          search.RangeRequest
@@ -77,6 +80,9 @@ func (ss *Searches) askMembers(r *request) {
 	asked.Tag, asked.Range = search.ByLeafSearch.Tag(uint64(r.number)), r.page
 	// Its Retry must come in time to give the reason, and the members that were found.
 	asked.Timeout = max(r.deadline-ss.Self.Now-time.Millisecond, 0)
+	if ss.stranded() {
+		asked.Timeout = min(asked.Timeout, strandedTimeout)
+	}
 	if r.isRange {
 		ss.Members.Range(asked)
 	} else {

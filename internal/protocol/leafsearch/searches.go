@@ -62,7 +62,17 @@ func (ss *Searches) Concerns(ids skipplus.Range) bool {
 	for range ss.List.Saved().Within(ids) {
 		return true
 	}
-	return !ss.List.Current()
+	return !ss.List.Current() || ss.stranded()
+}
+
+// stranded reports whether this gateway is a host that has given up its last neighbor. It can find only its own leaves,
+// and clients with several agents wait for its word on those. So it does not hold requests for the members' return.
+func (ss *Searches) stranded() bool {
+	if len(ss.Members.Table.Neighbors) > 0 || !ss.Self.Joined {
+		return false
+	}
+	_, hosts := ss.List.Hosts().Find(ss.Self.ID)
+	return hosts
 }
 
 // Lookup starts a lookup. The answer may be given before it returns.
