@@ -38,6 +38,9 @@ The rest of this page lists every decision by its subject.
 | [leaves-load](leaves-load.md) | Hosts share datagrams, pace those who wait, and shed; 100,000 gateways; an exact checker | Stands |
 | [leaves-on-real-agents](leaves-on-real-agents.md) | Hosts answer for their leaves' status; DNS; checking leaves behind the kernel's NAT, beside MQTT | Stands |
 | [leaves-acceptance](leaves-acceptance.md) | Leaves against their promises: the search, real agents, 100,000 gateways, and a host's core | Stands; it says what has yet to be shown |
+| [leaves-runs](leaves-runs.md) | Word of a leaf belongs to one of its runs | Stands |
+| [leaves-ways](leaves-ways.md) | How a leaf finds a way to its hosts, and keeps to its plan | Stands |
+| [host-signatures](host-signatures.md) | Hosts sign their word, so that no member can pass for one | Stands |
 | [leaves-first-trial](leaves-first-trial.md) | An independent trial of leaves behind real NAT | It found two wrong answers |
 | [leaves-second-trial](leaves-second-trial.md) | An independent trial of leaves with certificates | It found a wrong date, a false conflict and a false mark, all fixed |
 | [old-releases](old-releases.md) | Only 0.6.1 runs beside this release | Stands |

@@ -42,7 +42,7 @@ func testsWithMarks(t *testing.T) string {
 
 func TestEveryBugIsInTheIndexAndEachOpenOneInTheManualAndAMarkedTest(t *testing.T) {
 	folder := filepath.Join(root, "journal/bugs")
-	pages, _ := filepath.Glob(folder + "/[knr]*.md")
+	pages, _ := filepath.Glob(folder + "/[knrs]*.md")
 	if len(pages) == 0 {
 		t.Fatal("there are no bugs in the journal")
 	}
