@@ -21,12 +21,12 @@ func stillWrong(limit time.Duration, check func() error) error {
 	}
 }
 
-func TestALargeSiteWhoseUplinkLosesOneIPVersionUsesTheOther(t *testing.T) {
+func TestASiteThatIsMostOfItsFleetLeavesADeadIPVersion(t *testing.T) {
 	t.Parallel()
 	needs(t, "nft")
-	const first, size = 64, 20
+	const first, size = 64, 4
 	key := fernmoor.NewKey()
-	router, others := routedFleet(t, key, 12, firstAsSeed...)
+	router, others := routedFleet(t, key, 3, firstAsSeed...)
 	pass := func(rules string) {
 		router.sh("nft 'flush ruleset; table inet f { chain f { type filter hook forward priority 0; %s; }; }'", rules)
 	}
@@ -40,7 +40,7 @@ func TestALargeSiteWhoseUplinkLosesOneIPVersionUsesTheOther(t *testing.T) {
 	}
 	slices.Concat(others, site).awaitJoins()
 	pass("ip saddr 10.64.0.0/11 ip daddr 10.64.0.0/11 accept; ip saddr 10.64.0.0/11 drop; ip daddr 10.64.0.0/11 drop")
-	knownbug.Sometimes(t, "s-large-site-stays-at-a-dead-ip-version", stillWrong(time.Minute, func() error {
+	knownbug.Sometimes(t, "s-site-of-half-the-fleet-keeps-a-dead-ip-version", stillWrong(40*time.Second, func() error {
 		for _, m := range site {
 			if at := others[len(others)-1].find(m.id); !strings.HasPrefix(at, "[") {
 				return fmt.Errorf("%v is still at %s", m.id, at)

@@ -152,3 +152,13 @@ func TestAFullDatagramFitsEveryPathThroughRelaysThatAdvertise(t *testing.T) {
 		t.Errorf("it ended at %v", second.hop)
 	}
 }
+
+// A mate that relays would have the test of a dead IP version come back.
+func TestWhatAGatewaySendsToItselfIsPassedOnDirectly(t *testing.T) {
+	a, seed, mate := relayed(t)
+	a.send(seed, false, a.Wrap(a.listen, &wire.Sync{At: a.listen}))
+	from, m := seed.next(t, a)
+	if next, ok := seed.PassOn(&from, m.(*wire.Relay)); !ok || next != a.listen || seed.NextHop(a.listen) != mate.listen {
+		t.Errorf("passed on to %v: %v", next, ok)
+	}
+}

@@ -162,6 +162,7 @@ type agent struct {
 	// broken, if set, is the start of the paths that get no answer. Frozen ones hang, and others fail at once.
 	broken atomic.Pointer[string]
 	frozen atomic.Bool
+	ended  <-chan struct{}
 }
 
 func (a *agent) serve(fleet *directorytest.Fake) {
@@ -199,7 +200,7 @@ func openPage(t *testing.T) (phone, *agent) {
 }
 
 func signIn(t testing.TB) (phone, *agent) {
-	a := &agent{}
+	a := &agent{ended: t.Context().Done()}
 	polled := testFleet()
 	polled.Full = true
 	a.serve(polled)

@@ -28,8 +28,22 @@ type scripted struct {
 	notes *ledger.Watch
 }
 
+// keepTicking does as a real agent, or the ledger would take a slow browser for its own sleep.
+func (a *agent) keepTicking(l *ledger.Ledger) {
+	for {
+		select {
+		case <-a.ended:
+			return
+		case <-time.After(ledger.TickEvery):
+			l.Tick(time.Now())
+		}
+	}
+}
+
 func (a *agent) script(fleet *directorytest.Fake) scripted {
-	s := scripted{fleet, ledger.New().Open([]fernmoor.Range{fernmoor.Prefix(0, 0)})}
+	l := ledger.New()
+	go a.keepTicking(l)
+	s := scripted{fleet, l.Open([]fernmoor.Range{fernmoor.Prefix(0, 0)})}
 	s.tell(watch.Up, fleet.Members...)
 	s.notes.Note(watch.Event{Kind: watch.Synced}, time.Now())
 	a.handler.Store(new(api.Handler(api.Config{Directory: s})))
