@@ -541,7 +541,7 @@ Some came from the fixes above, and were in no release.
 | [A power cut long before a partition casts doubt on a retirement made in it](n-old-power-cut-doubts-a-retirement.md) | fixed |
 | [A witness that missed a goodbye undoes the retirement that follows it](n-witness-misses-a-goodbye.md) | fixed |
 | [A witness that dies with its gateway as a cut begins undoes the retirement](n-witness-dies-as-a-cut-begins.md) | open |
-| [A witness from a forgotten timeline undoes a retirement](n-witness-from-a-forgotten-timeline.md) | open |
+| [A witness from a forgotten timeline undoes a retirement](n-witness-from-a-forgotten-timeline.md) | fixed |
 | [The history stored a running leaf's outage without its mark](n-stored-outage-lacks-its-mark.md) | fixed |
 | [A member that only some trust holds up its feeder](n-member-that-only-some-trust.md) | limit |
 | [A district behind a tie was denied by gateways that had never held it](n-stranger-is-missed-late.md) | fixed |
@@ -558,3 +558,146 @@ Some came from the fixes above, and were in no release.
 | [A dead leaf's lease kept a watch stale, though a member had its id](n-dead-leafs-lease-keeps-a-watch-stale.md) | fixed |
 | [A watch kept a dead leaf's address for the member that had its id](n-watch-keeps-a-dead-leafs-address.md) | fixed |
 | [A gateway that was short of CPU read ciphertext as messages](n-ciphertext-read-as-messages.md) | fixed |
+
+## Found in release 0.7.0 before it shipped
+
+| Bug | Status |
+|---|---|
+| [A blocked district is denied if it, or its only way, is short of CPU](s-district-beside-lag-is-denied.md) | open |
+| [A blocked gateway is denied if the whole machine of its only way lags](s-gateway-behind-a-slow-machine-is-denied.md) | open |
+| [A leaf that no disk lists is denied after a blackout](s-leaf-that-no-disk-lists.md) | open |
+| [A leaf's certificate gets its thief the group key](s-leafs-certificate-is-a-members.md) | open |
+| [A second address that was not routed isolated a gateway](s-unrouted-source-isolates-a-gateway.md) | open |
+| [A site that is most of its fleet stayed cut off at a dead IP version](s-site-of-half-the-fleet-keeps-a-dead-ip-version.md) | open |
+| [An agent with the default budget cannot hold back the downs of a large outage](s-small-agent-holds-too-few-downs.md) | open |
+| [Constraints on directory names that are not critical are ignored](s-constraints-that-are-not-critical.md) | open |
+| [Gateways of 0.6.1 admit what an old copy of the authority has revoked](s-old-copy-beside-0-6-1.md) | open |
+| [Hung disks at a start let a revoked gateway in](s-hung-disks-let-the-revoked-in.md) | open |
+| [Two agents miss twin leaves behind NAT](s-twin-leaves-across-a-partition.md) | open |
+| [Whoever has `ca.crt` can keep newcomers from a seed](s-flood-with-ca-crt.md) | open |
+| [`status` called the leaves](s-status-calls-the-leaves.md) | open |
+| [A NAT that keeps the port gave no `short_binding`](s-kept-port-hides-a-short-binding.md) | fixed |
+| [A batch of leaves jammed a narrow link](s-batch-of-leaves-jams-a-narrow-link.md) | fixed |
+| [A busy center blamed its budget](s-busy-center-blames-its-budget.md) | fixed |
+| [A canceled request froze an agent's watches for a minute](s-cancel-freezes-watches.md) | fixed |
+| [A center refused pipelining clients in a storm](s-center-refuses-pipelines-in-a-storm.md) | fixed |
+| [A client denied and retired a leaf that one of its agents reached](s-leaves-of-an-isolated-host.md) | fixed |
+| [A client that hung up stalled the center](s-client-that-hangs-up-stalls-the-center.md) | fixed |
+| [A client's watch said that a leaf had run after its death](s-client-dates-a-leafs-death-late.md) | fixed |
+| [A comment with a comma stopped the agent](s-comment-with-a-comma.md) | fixed |
+| [A cut that healed while the watch was stale left a false date](s-heal-during-a-stale-watch.md) | fixed |
+| [A dead leaf's lease undid its retirement](s-lease-undoes-a-retirement.md) | fixed |
+| [A decision that did nothing exited 0](s-decision-for-nothing-exits-0.md) | fixed |
+| [A district that restarted behind a narrow pair was denied after its joins were acknowledged](s-restart-behind-a-narrow-pair.md) | fixed |
+| [A dropped revocation kept gateways out for good](s-dropped-revocation-keeps-gateways-out.md) | fixed |
+| [A flapping port broke a leaf's plan](s-flapping-port-breaks-a-plan.md) | fixed |
+| [A fleet that had given up its hosts stayed marked](s-fleet-without-hosts-stays-marked.md) | fixed |
+| [A full disk withheld a stored alarm](s-full-disk-withholds-an-alarm.md) | fixed |
+| [A gateway that had missed a replacement refused the right files](s-missed-replacement-refuses-the-reload.md) | fixed |
+| [A gateway that kept lagging never had a roster, so its outage list was never complete](s-lagging-fleet-has-no-roster.md) | fixed |
+| [A host answered leaves from the wrong address](s-host-answers-from-the-wrong-address.md) | fixed |
+| [A host that could not save its leaves did not warn](s-failed-save-of-hosting.md) | fixed |
+| [A host that had missed a leaf's longer keep-alive denied it](s-host-misses-a-longer-keepalive.md) | fixed |
+| [A host that was cut off failed its leaves' requests](s-cut-off-host-fails-its-leaves.md) | fixed |
+| [A host took a refused lookup for no such member](s-refused-lookup-ends-a-conflict.md) | fixed |
+| [A hung disk gave a return a late date](s-hung-disk-dates-a-return-late.md) | fixed |
+| [A late feed's `up` closed an outage that still lasted](s-late-up-closes-a-live-outage.md) | fixed |
+| [A leaf beyond the list's 98,304 ids was dropped in silence](s-list-of-leaves-is-full.md) | fixed |
+| [A leaf forgot the address that reaches a site](s-leaf-forgets-the-address-that-works.md) | fixed |
+| [A leaf had no address if one site saw a NAT](s-leaf-has-no-address-by-its-id.md) | fixed |
+| [A leaf kept a stale translation for ever](s-leaf-keeps-a-stale-translation.md) | fixed |
+| [A leaf never learned that a host was revoked](s-leaf-trusts-a-revoked-host.md) | fixed |
+| [A leaf of new hosts held its feeder up for 10 s](s-leaf-of-new-hosts-holds-its-feeder.md) | fixed |
+| [A leaf that became a member was its own twin for a moment](s-late-datagram-makes-a-twin.md) | fixed |
+| [A leaf that could send and not receive had its feeder refused for good](s-deaf-leaf-holds-its-feeder.md) | fixed |
+| [A leaf was denied before it tried its backup link](s-leaf-denied-before-its-backup-link.md) | fixed |
+| [A leaf's crash got the reason of an earlier run's end](s-crash-gets-an-earlier-goodbye.md) | fixed |
+| [A leaf's own agent among several ended watches and retirements](s-leaf-agent-ends-a-watch.md) | fixed |
+| [A list of names that 0.6.1 had cut short passed for whole](s-cut-names-pass-for-whole.md) | fixed |
+| [A lost site took a leaf over its plan](s-lost-site-breaks-a-plan.md) | fixed |
+| [A member that had been paused was told to run as a leaf](s-paused-member-is-told-to-be-a-leaf.md) | fixed |
+| [A member's down had no mark, though a leaf with its id might run](s-members-down-unmarked-beside-a-leaf.md) | fixed |
+| [A new watch said up for a dead leaf](s-new-watch-says-up-for-a-dead-leaf.md) | fixed |
+| [A power cut left half a group key in the data folder](s-half-written-key-is-left.md) | fixed |
+| [A purge left group keys in a linked data folder](s-purge-leaves-group-keys.md) | fixed |
+| [A reload advised a restart that could not succeed](s-reload-advises-a-restart-that-fails.md) | fixed |
+| [A reload failed because an unchanged name did not resolve](s-reload-needs-the-name-server.md) | fixed |
+| [A reload took a certificate that its neighbors did not trust](s-step-4-before-step-2.md) | fixed |
+| [A reload took an inventory that was being written](s-inventory-read-in-part.md) | fixed |
+| [A reloaded host kept a key that followed from its old private key](s-reloaded-host-keeps-its-key.md) | fixed |
+| [A retired leaf marked the outage list for good](s-withdrawn-leaf-marks-the-list.md) | fixed |
+| [A retired leaf that lost power with its host stayed retired](s-leaf-loses-power-with-its-host.md) | fixed |
+| [A retired leaf that ran behind a cut stayed retired](s-leaf-runs-behind-a-cut.md) | fixed |
+| [A returner of a large fleet was denied by its seed's fleet](s-returner-denied-by-its-seeds-fleet.md) | fixed |
+| [A rollback left a leaf down, and had a center list running leaves as dark](s-rollback-denies-leaves.md) | fixed |
+| [A sighting from an old island doubted any later retirement](s-old-island-doubts-every-retirement.md) | fixed |
+| [A silent leaf held back a stream's verdicts on members](s-silent-leaf-holds-back-downs.md) | fixed |
+| [A step back of the clock lost a held alarm](s-step-back-loses-a-held-alarm.md) | fixed |
+| [A stranded leaf spent its plan on DNS](s-stranded-leaf-spends-on-dns.md) | fixed |
+| [A stranded leaf with two uplinks never slowed down](s-stranded-leaf-with-two-uplinks.md) | fixed |
+| [A torn first line made the outage list incomplete for a day](s-torn-first-line.md) | fixed |
+| [A trace across a block did not end with its target](s-trace-ends-elsewhere.md) | fixed |
+| [A watch kept a leaf's old address while a site was deaf](s-watch-keeps-a-leafs-old-address.md) | fixed |
+| [A watch kept a twin that had stopped beside a slow one](s-watch-keeps-a-stopped-twin.md) | fixed |
+| [A witness that died at its alarm undid a retirement](s-witness-dies-at-its-alarm.md) | fixed |
+| [A woken leaf passed for restarted](s-woken-leaf-passes-for-restarted.md) | fixed |
+| [A wrong clock made an outage of a retired gateway's return](s-wrong-clock-darkens-a-return.md) | fixed |
+| [Adding an intermediate CA to `ca.crt` shut the gateway out](s-intermediate-in-ca-crt.md) | fixed |
+| [Adding many hosts had slow leaves denied](s-new-hosts-deny-slow-leaves.md) | fixed |
+| [After a center's restart, a dead leaf's lease ended its outage](s-old-lease-ends-an-outage-after-a-restart.md) | fixed |
+| [After a site's long outage, one lost try missed L4](s-long-outage-slows-the-return.md) | fixed |
+| [An IPv6 address that works only at its site was given out beside an IPv4 uplink](s-lan-of-the-other-ip-version.md) | fixed |
+| [An agent with 430 stale watches passed 64 MiB](s-watch-garbage-swells-the-agent.md) | fixed |
+| [An alert paged for a storm in a fleet with many leaves](s-leaves-page-for-a-storm.md) | fixed |
+| [An earlier run's long lease kept a dead leaf up](s-earlier-lease-keeps-a-leaf-up.md) | fixed |
+| [An isolated gateway found itself at an address that its machine had lost](s-found-at-a-lost-address.md) | fixed |
+| [An isolated leaf among a client's agents was denied, and had its feeder refused](s-isolated-leaf-blocks-its-feeder.md) | fixed |
+| [An outage after an undoing had an id that had ended](s-undone-retirement-has-a-used-id.md) | fixed |
+| [An outage that ended before its verdict was in no event and no gap](s-outage-before-its-verdict-has-no-gap.md) | fixed |
+| [An outage was counted from its verdict](s-outage-counted-from-its-verdict.md) | fixed |
+| [An overrun gateway turned its lag into loss](s-overrun-gateway-turns-lag-into-loss.md) | fixed |
+| [Answers hid that a member and a leaf had one id](s-conflict-of-member-and-leaf-hidden.md) | fixed |
+| [Any member could pass for a host](s-member-passes-for-a-host.md) | fixed |
+| [Beside the last build, a revoked leaf was never told](s-badge-field-in-the-middle.md) | fixed |
+| [Four warnings had no series while nobody had them](s-warning-codes-beyond-32.md) | fixed |
+| [Ids that never ran were named as `silent`](s-garbage-named-silent.md) | fixed |
+| [In a fleet of over 1,024, a gateway that joined beside a block was denied a minute later](s-arrival-in-a-large-fleet-lapses.md) | fixed |
+| [Java's standard client got a new connection for each lookup](s-each-connection-of-javas-client-is-closed.md) | fixed |
+| [New disks vouched for each other's retirements](s-new-disks-vouch-for-each-other.md) | fixed |
+| [No leaf joined after a storm that took half the members](s-leaves-cannot-join-after-a-storm.md) | fixed |
+| [Of a member and a leaf with one id, a watch kept the one that had stopped](s-watch-keeps-the-stopped-namesake.md) | fixed |
+| [One slow verdict, or a fade elsewhere, blurred the dates of unrelated outages](s-one-slow-verdict-blurs-every-date.md) | fixed |
+| [One step's events beyond the 16,384th were dropped](s-large-step-drops-events.md) | fixed |
+| [Part of a site stayed at an IP version that its uplink had lost](s-large-site-stays-at-a-dead-ip-version.md) | fixed |
+| [Replacing the authority could leave the old group key in use](s-old-key-outlasts-the-replacement.md) | fixed |
+| [Requests within the manual's limits were refused as overloaded](s-memory-classes-do-not-fit-the-limits.md) | fixed |
+| [Silent leaves kept a stream from naming the survivors](s-silent-leaves-fill-the-window.md) | fixed |
+| [The count by a tag passed over a twin](s-count-by-tag-passes-a-twin.md) | fixed |
+| [The end of a pair took its link for 64 kbit/s, and its district was denied after a restart](s-block-passes-for-a-narrow-link.md) | fixed |
+| [The examples sent a crew to no address](s-isolate-examples-give-no-address.md) | fixed |
+| [The fleet's last leaves marked their feeder for good once they were retired](s-retired-last-leaf-marks-its-feeder.md) | fixed |
+| [The hosts' restart denied slow leaves behind NAT](s-hosts-restart-denies-slow-leaves.md) | fixed |
+| [The key kept changing for 80 s after step 5](s-key-keeps-changing-after-step-5.md) | fixed |
+| [The manual's account of `ahead` skipped the first stretch](s-manual-on-ahead-skips-a-stretch.md) | fixed |
+| [The mark did not return when the retirements that had ended it were undone](s-mark-stays-off-after-an-undoing.md) | fixed |
+| [The mark ended after a day of a partition](s-mark-ends-after-a-day.md) | fixed |
+| [The status page misled about leaves, twins and gateways that it had not watched](s-page-misleads-about-leaves-and-unwatched-gateways.md) | fixed |
+| [Two leaves with one id did not warn](s-cloned-leaves-do-not-warn.md) | fixed |
+| [Two leaves with one id hid their conflict at two hosts of a site](s-twin-leaves-settle-at-two-hosts.md) | fixed |
+| [Upgraded agents amid 0.6.1 denied every leaf](s-upgraded-agents-deny-every-leaf.md) | fixed |
+| [Watchers that kept up were cut off as slow readers](s-prompt-watchers-are-cut-off.md) | fixed |
+| [With a fleet key, replays brought a dead leaf up in a watch](s-replays-bring-a-leaf-up.md) | fixed |
+| [With over 90,112 revocations, step 3 never ended](s-full-register-cannot-be-renewed.md) | fixed |
+| [`--retired` gave a part with exit 0](s-part-of-the-retirements-passes-for-all.md) | fixed |
+| [`../key` was not found from a linked folder of settings](s-path-up-from-a-linked-folder.md) | fixed |
+| [`SIGHUP` ended the forwarder in silence](s-hangup-ends-the-forwarder.md) | fixed |
+| [`authority status` misjudged revoked ids, both ways](s-status-misjudges-the-revoked.md) | fixed |
+| [`authority status` passed a step 3 that had failed](s-status-passes-a-failed-step-3.md) | fixed |
+| [`expect_gateways` that counted leaves kept every leaf out](s-expect-gateways-keeps-leaves-out.md) | fixed |
+| [`find` denied names with letters such as ø and ł](s-find-denies-stroked-letters.md) | fixed |
+| [`revoke --replaced` shut out gateways that it could not ask](s-replaced-revokes-the-unasked.md) | fixed |
+| [`revoke` through an inner row of `--gateways` was never confirmed](s-revocation-in-a-site-is-never-confirmed.md) | fixed |
+| [`silent_ms` reached back past an answer](s-silent-ms-reaches-back.md) | fixed |
+| [`status --by` ignored `--max-age`, and a twin behind NAT had a garbled address](s-count-by-tag-ignores-max-age.md) | fixed |
+| [`why` said that gateways which died together had outlived one another](s-why-invents-an-order-of-failure.md) | fixed |
+| [`why` through a leaf and a center called an unknown id dark](s-why-takes-a-leafs-report.md) | fixed |

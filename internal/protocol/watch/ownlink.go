@@ -105,9 +105,9 @@ func (l *ownLink) whyCutOff() string {
 }
 
 // deafAt allows for the time between the probes of an idle overlay, and for a fade.
-// It is later than tenure's, since a wide watch takes minutes to fill again.
+// It is later than tenure's, since a wide watch takes minutes to fill again. Silence during a stall shows nothing.
 func (l *ownLink) deafAt() base.Time {
-	return l.heardAt + base.AdjacentEvery + l.longestSilence()
+	return max(l.heardAt+base.AdjacentEvery, l.wokeAt) + l.longestSilence()
 }
 
 func (l *ownLink) longestSilence() base.Time {
