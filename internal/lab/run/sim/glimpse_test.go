@@ -53,6 +53,16 @@ func TestACrashLoopDoesNotHoldUpItsFeeder(t *testing.T) {
 	}
 }
 
+func TestACrashLoopOfTheBriefestRunsDoesNotHoldUpItsFeeder(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "s-briefest-crash-loop-holds-its-feeder", refusalsBeside(t, func(f fleet, member *Node) {
+		member.PowerCut()
+		f.RunFor(time.Second)
+		member.Start()
+		f.RunFor(130 * time.Millisecond)
+	}))
+}
+
 func TestAFlappingLinkDoesNotHoldUpItsFeeder(t *testing.T) {
 	t.Parallel()
 	if err := refusalsBeside(t, func(f fleet, member *Node) {
