@@ -39,8 +39,11 @@ func (h *host) reach() wire.Pointer { return wire.Pointer{ID: h.ID, Address: h.a
 
 // noteLease is for each sign that a host has a lease, or may get one. It takes nil for a seed.
 func (l *Leaf) noteLease(h *host) {
+	until := l.self.Now + l.config.Keepalive + safety.Grace + safety.LongestRoundTrip
 	if h != nil {
-		h.leasedUntil = l.self.Now + l.config.Keepalive + safety.Grace + safety.LongestRoundTrip
+		h.leasedUntil = until
+	} else {
+		l.seedsLeasedUntil = until
 	}
 }
 
@@ -90,6 +93,14 @@ func (l *Leaf) learnHosts(pointers []wire.Pointer) {
 		}
 		if hostid.Valid(p.ID) && base.Usable(p.Address) {
 			next = append(next, known)
+		}
+	}
+	// A new host's first list may lack the other site, which has named itself and answers.
+	listed := next
+	for _, h := range l.hosts {
+		inSite := func(other host) bool { return hostid.Site(other.ID) == hostid.Site(h.ID) }
+		if h.source.IsValid() && l.siteOf(h.ID).state != lost && !slices.ContainsFunc(listed, inSite) {
+			next = append(next, h)
 		}
 	}
 	changed := !slices.Equal(next, l.hosts)
@@ -156,12 +167,15 @@ func (l *Leaf) knockAtStrangers(s *site) {
 	if slices.ContainsFunc(l.ranked(s), func(id skipplus.ID) bool { return l.hosts.find(id).source.IsValid() }) {
 		return
 	}
-	for _, seed := range l.config.Seeds {
-		known := slices.ContainsFunc(l.hosts, func(h host) bool { return h.Address == seed || h.source == seed })
-		if seed.IsValid() && !known {
-			l.knockAt(wire.Pointer{Address: seed})
-		}
+	for _, seed := range l.strangers() {
+		l.knockAt(wire.Pointer{Address: seed})
 	}
+}
+
+func (l *Leaf) strangers() []netip.AddrPort {
+	return slices.DeleteFunc(slices.Clone(l.config.Seeds), func(seed netip.AddrPort) bool {
+		return !seed.IsValid() || slices.ContainsFunc(l.hosts, func(h host) bool { return h.Address == seed || h.source == seed })
+	})
 }
 
 func (l *Leaf) untriedSeeds() []netip.AddrPort {

@@ -112,6 +112,8 @@ type memory struct {
 	// The seeds are next tried at seedAt, and have been so many times since a host was held.
 	seedAt    base.Time
 	seedTries uint8
+	// A seed that is no known host may take the leaf for running until seedsLeasedUntil.
+	seedsLeasedUntil base.Time
 	// checkAt is when they are next tried though a host holds the leaf.
 	checkAt base.Time
 	// askAt is when a seed is next asked whether its hosts are revoked. askedSeeds gives each its turn.
@@ -149,7 +151,7 @@ func (l *Leaf) forget() {
 	now, random := l.self.Now, &l.self.Random
 	l.memory = memory{
 		phase: now + base.Time(random.Int64N(int64(l.config.Keepalive))), turn: uint8(random.Uint32()), seedAt: now,
-		checkAt: now, askAt: now + DefaultKeepalive, hurriedUntil: now, startedAt: now, heardAt: now,
+		checkAt: now, askAt: now + DefaultKeepalive, hurriedUntil: now, seedsLeasedUntil: now, startedAt: now, heardAt: now,
 	}
 	l.pairing.servedAt = now // It mostly will, and new terms would take a renewal in full.
 	for i := range l.sites {
@@ -387,6 +389,11 @@ func (l *Leaf) leave(now base.Time, power bool) {
 	for _, h := range l.hosts {
 		if now < h.leasedUntil && h.ID != l.siteOf(h.ID).holder {
 			l.port.post(h.reach(), &goodbye, false)
+		}
+	}
+	if now < l.seedsLeasedUntil {
+		for _, seed := range l.strangers() {
+			l.port.post(wire.Pointer{Address: seed}, &goodbye, false)
 		}
 	}
 }

@@ -385,6 +385,9 @@ func (l *Leaf) settle(s *site, holder skipplus.ID, m *wire.Held) {
 	if m.Stamp != 0 || m.Moved && s.unsettled == 0 {
 		s.dueAt = min(s.dueAt, now+DefaultKeepalive)
 	}
+	if !l.self.Joined && l.other(s).state == empty { // That site may be just as new as this one.
+		s.dueAt = min(s.dueAt, now+DefaultKeepalive)
+	}
 	if m.Moved {
 		s.moves, s.unsettled = min(s.moves+1, hostid.ShortBinding), settlesAfter
 	} else {

@@ -347,3 +347,27 @@ func TestALeafKeepsItsRunsNumberThroughASleep(t *testing.T) {
 		f.mustList(allLeaves, false, f.leaves)
 	})
 }
+
+// Each host's first list may name only itself.
+func TestLeavesOfTwoNewHostsKeepBothAndTellBothOfTheirGoodbyes(t *testing.T) {
+	f := unstartedLeafFleet(t, leafShape{hostsPerSite: 1, leaves: 100})
+	f.must(f.warmUp(f.members))
+	f.start(f.hosts...)
+	for batch := range slices.Chunk(f.leaves, 5) {
+		f.start(batch...)
+		f.RunFor(200 * time.Millisecond)
+	}
+	for range 350 {
+		f.RunFor(100 * time.Millisecond)
+		for _, n := range f.leaves {
+			if n.LeafStatus().Joined {
+				n.Stop()
+			}
+		}
+	}
+	for _, n := range f.hosts {
+		if leases := n.HostStatus().Leases; leases > 0 {
+			t.Errorf("%v has %d leases", n.ID(), leases)
+		}
+	}
+}
