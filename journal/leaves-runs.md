@@ -45,7 +45,7 @@ A watch shows a conflict by giving the leaf, so it still waits until that is hea
 ## The search
 
 `go test ./internal/lab/judge/lives -first-seed 1000 -seeds 240` plays random lives of five ids, at about 5 s of CPU a run. It has one link and no loss, so `fernlab chaos --shapes leaves` is still needed.
-It found six more bugs in its first 1,000 runs. With single fixes undone, it failed in so many of 24 runs:
+It found eight more bugs in its first 1,100 runs, the last two in the last 140, so there are likely more. With single fixes undone, it failed in so many of 24 runs:
 
 | Undone | Runs |
 |---|---|

@@ -12,7 +12,7 @@ A run with a short keep-alive crashed while an earlier one's long lease went on.
 A host sent news only when the last of a leaf's leases had lapsed.
 
 ## Fix
-It also does when the present run's has. The id is then a `suspect` until the other lapses, since that may be a twin's.
+It also does when the present run's has. The id is then a `suspect` until the other lapses, since that may be a twin's. A later watch that lacks it dates its end by that suspicion.
 
 ## Cost
 None.
@@ -21,4 +21,4 @@ None.
 Nothing.
 
 ## Test
-`TestAnEarlierRunsLongLeaseDoesNotKeepALeafUp`.
+`TestAnEarlierRunsLongLeaseDoesNotKeepALeafUp` and `TestASuspectThatANewWatchLacksRanOnlyUntilALeaseBeforeItsSuspicion`.

@@ -12,7 +12,7 @@ A member was the twin of a slow leaf, and the hosts restarted. When the member s
 A watch forgot that a leaf's denial was marked if a member had its id.
 
 ## Fix
-It keeps that, and marks the member's `down`.
+It keeps that, and marks the member's `down`. So it does if the leaf is a suspect, which a later run showed to be no proof of its end.
 
 ## Cost
 None.
@@ -21,4 +21,4 @@ None.
 Nothing.
 
 ## Test
-`TestAMembersDownIsMarkedWhileALeafWithItsIDMayRun`.
+`TestAMembersDownIsMarkedWhileALeafWithItsIDMayRun` and `TestAMemberWithADeadLeafsIDKeepsNoWatchStale`.

@@ -23,7 +23,7 @@ func (f *Follower) startChecks() {
 	var checks, calls []leafsearch.Doubt
 	for _, l := range ls.all {
 		if len(l.withheld) > 0 && l.suspect {
-			f.releaseDowns(l, false)
+			f.releaseDowns(l, true) // It has a lease, and hosts that have restarted may be unable to call it.
 		}
 		dueAt := min(l.checkAt, l.nextCall())
 		switch {

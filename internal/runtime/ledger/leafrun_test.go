@@ -85,3 +85,16 @@ func TestALeafThatIsASuspectNoMoreStillRanOnlyWhenItWasLastHeard(t *testing.T) {
 		t.Errorf("it was heard at %v, and is said to have run until %v", heardAt, after)
 	}
 }
+
+func TestASuspectThatANewWatchLacksRanOnlyUntilALeaseBeforeItsSuspicion(t *testing.T) {
+	b := newBench(t, 1)
+	b.run(2 * 3600)
+	suspectedAt := b.now
+	b.note(watch.Suspect, 1)
+	b.run(2 * 3600)
+	b.watch.Close(b.now)
+	b.Open([]skipplus.Range{all}).Note(watch.Event{Kind: watch.Synced, Leases: hourlyLeaves{}}, b.now)
+	if deaths := slices.Collect(b.Deaths(Dark, 0, nil)); len(deaths) != 1 || deaths[0].After.After(suspectedAt) {
+		t.Errorf("it was a suspect from %v on, and is dated %+v", suspectedAt, deaths)
+	}
+}

@@ -123,7 +123,11 @@ func (l *Ledger) mayBeSilentFor(m *member, leases watch.Leases, now instant) tim
 	if leases == nil || leases.LongestLease(m.ID) == 0 {
 		return 0
 	}
-	return now.since(max(l.watchedUntil(m.ID), m.aliveAt)) + leases.LongestLease(m.ID) + NoticeWithin
+	until := l.watchedUntil(m.ID)
+	if m.phase == suspect { // An earlier run's lease can keep it one for longer than its own.
+		until = min(until, m.at)
+	}
+	return now.since(max(until, m.aliveAt)) + leases.LongestLease(m.ID) + NoticeWithin
 }
 
 func (w *Watch) setSynced(synced bool, now instant) {

@@ -275,10 +275,10 @@ func TestAMemberWithADeadLeafsIDKeepsNoWatchStale(t *testing.T) {
 	second := f.watchAt(f.members[0], firstThreeLeaves)
 	second.expect(5*time.Second, "up 0", "up 2", "up 4", "synced")
 	log.expect(30 * time.Second)
-	// The second has never been told of the leaf, so it must hear of the member's end.
+	// The second has never been told of the leaf, so it must hear of the member's end. The leaf's lease marks that.
 	member.Stop()
 	second.RunFor(2 * time.Second)
-	if !slices.Contains(second.words, "down 0 left") {
+	if !slices.Contains(second.words, "down 0 left marked") {
 		t.Errorf("the second watch was told %q", second.words)
 	}
 }
