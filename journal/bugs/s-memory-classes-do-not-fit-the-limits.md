@@ -15,7 +15,7 @@ A center scaled only the memory for lookups. A follower paid for the most that i
 A center scales every class that grows with its clients. A request pays for what it holds now: its downs, the gateways of its range, the matches that it has. All of that is given back when its handler returns.
 
 ## Cost
-A center's clients can hold up to 330 MiB, in place of 127. An ordinary agent's can hold 2 MiB more. With certificates, a report on the fleet holds about a third more than it is charged while it is being sent.
+A center's clients can hold up to 330 MiB in these classes, in place of 127. An ordinary agent's can hold 2 MiB more. With certificates, a report on the fleet holds about a third more than it is charged while it is being sent.
 
 An agent with the default budget still holds only about 17,700 downs for `down_after`, and fewer beside a wide picture. Its refusal now says to ask a center.
 

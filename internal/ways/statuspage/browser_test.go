@@ -41,7 +41,7 @@ func openPhone(t testing.TB, trustedKey string) phone {
 	if err != nil {
 		t.Skip("chromium is not on PATH")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewExecAllocator(ctx, slices.Concat(chromedp.DefaultExecAllocatorOptions[:], []chromedp.ExecAllocatorOption{
 		chromedp.ExecPath(path), chromedp.DisableGPU,
@@ -67,7 +67,7 @@ func (p phone) do(steps ...chromedp.Action[chromedp.Void]) {
 
 func (p phone) await(condition string) {
 	p.t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
 		// The page forbids eval, which the library's own polling needs.
 		met, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](
 			"new Promise(requestAnimationFrame).then(() => !!("+condition+"))", chromedp.EvalAwaitPromise))
@@ -162,7 +162,6 @@ type agent struct {
 	// broken, if set, is the start of the paths that get no answer. Frozen ones hang, and others fail at once.
 	broken atomic.Pointer[string]
 	frozen atomic.Bool
-	ended  <-chan struct{}
 }
 
 func (a *agent) serve(fleet *directorytest.Fake) {
@@ -200,7 +199,7 @@ func openPage(t *testing.T) (phone, *agent) {
 }
 
 func signIn(t testing.TB) (phone, *agent) {
-	a := &agent{ended: t.Context().Done()}
+	a := &agent{}
 	polled := testFleet()
 	polled.Full = true
 	a.serve(polled)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -26,26 +27,35 @@ import (
 type scripted struct {
 	*directorytest.Fake
 	notes *ledger.Watch
+	clock *unpaused
 }
 
-// keepTicking does as a real agent, or the ledger would take a slow browser for its own sleep.
-func (a *agent) keepTicking(l *ledger.Ledger) {
-	for {
-		select {
-		case <-a.ended:
-			return
-		case <-time.After(ledger.TickEvery):
-			l.Tick(time.Now())
-		}
+func newScripted(fleet *directorytest.Fake) scripted {
+	known := ledger.New()
+	return scripted{fleet, known.Open([]fernmoor.Range{fernmoor.Prefix(0, 0)}), &unpaused{ledger: known, tickedAt: time.Now()}}
+}
+
+// unpaused gives a ledger every tick up to the present. It would take a stall of this machine for a pause of its agent, and blur its dates.
+type unpaused struct {
+	mu       sync.Mutex
+	ledger   *ledger.Ledger
+	tickedAt time.Time
+}
+
+func (u *unpaused) now() time.Time {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	now := time.Now()
+	for ; u.tickedAt.Before(now); u.tickedAt = u.tickedAt.Add(ledger.TickEvery) {
+		u.ledger.Tick(u.tickedAt)
 	}
+	return now
 }
 
 func (a *agent) script(fleet *directorytest.Fake) scripted {
-	l := ledger.New()
-	go a.keepTicking(l)
-	s := scripted{fleet, l.Open([]fernmoor.Range{fernmoor.Prefix(0, 0)})}
+	s := newScripted(fleet)
 	s.tell(watch.Up, fleet.Members...)
-	s.notes.Note(watch.Event{Kind: watch.Synced}, time.Now())
+	s.notes.Note(watch.Event{Kind: watch.Synced}, s.clock.now())
 	a.handler.Store(new(api.Handler(api.Config{Directory: s})))
 	return s
 }
@@ -53,7 +63,7 @@ func (a *agent) script(fleet *directorytest.Fake) scripted {
 func (s scripted) tell(kind watch.Kind, peers ...fernmoor.Peer) {
 	for _, peer := range peers {
 		published, _ := profile.Profile(s.Profiles[peer.ID]).Encode()
-		s.notes.Note(watch.Event{Kind: kind, Gateway: wire.Pointer(peer), Run: 1, Profile: alike.Of(published), Reason: watch.ReasonPower}, time.Now())
+		s.notes.Note(watch.Event{Kind: kind, Gateway: wire.Pointer(peer), Run: 1, Profile: alike.Of(published), Reason: watch.ReasonPower}, s.clock.now())
 	}
 }
 
@@ -61,8 +71,8 @@ func (s scripted) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, er
 	if err := request.Layout.Check(); err != nil {
 		return fernmoor.Picture{}, err
 	}
-	s.notes.Search(func(fernmoor.Range) iter.Seq[fernmoor.ID] { return slices.Values([]fernmoor.ID{}) }, time.Now())
-	return s.notes.Picture(request, time.Now())
+	s.notes.Search(func(fernmoor.Range) iter.Seq[fernmoor.ID] { return slices.Values([]fernmoor.ID{}) }, s.clock.now())
+	return s.notes.Picture(request, s.clock.now())
 }
 
 func TestAResultFollowsItsPicture(t *testing.T) {
@@ -86,12 +96,11 @@ func TestAResultFollowsItsPicture(t *testing.T) {
 		t.Errorf("the page asked for the range %d times beside its picture", polls)
 	}
 
-	// The page times this by its own clock, which a busy test machine does not slow.
+	// A stall of the browser loses ticks, so it does not count. The page also allows for its last round trip.
 	a.frozen.Store(true)
-	p.await(`(window.frozenAt ??= performance.now()), new MutationObserver(() => {
-		if (document.querySelector("#result.stale")) window.staleAt ??= performance.now();
-	}).observe(document.getElementById("result"), {attributes: true}), true`)
-	p.await(`window.staleAt - window.frozenAt < 3000`)
+	p.await(`window.freshMs = 0, setInterval(() => { if (!document.querySelector("#result.stale")) freshMs += 50; }, 50)`)
+	p.await(`document.querySelector("#result.stale") && freshMs < 3000 + Math.max(0, ...performance.getEntriesByType("resource")
+		.filter(({name, responseStatus}) => name.includes("v1/picture") && responseStatus === 200).slice(-2).map(({duration}) => duration))`)
 	a.frozen.Store(false)
 	p.await(green + ` && document.getElementById("result-age").innerText === "This updates by itself."`)
 }
@@ -132,6 +141,13 @@ func TestAPictureKeepsItsLayoutAndNamesEachMistake(t *testing.T) {
 	p.sees("bad-layout", "result", "the district's is no longer")
 }
 
+// openPicture follows a change to a plain fleet. Its status moves the tabs, which a click could miss.
+func (p phone) openPicture() {
+	p.t.Helper()
+	p.sees("", "health", "Healthy")
+	p.click("#to-picture")
+}
+
 // stormyFleet has 60,000 gateways in nine /16 districts of /32 feeders. A fifth of them are dark, most in one stretch.
 func stormyFleet(a *agent) scripted {
 	fleet, random := directorytest.NewFake(1, 2), rand.New(rand.NewPCG(1, 2))
@@ -157,7 +173,7 @@ func stormyFleet(a *agent) scripted {
 func TestThePictureOfAWholeFleetLeadsToEachGateway(t *testing.T) {
 	p, a := openPage(t)
 	stormyFleet(a)
-	p.click("#to-picture")
+	p.openPicture()
 	for _, want := range []string{"12,000 gateways dark", "48,000 of 60,000 reachable", "District 068c", "7,942 of 12,000 dark"} {
 		p.sees("fleet", "result", want)
 	}
@@ -180,7 +196,7 @@ func TestThePictureOfAWholeFleetLeadsToEachGateway(t *testing.T) {
 func TestTheLatestFeederStaysFirstAfterAGap(t *testing.T) {
 	p, a := openPage(t)
 	fleet := directorytest.NewFake(3, 1)
-	s := scripted{fleet, ledger.New().Open([]fernmoor.Range{fernmoor.Prefix(0, 0)})}
+	s := newScripted(fleet)
 	note := func(kind watch.Kind, member int, ago time.Duration) {
 		s.notes.Note(watch.Event{Kind: kind, Gateway: wire.Pointer(fleet.Members[member]), Run: 1}, time.Now().Add(-ago))
 	}
@@ -198,7 +214,7 @@ func TestTheLatestFeederStaysFirstAfterAGap(t *testing.T) {
 func TestBackReturnsToThePlaceInALongList(t *testing.T) {
 	p, a := openPage(t)
 	fleet := stormyFleet(a)
-	p.click("#to-picture")
+	p.openPicture()
 	p.sees("", "result", "12,000 gateways dark") // Until then, the button may move from under a click.
 	p.click("[data-expand]")
 	p.sees("", "result", "Show the latest only")

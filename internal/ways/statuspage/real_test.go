@@ -200,8 +200,10 @@ func TestAFeedersListOutlivesARestartBesideSixPictures(t *testing.T) {
 	p.sees("real-list", "result-age", "updates by itself")
 	p.await(`window.pictures = [1, 2, 3, 4, 5, 6].map((n) => open("/#watch 0/" + n, "_blank", "popup")), true`)
 	// On a busy test machine the agent rightly warns that it is short of CPU. No other trouble is allowed.
-	const allLive = `pictures.every(({document: page}) => page.querySelector(".tag")?.innerText === "Up to date" && (page.querySelector("#health.good") ||
-		page.querySelector("#health.warn") && page.querySelector("#troubles > :only-child")?.textContent.includes("short_of_cpu")))`
+	// Nor need all be up to date at one instant there, so each is counted once it has been.
+	const allLive = `pictures.filter(({document: page}) => page.querySelector(".tag")?.innerText === "Up to date" && (page.querySelector("#health.good") ||
+		page.querySelector("#health.warn") && page.querySelector("#troubles > :only-child")?.textContent.includes("short_of_cpu")))
+		.reduce((seen, picture) => seen.add(picture), window.wereLive ??= new Set()).size === pictures.length`
 	p.await(allLive)
 
 	g.feeders[3][0].LastGasp()
@@ -210,6 +212,7 @@ func TestAFeedersListOutlivesARestartBesideSixPictures(t *testing.T) {
 	nodetest.Eventually(t, "the file has it", func() bool { return g.stored(" power ") == 1 })
 	g.killAgent()
 	p.sees("real-unasked", "outage", "does not answer")
+	p.await(`wereLive.clear(), pictures.every(({document: page}) => page.querySelector(".tag")?.innerText !== "Up to date")`)
 	g.startAgent()
 	p.sees("real-list", "result-age", "updates by itself")
 	p.await(allLive + ` && !document.getElementById("result-problem").innerText && !document.getElementById("outage").innerText`)

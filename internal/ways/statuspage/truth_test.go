@@ -147,7 +147,7 @@ func TestAResultFromBeforeTheTabWasHiddenIsGrayUntilTheNewOne(t *testing.T) {
 	after := namedFleet()
 	after.Remove(dead.ID)
 	fleet.tell(watch.Down, dead)
-	a.handler.Store(new(api.Handler(api.Config{Directory: scripted{after, fleet.notes}})))
+	a.handler.Store(new(api.Handler(api.Config{Directory: scripted{after, fleet.notes, fleet.clock}})))
 	release := a.hold(t, "/v1/gateways")
 	p.await(`new MutationObserver(() => {
 		window.wrong ||= !!(` + green + `) || !!document.getElementById("outage").innerText;
@@ -168,7 +168,7 @@ func TestADenialFollowsTheMarkOfItsPicture(t *testing.T) {
 	for _, cutOff := range []bool{true, false} {
 		side := namedFleet()
 		side.Partitioned = cutOff
-		a.handler.Store(new(api.Handler(api.Config{Directory: scripted{side, fleet.notes}})))
+		a.handler.Store(new(api.Handler(api.Config{Directory: scripted{side, fleet.notes, fleet.clock}})))
 		fleet.notes.Note(watch.Event{Kind: watch.Synced, Partitioned: cutOff}, time.Now())
 		p.await(fmt.Sprintf(`document.querySelector("#result:not(.stale)")?.innerText.includes("Cut off") === %t`, cutOff))
 	}
@@ -286,7 +286,7 @@ func TestALongListSaysWhatAFeedersPictureWould(t *testing.T) {
 func TestAWidePictureNamesTheFeedersWithTwins(t *testing.T) {
 	p, a := openPage(t)
 	fleet := a.script(directorytest.NewFake(3, 100))
-	p.click("#to-picture")
+	p.openPicture()
 	p.sees("", "result", "300 of 300 reachable")
 	twinned := fleet.Members[150]
 	fleet.notes.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer(twinned), Run: 1, Twin: fleet.Members[0].Address}, time.Now())
