@@ -609,6 +609,7 @@ Some came from the fixes above, and were in no release.
 | [A leaf kept a stale translation for ever](s-leaf-keeps-a-stale-translation.md) | fixed |
 | [A leaf never learned that a host was revoked](s-leaf-trusts-a-revoked-host.md) | fixed |
 | [A leaf of new hosts held its feeder up for 10 s](s-leaf-of-new-hosts-holds-its-feeder.md) | fixed |
+| [A leaf of two new hosts knew only one](s-leaf-of-two-new-hosts-knows-one.md) | fixed |
 | [A leaf that became a member was its own twin for a moment](s-late-datagram-makes-a-twin.md) | fixed |
 | [A leaf that could send and not receive had its feeder refused for good](s-deaf-leaf-holds-its-feeder.md) | fixed |
 | [A leaf was denied before it tried its backup link](s-leaf-denied-before-its-backup-link.md) | fixed |
@@ -683,6 +684,7 @@ Some came from the fixes above, and were in no release.
 | [The mark did not return when the retirements that had ended it were undone](s-mark-stays-off-after-an-undoing.md) | fixed |
 | [The mark ended after a day of a partition](s-mark-ends-after-a-day.md) | fixed |
 | [The status page misled about leaves, twins and gateways that it had not watched](s-page-misleads-about-leaves-and-unwatched-gateways.md) | fixed |
+| [Three browser tests failed on a loaded machine](s-browser-tests-fail-on-a-loaded-machine.md) | fixed |
 | [Two leaves with one id did not warn](s-cloned-leaves-do-not-warn.md) | fixed |
 | [Two leaves with one id hid their conflict at two hosts of a site](s-twin-leaves-settle-at-two-hosts.md) | fixed |
 | [Upgraded agents amid 0.6.1 denied every leaf](s-upgraded-agents-deny-every-leaf.md) | fixed |
