@@ -70,8 +70,12 @@ All changes together, with those of the same day to other parts. Each cell is on
 |---|---|---|---|---|
 | 4,800 on seeds 21; 22; 23, before | 3,322; 2,661; 2,743 | 119; 1; 107 | None | 3.5; 2.6; 2.9 |
 | After | 1,594; 2,440; 483 | None | None | 1.8; 1.3; 1.3 |
+| Half an hour of changes later, on seeds 21; 23 | 1,794; 1,050 | **14; 13** | None | |
 | 9,600 on seed 1, before | 8,091 | 565 | 5 | |
 | After | 1,882 | 1 | None | |
+
+**The later build is worse, and that is not traced.** It has the fixes for districts that lag or restart, runs that speak sooner, and a messenger that heeds the overrun.
+Without [the last fix for a slow way](bugs/s-gateway-behind-a-slow-machine-is-denied.md) it gave up 1,987 and 992, and had 50 and 33 evictions, so that one is not the cause. In each of those two runs, they were of two gateways that had had every turn in time.
 
 Storm p99 is still 10 s in all. `rejoin`, certificates and centers were not played.
 

@@ -19,7 +19,7 @@ Once three quarters of its prompt neighbors are silent, only the laggards that i
 The first took those 120 fleets to 5, and both to none. Of 100 fresh ones, 3 still denied, and 1 of another 100 after the fixes for districts. They were not traced, but the third cause is left.
 
 ## Cost
-None that was measured.
+None that shows: two storms of the stand-in gave up 2,844 requests with it, and 2,979 without.
 
 ## Not tried
 To probe all neighbors on being accused through a laggard. Each false alarm costs a slow machine seconds of work.
