@@ -174,6 +174,8 @@ The search between two fleets [found a leak](bugs/n-record-saved-before-its-line
 
 The storm's step was then narrowed. Inside a cut it retires no sooner than 6 s after the death, since the manual promises no order under 5 s. Where the center reaches three fifths of the fleet or less, it waits a minute, which keeps clear of that open bug.
 
+After those fixes, 600 fresh runs of it passed (seeds from 3000), as did 360 of each of the four older searches (from 12000000).
+
 | Fix that was undone | Runs that failed |
 |---|---|
 | A client's cancel leaves the watch's searches alone | 6 of 12 |

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -92,6 +93,7 @@ func TestTwoCentersSendOnlyTheLongOutagesAndUnderTheSameIDs(t *testing.T) {
 	}
 
 	// Only one center sees a blink. Both see the outages that follow in the same run, as a watch does.
+	var blink string
 	var long []string
 	noteLong := func() {
 		id := centers[0].outage(t).Dark[0].Outage
@@ -99,7 +101,10 @@ func TestTwoCentersSendOnlyTheLongOutagesAndUnderTheSameIDs(t *testing.T) {
 		nodetest.Eventually(t, "the down comes while it lasts", func() bool { return slices.Contains(system.has("down/0"), id) })
 	}
 	freeze(centers[1], func() {
-		freeze(victim, func() { awaitDark(1, centers[0]) })
+		freeze(victim, func() {
+			awaitDark(1, centers[0])
+			blink = centers[0].outage(t).Dark[0].Outage
+		})
 		awaitDark(0, centers[0])
 	})
 	awaitDark(0, centers...)
@@ -133,8 +138,22 @@ func TestTwoCentersSendOnlyTheLongOutagesAndUnderTheSameIDs(t *testing.T) {
 	if !slices.Contains(ended, long[0]) || slices.Contains(ended, long[1]) || !slices.Contains(watched.has("down", "up"), long[0]) {
 		t.Errorf("of %v, the feeds have ended %v. The watch has %v", long, ended, watched.has("down", "up"))
 	}
+	mustHaveNoOtherID(t, victimID, slices.Concat(system.has(), watched.has()), append(long, blink))
+	system.mustHaveNoShortOutage(t, centers, delay)
+}
+
+// mustHaveNoOtherID demands that a gateway's outages have distinct ids, and have come under no others.
+func mustHaveNoOtherID(t *testing.T, gateway fernmoor.ID, came, own []string) {
+	isAnother := func(id string) bool { return strings.HasPrefix(id, gateway.String()) && !slices.Contains(own, id) }
+	distinct := slices.Compact(slices.Sorted(slices.Values(own)))
+	if slices.ContainsFunc(came, isAnother) || len(distinct) < len(own) {
+		t.Errorf("its outages are %v, and the feeds and the watch have %v", own, came)
+	}
+}
+
+func (s *outageSystem) mustHaveNoShortOutage(t *testing.T, centers []*process, delay time.Duration) {
 	for i, center := range centers {
-		sent := system.has(fmt.Sprint("down/", i))
+		sent := s.has(fmt.Sprint("down/", i))
 		for _, id := range shortOutages(t, center, delay) {
 			if slices.Contains(sent, id) {
 				t.Errorf("center %d has sent the short outage %s", i, id)
