@@ -566,6 +566,7 @@ Some came from the fixes above, and were in no release.
 | [A blocked district is denied if it, or its only way, is short of CPU](s-district-beside-lag-is-denied.md) | open |
 | [A blocked gateway is denied if the whole machine of its only way lags](s-gateway-behind-a-slow-machine-is-denied.md) | open |
 | [A crash loop with runs of an eighth of a second held up its feeder](s-briefest-crash-loop-holds-its-feeder.md) | open |
+| [A down between slow neighbors is dated after the death](s-down-between-slow-neighbors-is-dated-late.md) | open |
 | [A leaf that no disk lists is denied after a blackout](s-leaf-that-no-disk-lists.md) | open |
 | [A leaf's certificate gets its thief the group key](s-leafs-certificate-is-a-members.md) | open |
 | [A second address that was not routed isolated a gateway](s-unrouted-source-isolates-a-gateway.md) | open |

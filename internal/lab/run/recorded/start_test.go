@@ -1,10 +1,12 @@
 package recorded_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/recorded"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -75,4 +77,34 @@ func TestNorIsADeadFeedersStartAfterItsDeath(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Only the slow gateways beside the feeder can miss it, and their word is late.
+func TestNorIsItBetweenSlowNeighbors(t *testing.T) {
+	t.Parallel()
+	const size, first, feeder = 24, 8, 4
+	var shown error
+	for seed := range uint64(3) {
+		f := recorded.NewFleet(seed)
+		for i := range skipplus.ID(size) {
+			f.Add(1+i, sim.FieldLink, i == 0)
+		}
+		center := f.Agents[0]
+		f.Seeds = append(f.Seeds, center.Node.Address())
+		for _, a := range f.Agents {
+			a.Start()
+		}
+		f.Degrade([]*sim.Node{f.Nodes()[first-1], f.Nodes()[first+feeder]}, link.Profile{DelayMs: 1200})
+		f.RunFor(2 * time.Minute)
+		diedAt := center.TimeOfDay()
+		for _, a := range f.Agents[first : first+feeder] {
+			a.PowerCut()
+		}
+		f.RunFor(time.Minute)
+		events, _ := center.History()
+		if slices.ContainsFunc(events, func(e store.Event) bool { return e.Kind == ledger.KindDown && e.After.After(diedAt) }) {
+			shown = errors.New("a down says that its gateway still ran after its death")
+		}
+	}
+	knownbug.Always(t, "s-down-between-slow-neighbors-is-dated-late", shown)
 }
