@@ -28,6 +28,7 @@ The nameless holds, holes and stranding stay. Each way of cutting them denied th
 | A slow pair, a scattered block, or deaf gateways, of 40 each | 0 | 0 |
 
 As it stands, none of 200 fresh fleets denied, 20 of each family. They had 205 refusals, of which `grows` had 95 and `frugal` 74.
+Of 200 fresh `walls`, none denied and 34 had a refusal, against 1 and 31 before. Of 30 fresh `ties`, none denied.
 On real agents, the scripts for a busy district, bad weather, a growing block and a restart behind a lossy pair each passed in five runs of five, and their controls passed too. The machine was busy meanwhile.
 In bad weather a quarter of their requests got `retry`, and behind the growing block over a third.
 Not played: 5,000 fresh runs, 40 replays of each saved case, fleets of mixed releases or with certificates, and the 2,500 replays of [the way that fades](bugs/k03-one-slow-way-left.md).
