@@ -572,6 +572,7 @@ Some came from the fixes above, and were in no release.
 | [A second address that was not routed isolated a gateway](s-unrouted-source-isolates-a-gateway.md) | open |
 | [A site that is most of its fleet stayed cut off at a dead IP version](s-site-of-half-the-fleet-keeps-a-dead-ip-version.md) | open |
 | [An agent with the default budget cannot hold back the downs of a large outage](s-small-agent-holds-too-few-downs.md) | open |
+| [An outage of 8 s between slow neighbors was in no event and no gap](s-short-outage-between-slow-neighbors-is-missed.md) | open |
 | [Constraints on directory names that are not critical are ignored](s-constraints-that-are-not-critical.md) | open |
 | [Gateways of 0.6.1 admit what an old copy of the authority has revoked](s-old-copy-beside-0-6-1.md) | open |
 | [Hung disks at a start let a revoked gateway in](s-hung-disks-let-the-revoked-in.md) | open |

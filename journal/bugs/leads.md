@@ -2,6 +2,13 @@
 
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
+- With certificates, `fernlab chaos --shapes leaves` has an unmarked denial on seed 920018. It may be that of a carrier which loses most leaves.
+- `Skim` drops Hidden, Sought and Plea, but heeds Verdict. No block has yet turned that into a denial.
+- A lease from a host's disk outlasts an authority or key that is dropped after the other site has vouched for it.
+- The preview's command, at a later agent, gives a marked `down` for each slow leaf behind NAT when it reconnects. An unheard leaf's goodbye comes as `silent`.
+- `fernlab hosts` got worse late in the work on [flanks](../flanks.md). Seeds 21 and 23 gave up 1,794 and 1,050 requests, against 1,594 and 483, and evicted 14 and 13 running gateways, against none. Nobody was denied, and the cause is not traced.
+- At 2% of a core, a dead gateway amid a slow process was first denied after 20 s, against 6 s on the preview. Two feeders that were cut from each other, with their edges dead, had retries for 14 s, against 8. Each is one run.
+- A witnessed `after` is up to 3.4 s early in a moving front.
 - Among 1,150 real agents on full cores, a district's gateway got one unmarked `not_found` as a block began, behind one healthy bridge. Four more blocks did not show it again.
 - `fernlab chaos --mode garbage --shapes leaves --seed 900048` had an unmarked denial at `dd57b9f3`, after memory was scrambled in a partition.
 - By reading, `awaitReturn` dates an unseen death by another agent's time of a retirement, so clocks that differ can give wrong bounds.

@@ -79,27 +79,33 @@ func TestNorIsADeadFeedersStartAfterItsDeath(t *testing.T) {
 	})
 }
 
-// Only the slow gateways beside the feeder can miss it, and their word is late.
+// feederBetweenSlowNeighbors has just lost power. Only the slow gateways beside it can miss it, and their word is late.
+func feederBetweenSlowNeighbors(seed uint64) (f *recorded.Fleet, feeder []*recorded.Agent) {
+	const size, first, gateways = 24, 8, 4
+	f = recorded.NewFleet(seed)
+	for i := range skipplus.ID(size) {
+		f.Add(1+i, sim.FieldLink, i == 0)
+	}
+	f.Seeds = append(f.Seeds, f.Agents[0].Node.Address())
+	for _, a := range f.Agents {
+		a.Start()
+	}
+	f.Degrade([]*sim.Node{f.Nodes()[first-1], f.Nodes()[first+gateways]}, link.Profile{DelayMs: 1200})
+	f.RunFor(2 * time.Minute)
+	feeder = f.Agents[first : first+gateways]
+	for _, a := range feeder {
+		a.PowerCut()
+	}
+	return f, feeder
+}
+
 func TestNorIsItBetweenSlowNeighbors(t *testing.T) {
 	t.Parallel()
-	const size, first, feeder = 24, 8, 4
 	var shown error
 	for seed := range uint64(3) {
-		f := recorded.NewFleet(seed)
-		for i := range skipplus.ID(size) {
-			f.Add(1+i, sim.FieldLink, i == 0)
-		}
+		f, _ := feederBetweenSlowNeighbors(seed)
 		center := f.Agents[0]
-		f.Seeds = append(f.Seeds, center.Node.Address())
-		for _, a := range f.Agents {
-			a.Start()
-		}
-		f.Degrade([]*sim.Node{f.Nodes()[first-1], f.Nodes()[first+feeder]}, link.Profile{DelayMs: 1200})
-		f.RunFor(2 * time.Minute)
 		diedAt := center.TimeOfDay()
-		for _, a := range f.Agents[first : first+feeder] {
-			a.PowerCut()
-		}
 		f.RunFor(time.Minute)
 		events, _ := center.History()
 		if slices.ContainsFunc(events, func(e store.Event) bool { return e.Kind == ledger.KindDown && e.After.After(diedAt) }) {
@@ -107,4 +113,28 @@ func TestNorIsItBetweenSlowNeighbors(t *testing.T) {
 		}
 	}
 	knownbug.Always(t, "s-down-between-slow-neighbors-is-dated-late", shown)
+}
+
+func TestAShortOutageBetweenSlowNeighborsLeavesADownOrAGap(t *testing.T) {
+	t.Parallel()
+	var shown error
+	for seed := range uint64(3) {
+		f, feeder := feederBetweenSlowNeighbors(seed)
+		center := f.Agents[0]
+		diedAt := center.TimeOfDay()
+		f.RunFor(8 * time.Second)
+		for _, a := range feeder {
+			a.Start()
+		}
+		f.RunFor(time.Minute)
+		events, _ := center.History()
+		for _, a := range feeder {
+			if !slices.ContainsFunc(events, func(e store.Event) bool {
+				return (e.Kind == ledger.KindDown || e.Kind == ledger.KindGap) && e.Noted.After(diedAt) && e.IDs.Contains(a.Node.ID())
+			}) {
+				shown = errors.New("a gateway's outage of 8 s is in no event and no gap")
+			}
+		}
+	}
+	knownbug.Always(t, "s-short-outage-between-slow-neighbors-is-missed", shown)
 }
