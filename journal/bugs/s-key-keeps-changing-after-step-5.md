@@ -12,7 +12,7 @@ A gateway that had dropped the old authority beyond a cut made a third key, 44 s
 It waited for two changes by others, in case the first had been spreading before its restart. Two that overlapped counted as one.
 
 ## Fix
-A key that comes later than any could have been spreading ends its wait too.
+A key that comes later than any could have been spreading ends its wait too. That counts from its start, not from a reload: a run knows which keys it has had.
 
 ## Cost
 None.

@@ -25,7 +25,7 @@ type exposure struct {
 	// key was the fleet's best when this gateway had joined it, at since. It may have given that one away too.
 	key            uint64
 	since, drawnAt base.Time
-	// last: the next change ends the exposure. Another's first does not if it comes soon, as that key may have been spreading before this gateway restarted.
+	// last: the next change ends the exposure. Another's first does not if it comes soon after a start, as the last run may have had that key.
 	last bool
 	// made is the last key of its own making.
 	made uint64
@@ -86,7 +86,7 @@ func (k *Keyring) replaceExposed() base.Time {
 		e.key, e.since = best.ID, now
 	case k.ring.next.ID != 0:
 		cameAt := k.ring.next.at - spreadTakes
-		e.last = e.last || cameAt-e.since >= spreadTakes
+		e.last = e.last || cameAt > e.since && cameAt-k.Self.BeganAt >= spreadTakes
 		return base.Never
 	case best.ID != e.key && best.ID != e.made && !e.last:
 		e.key, e.last = best.ID, true
