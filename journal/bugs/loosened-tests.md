@@ -355,3 +355,23 @@ Later changes were read in the same way, up to de42774e.
 | `why` | More cases, and its page names the run | Stricter |
 | Mutations | Two follow their code, and two are new | As strict |
 | The recorder's failed seeds | Two more | Stricter |
+
+## Since the preview of 0.7.0
+
+Three models that had not made the changes read most tests that changed. What they found weaker, and is still so:
+
+| Test | How it is weaker |
+|---|---|
+| Two status page tests of witnessed dates | They skip if the verdicts take over 20 s, which would hide a slow product too. `dates_test.go` has exact dates in simulated time |
+| `TestAWatchFollowsRealGatewaysUntilItsOwnStops` | It passes over a `stale` and its `synced`, with no evidence of a stall |
+| `TestTwoCentersSendOnlyTheLongOutagesAndUnderTheSameIDs` | It judges short outages by the center's own dates. Its check of one id for each outage is back, which nobody else has read |
+| The real procedures test | It always passes `--adopt` |
+| `contact/crowd_test.go` | It checks only a crowd that has found its place |
+| `fernlab rollout --leaves` | After its first runs failed, it waits a keep-alive between the two sites' hosts, as the manual now asks, and asks no leaf that has yet to join |
+
+Nobody else has read these yet:
+
+- The status page's waits went from 30 to 60 s, and its six pictures need no longer be up to date at one instant.
+- The storm step of the recorder's search waits before it retires, to keep clear of [an open bug](n-witness-dies-as-a-cut-begins.md).
+- The search `lives` has one excuse that was added after a failure.
+- The proofs of [a slow leaf's twin](../leaves-runs.md#a-slow-leafs-twin) and of [hung disks](s-hung-disks-let-the-revoked-in.md).

@@ -21,6 +21,8 @@ The first took those 120 fleets to 5, and both to none. Of 100 fresh ones, 3 sti
 ## Cost
 None that shows: two storms of the stand-in gave up 2,844 requests with it, and 2,979 without.
 
+The first rule is off in fleets of up to 16. Among six gateways that kept crashing and pausing, it had seed 18 of `links` refuse a lookup for 10 s. Such runs [are refused now and then](k19-refusals-near-a-slow-gateway.md) anyway: 13 of 600 with the rule on there, against 10 before all these fixes.
+
 ## Not tried
 To probe all neighbors on being accused through a laggard. Each false alarm costs a slow machine seconds of work.
 

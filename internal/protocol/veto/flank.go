@@ -127,9 +127,6 @@ func (v *Flanks) wary(id skipplus.ID) bool {
 	}
 }
 
-// amongFew reports whether the fleet is a handful. One stretch is then all of it, and every trial waits for the slowest way.
-func (v *Flanks) amongFew() bool { return v.Self.Listed <= safety.SiteSize }
-
 func (v *Flanks) amongPoorLinks() bool {
 	return v.Pacer.Lossy() || safety.Stretch(safety.HoldDeadline, v.Pacer.RoundTrip()) > 0
 }
