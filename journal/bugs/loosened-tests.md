@@ -358,13 +358,14 @@ Later changes were read in the same way, up to de42774e.
 
 ## Since the preview of 0.7.0
 
-Three models that had not made the changes read most tests that changed. What they found weaker, and is still so:
+Four models that had not made the changes read most tests that changed. What they found weaker, and is still so:
 
 | Test | How it is weaker |
 |---|---|
 | Two status page tests of witnessed dates | They skip if the verdicts take over 20 s, which would hide a slow product too. `dates_test.go` has exact dates in simulated time |
 | `TestAWatchFollowsRealGatewaysUntilItsOwnStops` | It passes over a `stale` and its `synced`, with no evidence of a stall |
 | `TestTwoCentersSendOnlyTheLongOutagesAndUnderTheSameIDs` | It judges short outages by the center's own dates. Its check of one id for each outage is back, which nobody else has read |
+| `fernlab waits` | Its DNS way asks again after SERVFAIL, as the usual resolver does. One query ends after 4.7 s, where the other ways get 10 s, so a verdict of 6.6 s on a busy machine failed the test |
 | The real procedures test | It always passes `--adopt` |
 | `contact/crowd_test.go` | It checks only a crowd that has found its place |
 | `fernlab rollout --leaves` | After its first runs failed, it waits a keep-alive between the two sites' hosts, as the manual now asks, and asks no leaf that has yet to join |

@@ -275,6 +275,10 @@ func (a *agents) dnsWay() way {
 		query := dnsQuery(name)
 		resolver := dns.Client{Timeout: client.DefaultTimeout}
 		reply, _, err := resolver.ExchangeContext(ctx, query, a.dns(origin).String())
+		// The usual resolver makes two attempts. Each ends after 4.7 s, so together they have nearly the time that the other ways get.
+		if err == nil && reply.Rcode == dns.RcodeServerFailure {
+			reply, _, err = resolver.ExchangeContext(ctx, query, a.dns(origin).String())
+		}
 		if err == nil && reply.Truncated {
 			resolver.Net = "tcp"
 			reply, _, err = resolver.ExchangeContext(ctx, query, a.dns(origin).String())
