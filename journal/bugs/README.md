@@ -565,7 +565,6 @@ Some came from the fixes above, and were in no release.
 |---|---|
 | [A blocked district is denied if it, or its only way, is short of CPU](s-district-beside-lag-is-denied.md) | open |
 | [A blocked gateway is denied if the whole machine of its only way lags](s-gateway-behind-a-slow-machine-is-denied.md) | open |
-| [A crash loop with runs of an eighth of a second held up its feeder](s-briefest-crash-loop-holds-its-feeder.md) | open |
 | [A down between slow neighbors is dated after the death](s-down-between-slow-neighbors-is-dated-late.md) | open |
 | [A leaf that no disk lists is denied after a blackout](s-leaf-that-no-disk-lists.md) | open |
 | [A leaf's certificate gets its thief the group key](s-leafs-certificate-is-a-members.md) | open |
@@ -588,6 +587,7 @@ Some came from the fixes above, and were in no release.
 | [A client that hung up stalled the center](s-client-that-hangs-up-stalls-the-center.md) | fixed |
 | [A client's watch said that a leaf had run after its death](s-client-dates-a-leafs-death-late.md) | fixed |
 | [A comment with a comma stopped the agent](s-comment-with-a-comma.md) | fixed |
+| [A crash loop with runs of an eighth of a second held up its feeder](s-briefest-crash-loop-holds-its-feeder.md) | fixed |
 | [A cut that healed while the watch was stale left a false date](s-heal-during-a-stale-watch.md) | fixed |
 | [A dead leaf's lease undid its retirement](s-lease-undoes-a-retirement.md) | fixed |
 | [A decision that did nothing exited 0](s-decision-for-nothing-exits-0.md) | fixed |

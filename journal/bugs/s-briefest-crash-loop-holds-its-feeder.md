@@ -1,6 +1,6 @@
 # A crash loop with runs of an eighth of a second held up its feeder
 
-Status: open.
+Status: fixed.
 
 ## Found by
 A model that tested the recent fixes of the core on real agents.
@@ -12,10 +12,14 @@ A gateway died about 0.13 s after each start, and started again within a second.
 [The fix of `silent_ms`](s-silent-ms-reaches-back.md) keeps a run from answering for a round and a half, and its first calls leave after one round. A run that ends in between renews its neighbors' wait, and never answers.
 
 ## Fix
-None yet. The earlier fix stays, since it ended a wrong answer, and this is a refusal. Next, keep the queries of those first moments, and answer them right after the calls to the remembered peers.
+For as long as a run gives no word, it gives no other sign of life either. It ignores members' probes, helpers' calls and pleas. So a run either ends unheard, and the verdict comes, or it lasts until it can be found.
 
 ## Cost
-None.
+A gateway that restarts at once is heard by its neighbors up to 0.15 s later.
+
+## Tried in vain
+- [Keeping the early queries](../patches/s-briefest-crash-loop-keeps-early-calls.patch), to answer them right behind the first calls, ended the refusals. But it brought the wrong `silent_ms` back for runs of 110 to 190 ms. In a fleet of over 32, only six peers get a first call before the first echo, and the denier is seldom among them. For the same reason, a query that arrives between 150 ms and that echo can still cause it.
+- Ignoring only the neighbors' probes left 89 to 175 of 175 ranges refused, since the run still answered helpers and pleas. Ignoring those too left up to 75, since a former neighbor's challenge made it a neighbor again.
 
 ## Test
-`TestACrashLoopOfTheBriefestRunsDoesNotHoldUpItsFeeder`, which is marked.
+`TestACrashLoopOfTheBriefestRunsDoesNotHoldUpItsFeeder` tries 13 lengths from 110 to 194 ms. Seven failed before the fix.

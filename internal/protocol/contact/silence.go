@@ -7,10 +7,30 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // takenInWithin is how long after its first call a gateway that goes on running is a neighbor, whose loss is noticed.
 const takenInWithin = safety.LongestFade
+
+// Unannounced reports whether this run's first calls may still be unsent, as it may send nothing in its first round.
+// If it were found and then ended, its neighbors would count its silence from an earlier run.
+func (c *Contacts) Unannounced() bool {
+	takes := c.self.Round * 3 / 2
+	return !c.self.Joined && len(c.table.Neighbors) == 0 && (c.self.Now-c.self.BeganAt).Abs() < takes
+}
+
+// triesEarlierRun reports whether a message asks an unannounced run for a sign of life. That would put off the verdict on the run before,
+// and this one may end before it gives its word. One that keeps crashing so would be neither denied nor found.
+func (c *Contacts) triesEarlierRun(message wire.Message) bool {
+	switch m := message.(type) {
+	case *wire.Sync:
+		return m.Joined && m.Echo == 0 && c.Unannounced()
+	case *wire.Sought, *wire.Plea:
+		return c.Unannounced()
+	}
+	return false
+}
 
 // noteSilence dates the silence of a neighbor that has had its verdict from its first missed try.
 func (c *candidate) noteSilence(n *overlay.Neighbor, why overlay.Removal) {

@@ -55,12 +55,16 @@ func TestACrashLoopDoesNotHoldUpItsFeeder(t *testing.T) {
 
 func TestACrashLoopOfTheBriefestRunsDoesNotHoldUpItsFeeder(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, "s-briefest-crash-loop-holds-its-feeder", refusalsBeside(t, func(f fleet, member *Node) {
-		member.PowerCut()
-		f.RunFor(time.Second)
-		member.Start()
-		f.RunFor(130 * time.Millisecond)
-	}))
+	for run := 110 * time.Millisecond; run < glimpse; run += 7 * time.Millisecond {
+		if err := refusalsBeside(t, func(f fleet, member *Node) {
+			member.PowerCut()
+			f.RunFor(time.Second)
+			member.Start()
+			f.RunFor(run)
+		}); err != nil {
+			t.Errorf("with runs of %v: %v", run, err)
+		}
+	}
 }
 
 func TestAFlappingLinkDoesNotHoldUpItsFeeder(t *testing.T) {
