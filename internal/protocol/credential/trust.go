@@ -31,7 +31,8 @@ type Trust struct {
 	signers  []Signer
 	revokers []*x509.Certificate
 	changing bool
-	traced   Memo
+	// traced has the signers of revocations, and passed the other checks that gateways share. Either may be nil.
+	traced, passed Memo
 	// secrets has one for each root.
 	secrets []wire.Key
 	// newest is the root of the first signer, unless that only revokes.
@@ -164,8 +165,7 @@ type Holder struct {
 	Root Root
 }
 
-// Check takes a chain as it travels, and returns its holder if it is trusted for this id. It knows of no revocation.
-func (t *Trust) Check(id skipplus.ID, packed []byte) (Holder, error) {
+func (t *Trust) check(id skipplus.ID, packed []byte) (Holder, error) {
 	if len(packed) > MaxChainBytes {
 		return Holder{}, fmt.Errorf("its chain has %d bytes: the most is %d, so list the intermediate CAs among the trusted", len(packed), MaxChainBytes)
 	}

@@ -75,7 +75,12 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof, ahead *Check) (done bo
 		return true
 	}
 	g.Certificates.SeenAt(m.Pointer, number)
-	g.takeSigned(from, m, func(token wire.Token) bool { return ahead.signedBy(g.statement(m, token), key, m.Signature) })
+	g.takeSigned(from, m, func(token wire.Token) bool {
+		if ahead == nil && m.Step != wire.Answered {
+			return g.Own.Trust.SignedBy(g.statement(m, token), key, m.Signature)
+		}
+		return ahead.signedBy(g.statement(m, token), key, m.Signature)
+	})
 	return true
 }
 

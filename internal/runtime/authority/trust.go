@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -19,6 +20,29 @@ type checks struct {
 	signers sync.Map
 	// kept: that is worth its memory, since an authority is being replaced, or several gateways of this process would check the same.
 	kept atomic.Bool
+	// passed is used once a second gateway has read the list.
+	passed passedChecks
+}
+
+// mostPassed checks take about 3 MiB.
+const mostPassed = 1 << 14
+
+// passedChecks are the latest that any gateway of this process has made.
+type passedChecks struct {
+	mu     sync.Mutex
+	latest proof.Cache[any, any]
+}
+
+func (p *passedChecks) Load(name any) (result any, found bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.latest.Get(name, mostPassed)
+}
+
+func (p *passedChecks) Store(name, result any) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.latest.Put(name, result, mostPassed)
 }
 
 func (c *checks) Load(entry any) (signer any, found bool) { return c.signers.Load(entry) }
@@ -44,6 +68,9 @@ func newTrust(network string, trusted []*x509.Certificate, reader skipplus.ID) (
 	}
 	if reader != c.first || trust.Changing() {
 		c.kept.Store(true)
+	}
+	if reader != c.first {
+		trust.Share(&c.passed)
 	}
 	trust.Remember(c)
 	return trust, nil

@@ -116,7 +116,9 @@ func (a *Authority) Trust(replaced ...*Authority) *credential.Trust {
 		certificates = append(certificates, a.ca.certificate)
 	}
 	trust := sure(credential.NewTrust(skipplus.DefaultNetwork, certificates))
-	trust.Remember(new(sync.Map)) // All gateways of a process then share one check of each revocation.
+	// All gateways of a process then share one check of each revocation, certificate and address.
+	trust.Remember(new(sync.Map))
+	trust.Share(new(sync.Map))
 	return trust
 }
 
