@@ -25,11 +25,13 @@ const (
 	fewestBreaks = 8
 	// staleAfter is how long a poll is trusted to say which sockets are empty.
 	staleAfter = 5 * time.Millisecond
-	// yieldEvery lets the process's other goroutines run while every thread is in a busy loop.
+	// yieldEvery lets the process's other goroutines run, if it has no thread to spare.
 	yieldEvery = time.Millisecond
 	// alarmGrain lets alarms that lie close together share a wake-up.
 	alarmGrain   = time.Millisecond / 2
 	longestSleep = time.Hour
+	// A loop whose next alarm is under napWithin ahead naps until then, rounded up to napGrain. Datagrams wait meanwhile.
+	napWithin, napGrain = 2 * time.Millisecond, time.Millisecond
 )
 
 // loop is the goroutine that serves the sockets and alarms of up to thousands of nodes. It lasts while it has any.
@@ -58,6 +60,8 @@ type loop struct {
 var loops struct {
 	sync.Mutex
 	running []*loop
+	// count is the length of that, and is read without the mutex.
+	count atomic.Int32
 	// advised is how many nodes the heap has huge pages for.
 	advised int
 }
@@ -68,7 +72,10 @@ type place struct {
 	index int
 }
 
-// TakeSeat chooses the emptiest loop, of at most one for each thread.
+// threadsToSpare is how many Go has beyond those of the loops.
+func threadsToSpare() int { return runtime.GOMAXPROCS(0) - int(loops.count.Load()) }
+
+// TakeSeat chooses the emptiest loop. It starts no further one that would take the last thread.
 func TakeSeat(o seat.Occupant) (seat.Seat, error) { return takeSeat(o) }
 
 func takeSeat(o seat.Occupant) (place, error) {
@@ -78,13 +85,14 @@ func takeSeat(o seat.Occupant) (place, error) {
 	if len(loops.running) > 0 {
 		l = slices.MinFunc(loops.running, func(a, b *loop) int { return a.seated - b.seated })
 	}
-	if l == nil || l.seated >= seatsPerLoop && len(loops.running) < runtime.GOMAXPROCS(0) {
+	if l == nil || l.seated >= seatsPerLoop && threadsToSpare() > 1 {
 		p, err := newPoller()
 		if err != nil {
 			return place{}, err
 		}
 		l = &loop{poller: p, awake: true}
 		loops.running = append(loops.running, l)
+		loops.count.Add(1)
 		go l.run()
 	}
 	l.seated++
@@ -114,6 +122,7 @@ func (s place) Leave() {
 	}
 	if l.seated--; l.seated == 0 {
 		loops.running = slices.DeleteFunc(loops.running, func(other *loop) bool { return other == l })
+		loops.count.Add(-1)
 		l.over = true
 		l.sleepUntil(0)
 	}
@@ -210,8 +219,9 @@ func (l *loop) ringUrgent() {
 		clear(l.urgent)
 	}
 	if now-l.yieldedAt > yieldEvery {
-		l.yieldedAt = now
-		runtime.Gosched()
+		if l.yieldedAt = now; threadsToSpare() <= 0 {
+			runtime.Gosched()
+		}
 	}
 }
 
@@ -224,14 +234,18 @@ func (l *loop) poll() (tokens []int, over bool) {
 		next = min(next, l.alarms[kind].earliest())
 	}
 	waits, over := next > now, l.over
-	if l.awake = !waits; waits && !over && next != l.sleepsUntil {
+	naps := waits && next-now < napWithin && threadsToSpare() > 0
+	if l.awake = !waits || naps; !l.awake && !over && next != l.sleepsUntil {
 		l.sleepUntil(next)
 	}
 	l.mu.Unlock()
-	if waits && !over {
-		return l.poller.Wait(), false
+	switch {
+	case over || !waits:
+		return l.poller.Ready(), over
+	case naps:
+		return l.poller.Nap(next.Truncate(napGrain) + napGrain - now), false
 	}
-	return l.poller.Ready(), over
+	return l.poller.Wait(), false
 }
 
 func (l *loop) appendOccupants(list []seat.Occupant, seats []int) []seat.Occupant {

@@ -14,7 +14,7 @@ import (
 )
 
 // poller tells one goroutine which of many sockets have datagrams waiting.
-// Only that goroutine may call Ready and Wait.
+// Only that goroutine may call Ready, Nap and Wait.
 //
 // It is an epoll set. Go's scheduler watches that only through a bell, which is set for one ring at a time, so a datagram
 // for a poller that is busy wakes nobody. Waiting in an ordinary system call would keep Go's monitor thread polling.
@@ -80,6 +80,14 @@ func (p *poller) Forget(s *transport.Socket) {
 func (p *poller) Ready() []int {
 	p.streak.Note(true)
 	return p.tokens(p.take(uintptr(p.fd)))
+}
+
+// Nap is like Ready, but first sleeps for a moment, and keeps its thread meanwhile.
+// That is one system call. A Wait takes about eight, and wakes two more threads.
+func (p *poller) Nap(lasts time.Duration) []int {
+	pause := unix.NsecToTimespec(int64(lasts))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&pause)), 0, 0) // A signal only ends it early.
+	return p.Ready()
 }
 
 // Wait is like Ready, but returns none only once the deadline has passed.

@@ -59,9 +59,8 @@ func makeRoom(settings *config.Settings, all []config.Gateway) {
 	}
 	door.KeepFiles(files, gateways)
 	if os.Getenv("GOMAXPROCS") == "" {
-		const minThreads = 2 // their loop keeps one while it sleeps
 		runtime.SetDefaultGOMAXPROCS()
-		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minThreads))
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) // Their loops keep a thread for each core, even while they nap.
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(softLimitBytes*int64(scaleOf(settings, gateways)) + further)

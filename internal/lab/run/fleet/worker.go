@@ -41,9 +41,9 @@ type worker struct {
 
 // startWorker shares the cores among workers. More threads would only spin and take turns.
 func startWorker(j job, workers int) (*worker, error) {
-	const minThreads = 2
+	share := 1 + (runtime.GOMAXPROCS(0)+workers-1)/workers // The loops leave one to the clients.
 	command := exec.Command(j.Settings.WorkerCommand[0], j.Settings.WorkerCommand[1:]...)
-	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", max(minThreads, (runtime.GOMAXPROCS(0)+workers-1)/workers)))
+	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", share))
 	command.Stderr = os.Stderr
 	in, inErr := command.StdinPipe()
 	out, outErr := command.StdoutPipe()

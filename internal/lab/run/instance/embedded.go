@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/crew"
 	"fernmoor.example/fernmoor/internal/lab/judge/record"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -63,12 +64,15 @@ type embedded struct {
 
 var errPowerCut = errors.New("the gateway lost power")
 
+// askers keep the stacks that the core has grown.
+var askers = crew.New(nil)
+
 func (e *embedded) Ask(attempt Attempt) {
-	go func() {
+	askers.Start(func() {
 		ctx, cancel := context.WithDeadline(context.Background(), attempt.deadline())
 		defer cancel()
 		attempt.Done(e.await(ctx, attempt))
-	}()
+	})
 }
 
 // await shows a client what a process would: silence during a pause, and after a power cut.
