@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 )
@@ -30,5 +32,21 @@ func (g *Gateway) Conclude(now base.Time, checks []*proof.Check) {
 	g.identity.release()
 }
 
-// checksAreBehind is [proof.Checker.Behind].
-func (g *Gateway) checksAreBehind() bool { return g.config.Checker != nil && g.config.Checker.Behind() }
+// A center's budget can ask for more answers than its processor takes in. Those that overflow its socket are asked for again, at a higher cost.
+// So its watches slow down by one step for each lagPerStep, and by checksBurden while signatures wait.
+const (
+	lagPerStep               = 50 * time.Millisecond
+	checksBurden, mostBurden = 4, 8
+)
+
+// burden is [watch.Parts.Burden].
+func (g *Gateway) burden() int {
+	if !g.router.Center() {
+		return 1
+	}
+	burden := min(1+int(max(g.self.Lag, 0)/lagPerStep), mostBurden)
+	if g.config.Checker != nil && g.config.Checker.Behind() {
+		return max(burden, checksBurden)
+	}
+	return burden
+}

@@ -10,8 +10,13 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// overdueAfter is how long a list may be in doubt and still count as synced.
-const overdueAfter = 10 * time.Second
+const (
+	// overdueAfter is how long a list may be in doubt and still count as synced.
+	overdueAfter = 10 * time.Second
+	// Among more than wideList members, some are changing at any moment. Such a list is in doubt only for as long as any one stretch has been.
+	// It becomes synced beside doubts that are younger than youngFor, as if it had just before they arose.
+	wideList, youngFor = 4 * pageSize, overdueAfter / 2
+)
 
 // client is one open watch, and what it has been told.
 type client struct {
@@ -26,7 +31,9 @@ type client struct {
 	// since is when it was opened. It hears of a member once that has answered a later question.
 	since base.Time
 	// doubtedAt is when its list came into doubt, or never.
-	doubtedAt     base.Time
+	doubtedAt base.Time
+	// cutAt is the first pass since it was opened, or last had cause to go stale. No doubt that had arisen by then counts as young.
+	cutAt         base.Time
 	synced, stale bool
 	// apart: its list may lack gateways of a fleet that is heard, and has not merged.
 	apart bool
@@ -36,7 +43,7 @@ type client struct {
 // Open starts a watch. Members that other watches know of are asked again, since they may have just died.
 func (w *Watcher) Open(request Request) error {
 	now := w.Self.Now
-	c := &client{tag: request.Tag, emit: request.Emit, recount: request.Recount, silent: request.Silent, doubt: request.Doubt, since: now, doubtedAt: now}
+	c := &client{tag: request.Tag, emit: request.Emit, recount: request.Recount, silent: request.Silent, doubt: request.Doubt, since: now, doubtedAt: now, cutAt: base.Never}
 	covered := slices.Clone(w.covered)
 	for _, r := range request.Ranges {
 		c.ranges.add(r)
@@ -127,7 +134,7 @@ func (w *Watcher) goStale(r skipplus.Range, reason string) {
 }
 
 func (c *client) goStale(reason string) {
-	if !c.stale {
+	if c.cutAt = base.Never; !c.stale {
 		c.synced, c.stale = false, true
 		c.tell(Doubt{}) // The ids follow in this pass, if they have not been named.
 		c.emit(Event{Kind: Stale, Reason: reason})
@@ -159,24 +166,44 @@ func (w *Watcher) awaitsMerge(c *client) bool {
 	return false
 }
 
+// inDoubt reports whether a watch's list cannot be vouched for now, and notes since when.
+func (w *Watcher) inDoubt(c *client, unsettled memberList, lapsed idSet) bool {
+	now := w.Self.Now
+	c.cutAt = min(c.cutAt, now)
+	if w.awaitsMerge(c) || slices.ContainsFunc(c.ranges, lapsed.overlaps) {
+		c.doubtedAt = min(c.doubtedAt, now)
+		return true
+	}
+	if !slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool { return len(unsettled.within(r)) > 0 || w.searches.lists(r) }) {
+		c.doubtedAt = base.Never
+		return false
+	}
+	if w.members.count(c.ranges) <= wideList {
+		c.doubtedAt = min(c.doubtedAt, now)
+		return true
+	}
+	c.doubtedAt = now
+	for _, r := range c.ranges {
+		c.doubtedAt = min(c.doubtedAt, w.doubts.oldest(r, now))
+	}
+	return c.doubtedAt <= max(c.cutAt, now-youngFor)
+}
+
 // vouch tells a watch when its list has become whole, and when it has been in doubt too long.
 func (w *Watcher) vouch(c *client, unsettled memberList, lapsed idSet) {
 	has := func(test func(*member) bool) bool {
 		return slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool { return slices.ContainsFunc(w.members.within(r), test) })
 	}
-	if !w.awaitsMerge(c) && !slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool {
-		return len(unsettled.within(r)) > 0 || w.searches.lists(r) || lapsed.overlaps(r)
-	}) {
-		c.doubtedAt = base.Never
+	if !w.inDoubt(c, unsettled, lapsed) {
+		untold := func(m *member) bool { return m.run != 0 && m.provedAt < c.since }
 		// A list made while a cut heals is about to be made again.
-		if !c.synced && !w.Healing() && !has(func(m *member) bool { return m.provedAt < c.since }) && c.last.done(w, c.ranges) {
+		if !c.synced && !w.Healing() && !has(untold) && c.last.done(w, c.ranges) {
 			c.synced, c.stale, c.last = true, false, lastCall{}
 			c.doubted, c.lost = nil, nil
 			c.emit(Event{Kind: Synced, Partitioned: w.partitioned || c.apart, Apart: c.apart && !w.partitioned})
 		}
 		return
 	}
-	c.doubtedAt = min(c.doubtedAt, w.Self.Now)
 	overdueAt := c.doubtedAt + overdueAfter
 	mute := func(m *member) bool {
 		// A wide watch's first list takes minutes, which is no reason to be less patient with a member that falls silent meanwhile.

@@ -32,7 +32,7 @@ var feeder = skipplus.Range{From: 10, To: 99}
 // rig is one gateway's watcher and publisher. The test plays all the others, and the searches.
 type rig struct {
 	*Parts
-	t         *testing.T
+	t         testing.TB
 	watcher   Watcher
 	publisher Publisher
 	caller    Caller
@@ -46,6 +46,8 @@ type rig struct {
 	deaf    bool
 	refusal search.Reason
 	full    bool
+	// stalls, if set, picks the searches that are never answered.
+	stalls func(search.RangeRequest) bool
 	// lose is the share of questions that go unanswered by chance.
 	lose float64
 	// marked: searches come back marked as partitioned.
@@ -84,8 +86,12 @@ func newPort(self *base.Self, transmit func(netip.AddrPort, []byte)) *session.Po
 }
 
 func newRig(t *testing.T, members ...skipplus.ID) *rig {
+	return newRigWith(t, base.DefaultBudget, members...)
+}
+
+func newRigWith(t testing.TB, budget int, members ...skipplus.ID) *rig {
 	r := &rig{t: t, running: map[skipplus.ID]uint32{}, lists: map[uint64][]wire.Pointer{}}
-	self := base.NewSelf(time.Hour, ownID, "test", base.DefaultRound, base.DefaultBudget, coretest.Scrambler(1, 0), func(base.Event) {})
+	self := base.NewSelf(time.Hour, ownID, "test", base.DefaultRound, budget, coretest.Scrambler(1, 0), func(base.Event) {})
 	self.Joined = true
 	far := newPort(&self, nil)
 	port := newPort(&self, func(to netip.AddrPort, datagram []byte) {
@@ -207,7 +213,9 @@ func (r *rig) run(period base.Time) []letter {
 			r.answerQuestion(l)
 		}
 		for _, request := range asked {
-			r.answerSearch(request)
+			if r.stalls == nil || !r.stalls(request) {
+				r.answerSearch(request)
+			}
 		}
 	}
 	return r.sent

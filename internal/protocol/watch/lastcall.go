@@ -14,7 +14,7 @@ const (
 	freshFor = 4 * time.Second
 	// A call that finds a death outlasts that, so one more may follow. More could keep a lossy list stale for good.
 	maxLastCalls = 2
-	// There is none for a list that takes over longestLastCall to ask, nor of a member that asks for over longestLastSpread.
+	// There is none for a list that is wide or takes over longestLastCall to ask, nor of a member that asks for over longestLastSpread.
 	longestLastCall, longestLastSpread = freshFor / 2, time.Second
 )
 
@@ -27,14 +27,15 @@ type lastCall struct {
 
 // done asks whoever has to be heard before a list that is whole counts as synced, and reports whether that is nobody.
 func (l *lastCall) done(w *Watcher, ranges idSet) bool {
-	takes := w.Pacer.Takes(2 * w.members.count(ranges))
+	count := w.members.count(ranges)
+	takes := w.Pacer.Takes(2 * count)
 	unheardSince := func(since base.Time) (unheard memberList) {
 		for _, r := range ranges {
 			unheard = append(unheard, w.members.within(r)...)
 		}
 		return slices.DeleteFunc(unheard, func(m *member) bool { return m.heardAt >= since || m.spread > longestLastSpread })
 	}
-	if takes > longestLastCall {
+	if takes > longestLastCall || count > wideList {
 		return true
 	}
 	if l.calls == 0 || len(unheardSince(l.since)) == 0 {

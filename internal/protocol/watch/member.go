@@ -96,6 +96,8 @@ func (m *member) settled() bool {
 	return m.run != 0 && !m.owed && !m.missed && !m.suspect && !m.doubted()
 }
 
+func (m *member) restless() bool { return !m.settled() || m.question.Open() }
+
 const ranks = 3
 
 // rank orders the questions that are due. Those that keep a list true go first.
@@ -121,6 +123,15 @@ func (l memberList) find(id skipplus.ID) *member {
 		return l[i]
 	}
 	return nil
+}
+
+func (l memberList) filter(keep func(*member) bool) (kept memberList) {
+	for _, m := range l {
+		if keep(m) {
+			kept = append(kept, m)
+		}
+	}
+	return kept
 }
 
 // bounds returns the places of the members in a range.

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -66,7 +67,7 @@ func (rc rollCall) advance() (lapsed idSet) {
 	w.delegations.repeat(w)
 	var uncalled []page
 	for _, piece := range w.pieces {
-		for p := range w.members.pages(piece.ids, min(max(piece.callees, minCallees), maxCallees)) {
+		for p := range rc.pagesSoonDue(piece) {
 			few := p.to-p.from <= fewMembers && piece.direct
 			delegated := !few && rc.delegate(p)
 			if !delegated && !piece.direct {
@@ -88,6 +89,31 @@ func (rc rollCall) advance() (lapsed idSet) {
 	return lapsed
 }
 
+// pagesSoonDue leaves out those for which the pass of the next sample is early enough.
+func (rc rollCall) pagesSoonDue(of piece) iter.Seq[page] {
+	w := rc.watcher
+	return func(yield func(page) bool) {
+		for p := range w.members.pages(of.ids, min(max(of.callees, minCallees), maxCallees)) {
+			if rc.dueAt(p) <= w.sampleAt && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// dueAt returns a time before which nothing is to be done about a page.
+func (rc rollCall) dueAt(p page) base.Time {
+	at, after := base.Never, rc.delegatesAfter()
+	for _, m := range p.of(rc.watcher.members) {
+		at = min(at, m.oldestCheck()+min(after, callAfter-min(m.spread, longestCalledSpread)-m.roundTrip))
+	}
+	return at
+}
+
+func (rc rollCall) delegatesAfter() base.Time {
+	return delegateAfter - 2*min(rc.watcher.Pacer.RoundTrip(), time.Second)
+}
+
 // delegate hands a page to a caller if that is due. It reports false if the page is due and there is none.
 func (rc rollCall) delegate(p page) bool {
 	w := rc.watcher
@@ -97,7 +123,7 @@ func (rc rollCall) delegate(p page) bool {
 			unawaited = min(unawaited, m.oldestCheck())
 		}
 	}
-	after := delegateAfter - 2*min(w.Pacer.RoundTrip(), time.Second)
+	after := rc.delegatesAfter()
 	switch {
 	case oldest > now-after:
 	case d.has(p.of(w.members)):

@@ -40,6 +40,8 @@ type searches struct {
 	waitingSince base.Time
 	turn         uint8
 	failures     uint8
+	// pagesAt is when the next page may be asked for ahead.
+	pagesAt base.Time
 }
 
 type openSearch struct {
@@ -122,9 +124,9 @@ func (w *Watcher) relist(r skipplus.Range) {
 }
 
 // startSearches starts as many as may be under way. The watchers of a popular range would all do so at once, so each waits for a random turn.
-func (w *Watcher) startSearches() {
+func (w *Watcher) startSearches(restless memberList) (started bool) {
 	s, now := &w.searches, w.Self.Now
-	planned, ids := w.planSearches()
+	planned, ids := w.planSearches(restless)
 	if ids == 0 {
 		s.waitingSince, s.turn = now, uint8(w.Self.Random.Uint32())
 	}
@@ -132,7 +134,7 @@ func (w *Watcher) startSearches() {
 	wait := w.crowd * base.Time(min(ids+len(s.open)-1, feederSize)) / idsPerSpread * base.Time(s.turn) / math.MaxUint8
 	if turnAt := s.waitingSince + wait; ids > 0 && now < turnAt {
 		w.dueAt = min(w.dueAt, turnAt)
-		return
+		return false
 	}
 	s.waitingSince = now
 	if now < s.restUntil {
@@ -141,11 +143,12 @@ func (w *Watcher) startSearches() {
 	for _, next := range planned {
 		w.start(next)
 	}
+	return len(planned) > 0
 }
 
 // planSearches picks lookups for the members in doubt that no range is about to settle, and then ranges.
 // It also returns about how many ids they ask for.
-func (w *Watcher) planSearches() (planned []openSearch, ids int) {
+func (w *Watcher) planSearches(restless memberList) (planned []openSearch, ids int) {
 	s, room, unasked, resting := &w.searches, idsPerDatagram*w.Pacer.Budget(), 0, w.Self.Now < w.searches.restUntil
 	var busy idSet
 	underWay := 0
@@ -153,7 +156,7 @@ func (w *Watcher) planSearches() (planned []openSearch, ids int) {
 		busy.add(open.ids)
 		room, underWay = room-open.size-searchCost, underWay+open.size
 	}
-	for _, m := range w.members {
+	for _, m := range restless {
 		if m.run == 0 && !m.question.Open() {
 			unasked++
 		}
@@ -168,7 +171,7 @@ func (w *Watcher) planSearches() (planned []openSearch, ids int) {
 	// No other page is asked for while two of them wait for their first question. One that keeps failing holds no other up.
 	for turn := min(len(s.wanted), feederSize); turn > 0 && room > 0 && unasked < 2*pageSize; turn-- {
 		r := s.wanted[w.Self.Random.IntN(len(s.wanted))]
-		if resting && s.failed.overlaps(r) {
+		if resting && s.failed.overlaps(r) || w.cutsAhead(r) {
 			continue
 		}
 		members := w.members.within(r)

@@ -77,18 +77,20 @@ func (ds doubts) begunBy(t base.Time) (ids idSet) {
 	return ids
 }
 
-// spaceOf returns the ids of some members, and those between each and the next on either side. Nobody may be looking for joiners there.
+// spaceOf returns the ids of some members, which are in order, and those between each and the next on either side. Nobody may be looking for joiners there.
 func (l memberList) spaceOf(some memberList) (ids idSet) {
-	for _, m := range some {
-		ids.add(l.gap(m.ID))
+	for place := 0; place < len(l) && len(some) > 0; place++ {
+		if l[place] == some[0] {
+			ids.add(l.between(place, place+1))
+			some = some[1:]
+		}
 	}
 	return ids
 }
 
 // reviewDoubts follows a pass over the members, and tells the stale watches of the doubts that have lasted.
-func (w *Watcher) reviewDoubts(unsettled memberList, lapsed idSet) {
+func (w *Watcher) reviewDoubts(lapsed idSet) {
 	now := w.Self.Now
-	w.doubts = w.doubts.follow(w.members.spaceOf(unsettled).with(w.searches.unlisted()), now)
 	overdue, lost := w.doubts.begunBy(now-overdueAfter), w.doubts.begunBy(now-LostAfter)
 	for _, r := range lapsed {
 		lost.add(w.members.between(w.members.bounds(r)))

@@ -43,7 +43,9 @@ type Watcher struct {
 	limiter limiter
 	// resumeAt is the member of each rank that is next to be asked.
 	resumeAt [ranks]skipplus.ID
-	link     ownLink
+	// line has those that are asked before the next pass.
+	line []skipplus.ID
+	link ownLink
 	// address is where the subscriptions were made from.
 	address netip.AddrPort
 	// cutOff: this gateway is deaf or not acknowledged, and asks nobody.
@@ -93,8 +95,13 @@ func (w *Watcher) DueAt() base.Time {
 	if len(w.clients) == 0 {
 		return base.Never
 	}
-	return max(w.dueAt, w.passedAt+min(base.Time(len(w.members))*restPerMember, w.Self.Round))
+	return min(w.passAt(), w.lineDueAt())
 }
+
+// passAt is when the members are next gone through.
+func (w *Watcher) passAt() base.Time { return max(w.dueAt, w.passedAt+w.rest()) }
+
+func (w *Watcher) rest() base.Time { return min(base.Time(len(w.members))*restPerMember, w.Self.Round) }
 
 // Advance sends the questions and starts the searches that are due.
 func (w *Watcher) Advance() {
@@ -102,6 +109,11 @@ func (w *Watcher) Advance() {
 	if now < w.DueAt() {
 		return
 	}
+	if now < w.passAt() {
+		w.askLine()
+		return
+	}
+	w.line = nil
 	w.passedAt, w.dueAt = now, now+sampleEvery
 	if reason := w.link.whyCutOff(); reason != "" {
 		w.loseSight(skipplus.WholeLine, reason)
@@ -120,29 +132,28 @@ func (w *Watcher) Advance() {
 	w.dueAt = min(w.sampleAt, w.link.listen(), w.link.muteAt())
 	lapsed := rollCall{w}.advance()
 	w.askAll()
-	if w.link.bearsOut(w.members) {
-		w.startSearches()
+	restless := w.reviewQuestions()
+	if w.link.bearsOut(restless) && w.startSearches(restless) {
+		restless = w.members.filter((*member).restless) // a search may have been answered at once
 	}
-	var unsettled memberList
-	for _, m := range w.members {
-		if !m.settled() || m.question.Open() && now-m.question.FirstAt > sampleEvery+2*m.roundTrip {
-			unsettled = append(unsettled, m)
-		}
-	}
+	unsettled := slices.DeleteFunc(restless, func(m *member) bool {
+		return m.settled() && now-m.question.FirstAt <= sampleEvery+2*m.roundTrip
+	})
 	for _, r := range w.covered {
-		if at := w.members.lapsesAt(r, samplePeriod(w.Parts, w.covered)); at <= now {
+		if at := w.members.lapsesAt(r, now, samplePeriod(w.Parts, w.covered)); at <= now {
 			lapsed.add(r)
 		} else {
 			w.dueAt = min(w.dueAt, at)
 		}
 	}
+	w.doubts = w.doubts.follow(w.members.spaceOf(unsettled).with(w.searches.unlisted()), now)
 	for _, c := range w.clients {
 		if c.synced && slices.ContainsFunc(c.ranges, lapsed.overlaps) {
 			c.goStale(ReasonMute)
 		}
 		w.vouch(c, unsettled, lapsed)
 	}
-	w.reviewDoubts(unsettled, lapsed)
+	w.reviewDoubts(lapsed)
 }
 
 // catchUp starts afresh after this gateway's own outage or move, and follows a change in how much of the fleet it reaches.
@@ -169,15 +180,18 @@ func samplePeriod(p *Parts, ranges idSet) base.Time {
 }
 
 // lapsesAt is when the members of a range will have been silent for so long that all of them may have died.
-func (l memberList) lapsesAt(r skipplus.Range, samplePeriod base.Time) base.Time {
+// It looks no further once that lies beyond the next sample.
+func (l memberList) lapsesAt(r skipplus.Range, now, samplePeriod base.Time) base.Time {
 	if len(l.within(r)) == 0 {
 		return base.Never
 	}
-	last := base.LongAgo
+	at := base.LongAgo
 	for _, m := range l.around(r, 1) {
-		last = max(last, m.heardAt+2*m.roundTrip)
+		if at = max(at, m.heardAt+2*m.roundTrip+overdueAfter+3*(samplePeriod-sampleEvery)); at > now+samplePeriod {
+			break
+		}
 	}
-	return last + overdueAfter + 3*(samplePeriod-sampleEvery)
+	return at
 }
 
 // sample asks the gateway in or beside a range that was asked longest ago, and so renews the subscriptions in turn.
