@@ -27,24 +27,40 @@ Either the one that answers was on its side, or the asker was dead before the re
 
 If a poor link delays that verdict further, any save since the cut says that the adjacent one no longer answers, and the doubt stays. A witness that has saved nothing since the cut then drops a doubt that it used to raise if it had happened to save in the 30 s before. That case was not played.
 
+That left a witness whose id is far from the gateway's, since those beside it had not seen the gateway's end. In a storm that took four ninths of 45 gateways, such witnesses undid a retirement 25 s later on 8 seeds of 8.
+So a witness now also asks when *its own* run ended. An adjacent one remembers when it last heard it before the verdict, and the same 15 s apply. A save that promises no other also no longer holds a probe that is under way against a neighbor.
+
 ## What is left
 
-The doubt stays, and a good retirement is undone, in these cases:
+The doubt stays, and a good retirement is undone, if it came within 40 s of the loss and some witness had saved in the 30 s before that. One of these must hold too:
 
-- The retirement came within those 15 s.
-- No adjacent gateway saw the end, as when the witness's id is far from the gateway's.
-- A probe to the adjacent one was under way at the save.
-- The witness restarted once more before it had asked.
+1. The retirement came within 15 s of the loss.
+2. Both gateways beside that witness lost power with it, as inside a district.
+3. The witness, or both beside it, restarted once more before it had asked.
 
-A storm that leaves a center under three fifths of the fleet does the same, since that center cannot tell it from a cut. The search with storms showed that in 2 of 200 runs, with retirements 6 s after the death. It now waits a minute there.
+The first two cannot be mended. No second reader has checked this proof yet.
+
+- **Run A:** A cut takes over two fifths of the fleet from the center. The gateway runs on beyond it, is retired, and loses power an instant later with all the rest there.
+- **Run B:** A storm takes the power of the same gateways at the moment of that cut.
+
+The center's side hears nothing from them in either run. So the runs differ only by what was saved beyond the cut, and in A that may be nothing.
+In case 1, the links there turn slow, so no suspicion or verdict is saved in time. In case 2, they lose power one by one from the edges of the district inward, each before it has missed the one outside it.
+A must list the gateway, and B must not. The list takes the side that hides no outage, and says `order_unknown`.
+
+Case 3 has no proof. It needs the earlier run's neighbors, and the time of its end, on the disks.
 
 ## Tried in vain
 
 Believing any neighbor that the save has passed all 8 seeds. But other neighbors are probed only every 60 to 150 s, so a witness can outlive a cut without saving their loss. By reading, that could hide an outage.
 
+On paper:
+
+- **A center that is cut off waits 40 s before it retires.** That ends the doubt, but a script that retires in a partition would time out.
+- **A save from before the loss raises no doubt.** That hides the outage of run A.
+
 ## Test
 
-In lab/run/recorded, `TestARetirementOutlastsAWitnessThatDiedWithItsGatewayAsACutBegan` failed on all 8 seeds before. It still does on one, where a probe was under way, and is marked for that rate.
-`TestARunBeyondACutIsListedThoughNeighborsInTheSiteSawItEnd` has the other side. It is weak: it also passes if the witness believes every answer.
+In lab/run/recorded, `TestARetirementOutlastsAWitnessThatDiedWithItsGatewayAsACutBegan` and `TestARetirementAfterAGreatStormOutlastsWitnessesThatWereSeenToDie` each failed on all 8 seeds before.
+`TestARunAmongManyBeyondACutIsListed` and `TestARunBeyondACutIsListedThoughNeighborsInTheSiteSawItEnd` have the other side. `TestARetirementJustAfterAGreatStormIsInDoubt` is marked, for cases 1 and 2.
 
-On real agents, the trial's retirement stood in 4 runs of 4. The searches then hid no outage on seeds 9100000 to 9100099. Plain seed 9100060 loses a retirement with `order_unknown`, as it did before this fix. That was [a forgotten timeline](n-witness-from-a-forgotten-timeline.md).
+On real agents, the trial's retirement stood in 4 runs of 4 after the first fix.

@@ -15,6 +15,8 @@ import (
 // A witness that lost power does not know when a neighbor's run ended. But one that was on the same side of any cut may have seen that end,
 // and has then held the retirement against it itself. So the first asks before it raises a doubt.
 //
+// It also asks when its own run ended. If that was well before the retirement, it has nothing to say about it.
+//
 // Without such an answer it could not tell a storm from a cut, since its disk is the same after both.
 
 const (
@@ -123,6 +125,9 @@ func (r *Retirements) listDoubted() {
 	if len(runs) == 0 {
 		return
 	}
+	if len(r.companions) > 0 {
+		runs = append(runs, wire.Run{ID: r.Self.ID})
+	}
 	neighbors, posted := r.Overlay.Neighbors, 0
 	for range min(askEach, len(neighbors)) {
 		r.askNext++
@@ -139,7 +144,13 @@ func (r *Retirements) onEnds(from *session.Sender, m *wire.Ends) {
 	for _, run := range m.Runs[:min(len(m.Runs), mostRuns)] {
 		s, at := r.sightingOf(run.ID), Moment{run.Timeline, run.Seconds}
 		switch {
+		case !m.Asks && run.ID == r.Self.ID:
+			r.takeOwnEnd(from.ID, at)
 		case s == nil || s.check != s.hash():
+		case m.Asks && run.ID == from.ID:
+			if n := r.Overlay.Neighbors.Find(from.ID); n != nil && n.Boot != 0 && n.Boot == s.returned.boot {
+				answers = withEnd(answers, Sighting{ID: from.ID, Moment: s.returned.after})
+			}
 		case !m.Asks && r.mayBeAsLate(at, s.Moment):
 			r.takeEnd(from.ID, m, s, at)
 		case m.Asks && s.SawEnd:
@@ -173,6 +184,13 @@ func (r *Retirements) takeEnd(witness skipplus.ID, m *wire.Ends, s *sighting, la
 	}
 }
 
+// takeOwnEnd takes in that another last heard this gateway's earlier run at a moment, and then lost it.
+func (r *Retirements) takeOwnEnd(witness skipplus.ID, last Moment) {
+	if slices.Contains(r.companions, witness) {
+		r.outlived = slices.DeleteFunc(r.outlived, func(o outlived) bool { return !o.Carried && o.nextSave == 0 && r.hadTimeToSaveLoss(o, last) })
+	}
+}
+
 // mayBeAsLate compares two sightings of one gateway. That ran on one timeline at a time, so one on a later timeline is the later.
 func (r *Retirements) mayBeAsLate(m, other Moment) bool {
 	before, _ := r.timeline.before(m.Timeline)
@@ -197,6 +215,18 @@ func (r *Retirements) hadTimeToSaveLoss(o outlived, last Moment) bool {
 	lost, told := r.wordOfUnseen(held)
 	sameClock := told && o.Timeline == lost.Timeline && last.Timeline == lost.Timeline
 	return sameClock && !o.surelyAfter(lost) && min(made.since(lost), made.since(last)) > lossSavedWithin
+}
+
+// Promise says when the next save is due, or that none is. A save that promises none has seen no sign of a cut, so a probe under way is none either.
+func (w *Witnessed) Promise(nextSave time.Duration) {
+	w.NextSave, w.Leases.NextSave = nextSave, nextSave
+	if nextSave > 0 {
+		return
+	}
+	for i, seen := range w.Unended {
+		w.Unended[i].Answering = !seen.Carried && !seen.Missed
+		w.Sightings[slices.Index(w.Sightings, seen)] = w.Unended[i]
+	}
 }
 
 // Retracts reports whether an earlier save says something that could end a good retirement, or clear a doubt, and that is no longer so.

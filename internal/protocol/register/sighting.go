@@ -111,7 +111,14 @@ type sighting struct {
 	// askedAt has the low bits of the tick at which it was last challenged. Junk there only dates an echo early.
 	askedAt uint16
 	// asked is how often others have been asked about it: see beside.go.
-	asked uint8
+	asked    uint8
+	returned returned
+}
+
+// returned says that a neighbor came back with this boot, after it had been last heard at a moment and then lost.
+type returned struct {
+	boot  uint64
+	after Moment
 }
 
 func (s sighting) hash() uint16 {
@@ -332,6 +339,9 @@ func (r *Retirements) Synced(n *overlay.Neighbor) {
 	if at, seen := r.tickAt(since), (Sighting{ID: n.ID, Moment: r.timeline.momentOf(likely)}); s == nil {
 		s = r.addSighting(sighting{Sighting: seen, at: at})
 	} else if at > s.at || s.check != s.hash() {
+		if s.SawEnd && s.check == s.hash() {
+			s.returned = returned{n.Boot, s.Moment}
+		}
 		s.Sighting, s.at = seen, at
 	}
 	s.check = s.hash()

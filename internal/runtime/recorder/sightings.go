@@ -106,20 +106,21 @@ func (r *Recorder) sightingsDue(situation Situation) *register.Witnessed {
 	default:
 		return nil
 	}
+	var nextSave time.Duration
 	neighbors, _ := core.TableSize()
 	if cutOff && neighbors > 0 {
 		// The other side may retire a neighbor that runs, and all here may then lose power.
 		s.cutAt = cmp.Or(s.cutAt, r.now)
-		witnessed.NextSave = min(max((r.now-s.cutAt)/cutPerPause, cutOffSightingPause), lastSightingPause)
-		s.lookAt = min(s.lookAt, r.now+witnessed.NextSave)
+		nextSave = min(max((r.now-s.cutAt)/cutPerPause, cutOffSightingPause), lastSightingPause)
+		s.lookAt = min(s.lookAt, r.now+nextSave)
 	} else {
 		s.cutAt = 0
 	}
 	if s.calmAt != base.Never {
 		// A disk keeps whole seconds, and none would say that there is no promise.
-		witnessed.NextSave = max(witnessed.NextSave, min(s.answeredAt, s.calmAt)-r.now, time.Second)
+		nextSave = max(nextSave, min(s.answeredAt, s.calmAt)-r.now, time.Second)
 	}
-	witnessed.Leases.NextSave = witnessed.NextSave
+	witnessed.Promise(nextSave)
 	if witnessed.Timeline == 0 {
 		return nil // No other run could use them.
 	}

@@ -2,7 +2,6 @@ package recorded_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -331,9 +330,7 @@ func (p *play) cutAfterSaves(site int) {
 // The gateway and a witness die together on the side of a center that is being cut off, before the witness has saved anything of the cut.
 func TestARetirementOutlastsAWitnessThatDiedWithItsGatewayAsACutBegan(t *testing.T) {
 	t.Parallel()
-	const runs = 8
-	var shown []error
-	for seed := range uint64(runs) {
+	for seed := range uint64(8) {
 		p := newPlay(t, seed)
 		center, g := p.centers[1], p.targets[2]
 		p.cutAfterSaves(5)
@@ -347,10 +344,9 @@ func TestARetirementOutlastsAWitnessThatDiedWithItsGatewayAsACutBegan(t *testing
 		}
 		p.settle()
 		if _, dark := p.has(center, ledger.Dark, g.id); dark {
-			shown = append(shown, fmt.Errorf("seed %d: its confirmed retirement is undone", seed))
+			t.Errorf("seed %d: its confirmed retirement is undone", seed)
 		}
 	}
-	knownbug.AtMost(t, "n-witness-dies-as-a-cut-begins", knownbug.Rate{Most: 1, Of: runs}, shown)
 }
 
 // The other side of that: the gateway runs beyond the cut until just after its retirement. A site of two raises no alarm there.
