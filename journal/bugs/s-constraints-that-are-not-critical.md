@@ -1,6 +1,6 @@
 # Constraints on directory names that are not critical are ignored
 
-Status: open.
+Status: impossible. No second reader has checked the proof yet.
 
 ## Found by
 A model that listed the known bugs.
@@ -12,13 +12,18 @@ A gateway starts with a certificate whose subject its root excludes.
 [Only critical ones are read](../chains.md), which is how RFC 5280 has a CA write them.
 
 ## Fix
-None.
+None. The manual demands only that *critical* constraints allow the subjects, and both earlier releases keep to that.
+
+- **Run A:** A utility's CA has such a constraint, and has issued some gateways' certificates in spite of it. They run, and the fleet is upgraded.
+- **Run B:** Somebody who may issue only within that constraint has made the same certificates.
+
+The chains have the same bytes. In A those gateways must stay in through the rollout, and in B they must be kept out. A date would not tell them apart, since the issuer chooses that.
 
 ## Cost
 None.
 
 ## Tried in vain
-On paper: both earlier releases take such a chain, so to refuse it could stop a running fleet at its upgrade.
+On paper: each gateway heeds the constraints unless its own chain breaks them. A fleet with two issuing CAs, of which only one breaks them, would split at its upgrade.
 
 ## Test
 `TestConstraintsThatAreNotCriticalAreHeeded` is marked.

@@ -1,6 +1,6 @@
 # Hung disks at a start let a revoked gateway in
 
-Status: open.
+Status: fixed.
 
 ## Found by
 A model that tested the operator's tools on real agents.
@@ -12,15 +12,21 @@ A fleet restarted while all its storage was frozen. A revoked gateway joined, wa
 A start waits 2 s for its data folder, and then runs as one with an empty folder does.
 
 ## Fix
-Only of the commoner case, which was found by reading: the disk answers, but thousands of signatures take longer than 2 s to check, as after a blackout. Such a gateway now exchanges no key until it has checked them.
+A gateway with certificates whose data folder has not answered gives no key. It takes one only from a seed of its own, or once three gateways with a fleet's key have shown it the same revocations as it has fetched.
+Whoever gives a key has read a disk or has been vouched for, so a fleet whose disks all hang waits for the first that answers.
 
-With a disk that hangs, two runs look alike. In one, the only gateway that calls is honest, and must be found. In the other, the disk has its revocation. To refuse both would keep each gateway with a bad disk out of its fleet. No second reader has checked that, so this is not yet a limit.
+A commoner case was found by reading: the disk answers, but thousands of signatures take longer than 2 s to check, as after a blackout. Such a gateway exchanges no key until it has checked them.
 
 ## Cost
+A fleet with certificates does not form while all its disks hang. Nor does a gateway with a hung disk join if no seed answers, and fewer than three others call it.
 After a blackout, a gateway joins only once it has checked its revocations.
+
+A hung disk still counts as an empty one if its gateway has a revoked seed, three revoked callers and no honest one, or [a key file](r040-old-copies-miss-revocations.md).
 
 ## Tried in vain
 On paper: such a gateway could make no key, and only take one. But the revoked gateway has a key, and gives it to them.
 
+A first argument called this a limit, since a lone honest caller and a lone thief look alike. But a hung disk is a fault, so no promise demands that the honest one is found meanwhile.
+
 ## Test
-`TestAGatewayThatIsStillCheckingItsRevocationsLetsNobodyIn`. `TestAGatewayWhoseDiskHangsLetsTheRevokedInOnlyUntilItAnswers` is marked.
+In runtime/node, `TestAGatewayThatIsStillCheckingItsRevocationsLetsNobodyIn` and `TestNorDoesOneWhoseDiskHangs`. In lab/run/sim, `TestAFleetWhoseDisksAllHangTakesNoKeyFromItsCallers`, and `TestAGatewayWhoseDiskHangsGetsTheKey` for the other side.

@@ -1,6 +1,6 @@
 # A leaf's certificate gets its thief the group key
 
-Status: open.
+Status: impossible. That is so for the certificates that there are. No second reader has checked the proof yet.
 
 ## Found by
 A model that listed the known bugs.
@@ -13,6 +13,12 @@ A certificate does not say which role its holder has.
 
 ## Fix
 None. Revoking the leaf ends it.
+
+- **Run A:** A leaf is switched off, and starts as a member with the same files. The manual allows that, and has it done for each leaf before a rollback to 0.6.1.
+- **Run B:** A thief switches it off, and does the same with a copy of its files.
+
+The datagrams are the same for as long as nobody revokes it. In A the gateway must be found within 30 s (P4), for which it needs the group key. In B it must not get that.
+Only the operator knows the difference, and has no way to say so but a revocation. A role in the certificate would be such a way, and is a new feature.
 
 ## Cost
 None.

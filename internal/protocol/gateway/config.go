@@ -101,6 +101,8 @@ type Config struct {
 	Withholds func() bool
 	// ChecksRevocations, if set, reports whether the driver has read some that it has yet to give to Gateway.RecallKeyring.
 	ChecksRevocations func() bool
+	// KeyringUnread, if set, reports whether the driver has a disk that has yet to give its keyring.
+	KeyringUnread func() bool
 	// Commissioned, if set, takes requests for findings, to be answered by Gateway.Fulfill. Nor may it call the gateway.
 	Commissioned func(Commission)
 	// Memory, if set, keeps what the gateway sees of others, for [Gateway.Recall].

@@ -48,6 +48,10 @@ func (g *Gateway) wireIdentity() {
 		Rekeyed:  func() { g.Reconnect(g.self.Now) },
 		Revised:  g.followRevocations,
 		Checking: func() bool { return g.config.ChecksRevocations != nil && g.config.ChecksRevocations() },
+		Unread:   func() bool { return g.config.KeyringUnread != nil && g.config.KeyringUnread() },
+		IsSeed: func(address netip.AddrPort) bool {
+			return slices.Contains(slices.Collect(g.contacts.Knocks.SeedAddresses), address)
+		},
 		Acquaintances: func() []netip.AddrPort {
 			addresses := slices.Collect(g.contacts.Knocks.SeedAddresses)
 			for _, p := range g.Remembered() {

@@ -358,6 +358,12 @@ func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 	if !k.isNeighbor(from) {
 		k.Self.NoteClaim(wire.Pointer{ID: m.Sender, Address: from}, wire.SignGreeting)
 	}
+	if k.unvouched() {
+		if m.Key.Rank > lone {
+			k.greet(from, wire.HelloBack)
+		}
+		return
+	}
 	if r := &k.ring; r.current.Rank == lone && m.Key.Rank == lone && m.Key.ID != r.current.ID {
 		r.current.Rank = shared // or a seed would take the key of every second caller
 	}
@@ -405,7 +411,7 @@ func (k *Keyring) onHandout(from netip.AddrPort, m *wire.Keying) {
 	if m.Set != k.set.digest {
 		k.meet(from, m)
 	}
-	if k.dissents(m, given) {
+	if !k.isVouchedFor(from, m) || k.dissents(m, given) {
 		return
 	}
 	if k.maySealOtherwise(m) {

@@ -31,6 +31,9 @@ type Parts struct {
 	Rekeyed, Revised func()
 	// Checking reports whether the disk's revocations are still being checked.
 	Checking func() bool
+	// Unread reports whether there is a disk that has yet to give them.
+	Unread func() bool
+	IsSeed func(netip.AddrPort) bool
 	// Acquaintances returns the addresses of the seeds, and of the gateways that are remembered.
 	Acquaintances func() []netip.AddrPort
 	// Met is told of a gateway that had no key in common with this one, and whether it has by now. Only then is its id known.
@@ -84,6 +87,7 @@ type Keyring struct {
 	hails    hails
 	passes   passes
 	visits   visits
+	vouchers vouchers
 
 	// public seals what needs no group key. Anybody can open that.
 	public *wire.Sealer

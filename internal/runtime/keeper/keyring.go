@@ -77,7 +77,7 @@ func (k *Keeper) takeInKeyring(recalled recalledKeyring) {
 		k.driver.Write(k.Folder.rereadKeyring)
 		return
 	}
-	k.checking = false
+	k.opening.answered, k.checking = true, false
 	k.driver.Drive(func(now base.Time, core *gateway.Gateway) { core.RecallKeyring(now, recalled.Keyring) })
 }
 

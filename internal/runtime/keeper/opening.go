@@ -25,6 +25,8 @@ type opening struct {
 	// loading: the stored record has yet to be read, so no list of the dark is complete.
 	loading   bool
 	remembers bool
+	// answered: the folder has given its keyring, or is not to be used.
+	answered bool
 	// standInSeed: the core has been given a silent seed in place of none, until the folder has been read.
 	standInSeed bool
 }
@@ -143,7 +145,7 @@ func (f *Folder) handOver(l legacy) {
 	k.driver.Hold(func() {
 		late = k.started
 		if !late {
-			k.opening.found, k.checking = l, false
+			k.opening.found, k.opening.answered, k.checking = l, true, false
 		}
 	})
 	if late {
@@ -173,6 +175,7 @@ func (k *Keeper) equip(config *gateway.Config) {
 	if k.HasFolder() {
 		config.Withholds = func() bool { return k.heritage.doubt != nil }
 		config.ChecksRevocations = func() bool { return k.checking }
+		config.KeyringUnread = func() bool { return !k.opening.answered }
 	}
 	if k.opening.standInSeed {
 		config.Seeds = []netip.AddrPort{{}}
@@ -248,6 +251,7 @@ func (k *Keeper) takeInLate(l legacy) {
 	switch {
 	case k.closing:
 	case l.refused != nil:
+		k.opening.answered = true
 		k.Health.Fail(store.PeersFile)
 		k.log.Error("going on without the data folder", "error", l.refused)
 	case l.stage == peersRead:

@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
@@ -142,7 +141,13 @@ func isToldOfItsRevocation(n *node.Node) bool {
 
 // Thousands of signatures take a small gateway longer than a start waits. The list of revokers is read just before they are checked.
 func TestAGatewayThatIsStillCheckingItsRevocationsLetsNobodyIn(t *testing.T) {
-	thief, thaw := besideAThief(t, "revokers")
+	keepsThiefOut(t, "revokers")
+}
+
+func TestNorDoesOneWhoseDiskHangs(t *testing.T) { keepsThiefOut(t, "peers") }
+
+func keepsThiefOut(t *testing.T, hangsAt string) {
+	thief, thaw := besideAThief(t, hangsAt)
 	nodetest.Eventually(t, "the thief has tried for a while", func() bool {
 		status := thief.Status()
 		if len(status.Neighbors) > 0 {
@@ -150,21 +155,6 @@ func TestAGatewayThatIsStillCheckingItsRevocationsLetsNobodyIn(t *testing.T) {
 		}
 		return status.Counters.SentDatagrams > 10
 	})
-	thaw()
-	nodetest.Eventually(t, "it is told", func() bool { return isToldOfItsRevocation(thief) })
-}
-
-func TestAGatewayWhoseDiskHangsLetsTheRevokedInOnlyUntilItAnswers(t *testing.T) {
-	thief, thaw := besideAThief(t, "peers")
-	var shown error
-	nodetest.Eventually(t, "the thief is in, or has long tried", func() bool {
-		status := thief.Status()
-		if len(status.Neighbors) > 0 {
-			shown = errors.New("it is in")
-		}
-		return shown != nil || status.Counters.SentDatagrams > 100
-	})
-	knownbug.Sometimes(t, "s-hung-disks-let-the-revoked-in", shown)
 	thaw()
 	nodetest.Eventually(t, "it is told", func() bool { return isToldOfItsRevocation(thief) })
 }
