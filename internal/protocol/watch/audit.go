@@ -22,6 +22,7 @@ func (w *Watcher) Audit() {
 	w.members = slices.CompactFunc(w.members, func(a, b *member) bool { return a.ID == b.ID })
 	w.cover()
 	w.auditReturns()
+	w.auditRestarts()
 	w.auditMarks()
 	w.auditOutdated()
 	rollCall{w}.plan()

@@ -52,7 +52,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 			}
 		}
 		m.sides[side] = sight{end, markOf(next.Pointer, next.Mark), next.Doubted, next.Vouched, update.Missed[side]}
-		w.tellSilence(next.ID, before, m.sides[side])
+		w.takeSilence(next.ID, side, before, m.sides[side])
 		before.missed = update.Missed[side]
 		// Two members that disagree would otherwise have each other asked for ever.
 		if update.Nonce == 0 || m.sides[side] != before {

@@ -55,6 +55,7 @@ type Publisher struct {
 	departed [2]wire.Departure
 	// silent is the silence that goes on at each side, and longSilence the last long one that has ended.
 	silent, longSilence [2]silence
+	heard               [2]heardRun
 	// repeats counts the rounds since the last change. The next is due at repeatAt.
 	repeats  uint8
 	repeatAt base.Time
@@ -254,7 +255,7 @@ func (p *Publisher) update(question *wire.Subscribe) wire.Update {
 	m.Marks.Translated = m.Marks.Translated && question.Nonce != 0
 	for _, side := range base.BothSides {
 		if n := p.Table.Adjacent(side); n != nil && n.Doubted() && n.Probing() {
-			m.Missed[side] = wire.SpanOf(p.Self.Now - n.Challenge().FirstAt)
+			m.Missed[side] = wire.SpanOf(p.Self.Now - n.Challenge().FirstAt + lateBy(n))
 		} else if n != nil && !n.Doubted() {
 			m.Missed[side] = p.missed(side, n.ID)
 		}

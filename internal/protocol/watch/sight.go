@@ -37,6 +37,8 @@ func DoubtOf(set IDSet, ranges []skipplus.Range) Doubt {
 type doubt struct {
 	ids   skipplus.Range
 	since base.Time
+	// missedAt is earlier if a gateway beside it had missed it by then, whose word was slow.
+	missedAt base.Time
 }
 
 // doubts are in id order.
@@ -45,26 +47,41 @@ type doubts []doubt
 // follow returns the doubts about some ids, each as old as the oldest earlier one that it touches.
 func (ds doubts) follow(ids idSet, now base.Time) (next doubts) {
 	for _, r := range ids {
-		next = append(next, doubt{r, ds.oldest(r, now)})
+		next = append(next, ds.about(r, now))
 	}
 	return next
 }
 
-// oldest returns when the oldest doubt about any of some ids began, or now if there is none.
-func (ds doubts) oldest(ids skipplus.Range, now base.Time) base.Time {
-	first, since := sort.Search(len(ds), func(i int) bool { return ds[i].ids.To >= ids.From }), now
-	for _, d := range ds[first:] {
+// from returns the place of the first doubt that is about an id, or beyond it.
+func (ds doubts) from(id skipplus.ID) int {
+	return sort.Search(len(ds), func(i int) bool { return ds[i].ids.To >= id })
+}
+
+// about returns the doubt about some ids. It begins now if there was none about any of them.
+func (ds doubts) about(ids skipplus.Range, now base.Time) doubt {
+	oldest := doubt{ids, now, now}
+	for _, d := range ds[ds.from(ids.From):] {
 		if d.ids.From > ids.To {
 			break
 		}
-		since = min(since, d.since)
+		oldest.since, oldest.missedAt = min(oldest.since, d.since), min(oldest.missedAt, d.missedAt)
 	}
-	return since
+	return oldest
 }
 
-// since is oldest for one id.
-func (ds doubts) since(id skipplus.ID, now base.Time) base.Time {
-	return ds.oldest(skipplus.Only(id), now)
+// missedAt is when the stretch with an id was first missed, here or beside it.
+func (ds doubts) missedAt(id skipplus.ID, now base.Time) base.Time {
+	return ds.about(skipplus.Only(id), now).missedAt
+}
+
+// withWord adds that an id has been missed since a time. Those in doubt with it may have died with it, and have no neighbor left to say so.
+func (ds doubts) withWord(id skipplus.ID, missedAt, now base.Time) doubts {
+	i := ds.from(id)
+	if i == len(ds) || !ds[i].ids.Contains(id) {
+		ds = slices.Insert(ds, i, doubt{skipplus.Only(id), now, now})
+	}
+	ds[i].missedAt = min(ds[i].missedAt, missedAt)
+	return ds
 }
 
 // begunBy returns the ids that were in doubt by a time.

@@ -59,7 +59,7 @@ func (s suspicion) tell(m *member) {
 
 // missedSince is when a member's silence was first noticed. On poor links those beside it do so many seconds before this gateway.
 func (s suspicion) missedSince(m *member) base.Time {
-	since := s.watcher.doubts.since(m.ID, s.watcher.Self.Now) // Inside a stretch that has died, it is asked late.
+	since := s.watcher.doubts.missedAt(m.ID, s.watcher.Self.Now) // Inside a stretch that has died, it is asked late.
 	if m.question.Open() {
 		since = min(since, m.question.FirstAt)
 	}

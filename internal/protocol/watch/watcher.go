@@ -35,6 +35,8 @@ type Watcher struct {
 	searches    searches
 	delegations delegations
 	doubts      doubts
+	// restarts are the recent ones, for word of a silence that comes later.
+	restarts map[skipplus.ID]restart
 	// turn is where the pages that have no caller are next called from.
 	turn skipplus.ID
 

@@ -1,12 +1,10 @@
 package recorded_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/run/recorded"
 	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -100,29 +98,26 @@ func feederBetweenSlowNeighbors(seed uint64) (f *recorded.Fleet, feeder []*recor
 }
 
 func TestNorIsItBetweenSlowNeighbors(t *testing.T) {
-	t.Parallel()
-	var shown error
-	for seed := range uint64(3) {
+	search(t, func(t *testing.T, seed uint64) {
 		f, _ := feederBetweenSlowNeighbors(seed)
 		center := f.Agents[0]
 		diedAt := center.TimeOfDay()
 		f.RunFor(time.Minute)
 		events, _ := center.History()
-		if slices.ContainsFunc(events, func(e store.Event) bool { return e.Kind == ledger.KindDown && e.After.After(diedAt) }) {
-			shown = errors.New("a down says that its gateway still ran after its death")
+		for _, e := range events {
+			if e.Kind == ledger.KindDown && e.After.After(diedAt) {
+				t.Errorf("%d is said to have run %v after its death", e.IDs.From, e.After.Sub(diedAt))
+			}
 		}
-	}
-	knownbug.Always(t, "s-down-between-slow-neighbors-is-dated-late", shown)
+	})
 }
 
 func TestAShortOutageBetweenSlowNeighborsLeavesADownOrAGap(t *testing.T) {
-	t.Parallel()
-	var shown error
-	for seed := range uint64(3) {
+	search(t, func(t *testing.T, seed uint64) {
 		f, feeder := feederBetweenSlowNeighbors(seed)
-		center := f.Agents[0]
+		center, lasts := f.Agents[0], [...]time.Duration{8, 8, 8, 5, 6, 7, 9, 11}[seed%8]*time.Second
 		diedAt := center.TimeOfDay()
-		f.RunFor(8 * time.Second)
+		f.RunFor(lasts)
 		for _, a := range feeder {
 			a.Start()
 		}
@@ -132,9 +127,8 @@ func TestAShortOutageBetweenSlowNeighborsLeavesADownOrAGap(t *testing.T) {
 			if !slices.ContainsFunc(events, func(e store.Event) bool {
 				return (e.Kind == ledger.KindDown || e.Kind == ledger.KindGap) && e.Noted.After(diedAt) && e.IDs.Contains(a.Node.ID())
 			}) {
-				shown = errors.New("a gateway's outage of 8 s is in no event and no gap")
+				t.Errorf("the outage of %d, which lasted %v, is in no event and no gap", a.Node.ID(), lasts)
 			}
 		}
-	}
-	knownbug.Always(t, "s-short-outage-between-slow-neighbors-is-missed", shown)
+	})
 }
