@@ -43,6 +43,21 @@ func TestAGatewayWhoseUplinkLeadsNowhereUsesItsOther(t *testing.T) {
 	}
 }
 
+func TestASecondAddressThatIsNotRoutedIsolatesNoGateway(t *testing.T) {
+	t.Parallel()
+	key, m := fernmoor.NewKey(), newMachine(t)
+	router, others := routedFleet(t, key, 3, "--seed", "[fd00:1::2]:7470")
+	m.uplink(router, 50)
+	m.start(0x280, key, "--seed", "[fd00:1::2]:7470")
+	append(others, m).awaitJoins()
+	m.sh("ip addr add fd00:99::2/128 dev wan50 nodad; ip -6 route replace default via fd00:50::1 metric 50 src fd00:99::2")
+	m.agent.awaitLog(t, "using the earlier one")
+	for _, other := range others {
+		within(t, 30*time.Second, "a lookup by the gateway", func() bool { return m.find(other.id) == other.find(other.id) })
+	}
+	others.awaitAt(30*time.Second, m.id, "[fd00:50::2]:7470")
+}
+
 func TestAGatewayThatLosesOneIPVersionUsesTheOther(t *testing.T) {
 	t.Parallel()
 	key := fernmoor.NewKey()

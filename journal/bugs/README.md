@@ -565,16 +565,9 @@ Some came from the fixes above, and were in no release.
 |---|---|
 | [A blocked district is denied if it, or its only way, is short of CPU](s-district-beside-lag-is-denied.md) | open |
 | [A blocked gateway is denied if the whole machine of its only way lags](s-gateway-behind-a-slow-machine-is-denied.md) | open |
-| [A down between slow neighbors is dated after the death](s-down-between-slow-neighbors-is-dated-late.md) | open |
 | [A leaf that no disk lists is denied after a blackout](s-leaf-that-no-disk-lists.md) | open |
-| [A leaf's certificate gets its thief the group key](s-leafs-certificate-is-a-members.md) | open |
-| [A second address that was not routed isolated a gateway](s-unrouted-source-isolates-a-gateway.md) | open |
-| [A site that is most of its fleet stayed cut off at a dead IP version](s-site-of-half-the-fleet-keeps-a-dead-ip-version.md) | open |
 | [An agent with the default budget cannot hold back the downs of a large outage](s-small-agent-holds-too-few-downs.md) | open |
-| [An outage of 8 s between slow neighbors was in no event and no gap](s-short-outage-between-slow-neighbors-is-missed.md) | open |
-| [Constraints on directory names that are not critical are ignored](s-constraints-that-are-not-critical.md) | open |
 | [Gateways of 0.6.1 admit what an old copy of the authority has revoked](s-old-copy-beside-0-6-1.md) | open |
-| [Hung disks at a start let a revoked gateway in](s-hung-disks-let-the-revoked-in.md) | open |
 | [Two agents miss twin leaves behind NAT](s-twin-leaves-across-a-partition.md) | open |
 | [Whoever has `ca.crt` can keep newcomers from a seed](s-flood-with-ca-crt.md) | open |
 | [`status` called the leaves](s-status-calls-the-leaves.md) | open |
@@ -592,6 +585,7 @@ Some came from the fixes above, and were in no release.
 | [A dead leaf's lease undid its retirement](s-lease-undoes-a-retirement.md) | fixed |
 | [A decision that did nothing exited 0](s-decision-for-nothing-exits-0.md) | fixed |
 | [A district that restarted behind a narrow pair was denied after its joins were acknowledged](s-restart-behind-a-narrow-pair.md) | fixed |
+| [A down between slow neighbors is dated after the death](s-down-between-slow-neighbors-is-dated-late.md) | fixed |
 | [A dropped revocation kept gateways out for good](s-dropped-revocation-keeps-gateways-out.md) | fixed |
 | [A flapping port broke a leaf's plan](s-flapping-port-breaks-a-plan.md) | fixed |
 | [A fleet that had given up its hosts stayed marked](s-fleet-without-hosts-stays-marked.md) | fixed |
@@ -615,6 +609,7 @@ Some came from the fixes above, and were in no release.
 | [A leaf that became a member was its own twin for a moment](s-late-datagram-makes-a-twin.md) | fixed |
 | [A leaf that could send and not receive had its feeder refused for good](s-deaf-leaf-holds-its-feeder.md) | fixed |
 | [A leaf was denied before it tried its backup link](s-leaf-denied-before-its-backup-link.md) | fixed |
+| [A leaf's certificate gets its thief the group key](s-leafs-certificate-is-a-members.md) | impossible |
 | [A leaf's crash got the reason of an earlier run's end](s-crash-gets-an-earlier-goodbye.md) | fixed |
 | [A leaf's own agent among several ended watches and retirements](s-leaf-agent-ends-a-watch.md) | fixed |
 | [A list of names that 0.6.1 had cut short passed for whole](s-cut-names-pass-for-whole.md) | fixed |
@@ -634,8 +629,10 @@ Some came from the fixes above, and were in no release.
 | [A retired leaf that ran behind a cut stayed retired](s-leaf-runs-behind-a-cut.md) | fixed |
 | [A returner of a large fleet was denied by its seed's fleet](s-returner-denied-by-its-seeds-fleet.md) | fixed |
 | [A rollback left a leaf down, and had a center list running leaves as dark](s-rollback-denies-leaves.md) | fixed |
+| [A second address that was not routed isolated a gateway](s-unrouted-source-isolates-a-gateway.md) | fixed |
 | [A sighting from an old island doubted any later retirement](s-old-island-doubts-every-retirement.md) | fixed |
 | [A silent leaf held back a stream's verdicts on members](s-silent-leaf-holds-back-downs.md) | fixed |
+| [A site that is most of its fleet stayed cut off at a dead IP version](s-site-of-half-the-fleet-keeps-a-dead-ip-version.md) | fixed |
 | [A step back of the clock lost a held alarm](s-step-back-loses-a-held-alarm.md) | fixed |
 | [A stranded leaf spent its plan on DNS](s-stranded-leaf-spends-on-dns.md) | fixed |
 | [A stranded leaf with two uplinks never slowed down](s-stranded-leaf-with-two-uplinks.md) | fixed |
@@ -657,13 +654,16 @@ Some came from the fixes above, and were in no release.
 | [An isolated gateway found itself at an address that its machine had lost](s-found-at-a-lost-address.md) | fixed |
 | [An isolated leaf among a client's agents was denied, and had its feeder refused](s-isolated-leaf-blocks-its-feeder.md) | fixed |
 | [An outage after an undoing had an id that had ended](s-undone-retirement-has-a-used-id.md) | fixed |
+| [An outage of 8 s between slow neighbors was in no event and no gap](s-short-outage-between-slow-neighbors-is-missed.md) | fixed |
 | [An outage that ended before its verdict was in no event and no gap](s-outage-before-its-verdict-has-no-gap.md) | fixed |
 | [An outage was counted from its verdict](s-outage-counted-from-its-verdict.md) | fixed |
 | [An overrun gateway turned its lag into loss](s-overrun-gateway-turns-lag-into-loss.md) | fixed |
 | [Answers hid that a member and a leaf had one id](s-conflict-of-member-and-leaf-hidden.md) | fixed |
 | [Any member could pass for a host](s-member-passes-for-a-host.md) | fixed |
 | [Beside the last build, a revoked leaf was never told](s-badge-field-in-the-middle.md) | fixed |
+| [Constraints on directory names that are not critical are ignored](s-constraints-that-are-not-critical.md) | impossible |
 | [Four warnings had no series while nobody had them](s-warning-codes-beyond-32.md) | fixed |
+| [Hung disks at a start let a revoked gateway in](s-hung-disks-let-the-revoked-in.md) | fixed |
 | [Ids that never ran were named as `silent`](s-garbage-named-silent.md) | fixed |
 | [In a fleet of over 1,024, a gateway that joined beside a block was denied a minute later](s-arrival-in-a-large-fleet-lapses.md) | fixed |
 | [Java's standard client got a new connection for each lookup](s-each-connection-of-javas-client-is-closed.md) | fixed |

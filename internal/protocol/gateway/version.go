@@ -33,6 +33,7 @@ func auditVersion(g *Gateway) {
 }
 
 // confinedToSite reports whether only a handful answer directly, and the rest through relays or not at all.
+// A site that is most of its fleet cannot tell that from an outage of the rest, so it tests only for a while after each.
 func confinedToSite(g *Gateway) bool {
 	direct, relayed := 0, 0
 	for _, n := range g.table.Neighbors {
@@ -46,5 +47,6 @@ func confinedToSite(g *Gateway) bool {
 		return false
 	}
 	reach := g.census.Reach()
-	return relayed > 1 || reach.Now <= 4*safety.SiteSize && 2*reach.Now < reach.Before
+	hasFallen := g.port.ReachHasFallen(reach.Now, reach.Before)
+	return relayed > 1 || reach.Now <= 4*safety.SiteSize && (hasFallen || 2*reach.Now < reach.Before)
 }

@@ -81,6 +81,7 @@ type reach struct {
 	}
 	// returns counts the gateway's own Syncs that others have passed back, for each IP version.
 	returns base.Checked[[2]uint8]
+	fall    base.Checked[fall]
 	// turnedAway is this gateway's address when a peer last took that to be on a side link.
 	turnedAway netip.AddrPort
 }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -28,6 +29,27 @@ func (p *Port) LeaveFailedVersion(other netip.AddrPort) bool {
 	p.address = ownAddress{current: other, previous: own, changedAt: p.self.Now, pinned: true, reachedAt: p.self.Now}
 	p.ForgetVersionTests()
 	return true
+}
+
+// testsAfterFall are an audit apart. They allow for the loss of some.
+const testsAfterFall = 2 * enoughReturns
+
+// fall is how many gateways were last in reach, and how many tests are left since that has fallen.
+type fall struct {
+	reach     int
+	testsLeft uint8
+}
+
+// ReachHasFallen is told how many are in reach, of how many. It reports whether the versions are to be tested for a recent fall.
+func (p *Port) ReachHasFallen(reach, fleet int) bool {
+	last := p.reach.fall.Get()
+	next := fall{reach, max(last.testsLeft, 1) - 1}
+	if reach < cmp.Or(last.reach, fleet) {
+		next.testsLeft = testsAfterFall
+		p.ForgetVersionTests() // What came back before says nothing now.
+	}
+	p.reach.fall.Set(next)
+	return next.testsLeft > 0
 }
 
 // ForgetVersionTests begins the count anew.

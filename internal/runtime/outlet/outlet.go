@@ -46,7 +46,7 @@ type Outlet struct {
 	// reachedAt is the last sign that another machine is reached, and triedAt when the uplink was last chosen.
 	reachedAt, triedAt base.Time
 	// backup is the uplink to go back to, while the usual one is on trial. Through that, the gateway's address would be usual.
-	backup int
+	backup transport.Way
 	usual  netip.Addr
 	// logged is the uplink that the log last named.
 	logged int

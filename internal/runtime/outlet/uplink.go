@@ -3,6 +3,8 @@ package outlet
 import (
 	"net/netip"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
 const (
@@ -18,10 +20,12 @@ const (
 // noteUplink logs a change of uplink once that has been seen to work.
 func (o *Outlet) noteUplink() {
 	switch uplink := o.routes.Uplink(); {
-	case uplink.Index == o.logged || o.backup != 0:
+	case uplink.Index == o.logged || o.backup.Index != 0:
 		return
 	case uplink.Index == 0:
 		o.log.Info("the usual uplink works again")
+	case o.routes.Choice().Source.IsValid():
+		o.log.Warn("the usual source address reaches nobody: using the earlier one", "address", o.routes.Choice().Source)
 	default:
 		o.log.Warn("the usual uplink reaches nobody: using another", "interface", uplink.Name)
 	}
@@ -35,23 +39,23 @@ func (o *Outlet) chooseUplink(peer netip.AddrPort) bool {
 	if tried < returnTrial {
 		return false
 	}
-	before := o.routes.Uplink().Index
+	before := o.routes.Choice()
 	cutOff := quiet >= uplinkTrial && o.gateway.Role().Isolated()
 	lost := cutOff || quiet >= longQuiet
 	switch {
-	case o.backup != 0:
+	case o.backup.Index != 0:
 		if o.gateway.Role().OwnLink().Address.Addr() != o.usual {
 			o.routes.SetUplink(o.backup)
 		}
-		o.backup = 0
+		o.backup = transport.Way{}
 	case tried >= uplinkTrial && lost:
-		o.routes.NextUplink(peer.Addr())
-	case tried >= returnEvery && before != 0:
-		o.routes.SetUplink(0)
+		o.routes.NextUplink(peer, o.gateway.Role().OwnLink().Address.Addr())
+	case tried >= returnEvery && before.Index != 0:
+		o.routes.SetUplink(transport.Way{})
 		o.backup, o.usual = before, o.routes.SourceFor(o.gateway.Now(), peer)
 	default:
 		return false
 	}
 	o.triedAt = o.gateway.Now()
-	return o.routes.Uplink().Index != before
+	return o.routes.Choice() != before
 }

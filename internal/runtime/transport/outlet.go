@@ -22,8 +22,8 @@ type Outlet struct {
 	// dark are the interfaces that have lost their carrier, the last of them shortly before darkUntil.
 	dark      []int
 	darkUntil time.Duration
-	// uplink is the interface that is used in place of the routing table's choice, or zero.
-	uplink int
+	// uplink is used in place of the routing table's choice, unless it is zero. It has a source only if it is on the usual interface.
+	uplink Way
 
 	signs    [signsKept]sign
 	nextSign int
@@ -65,8 +65,8 @@ func (o *Outlet) SetNetwork(now time.Duration, network *Network) (opened bool) {
 			o.dark, o.darkUntil = append(o.dark, i.Index), now+holdFor
 		}
 	}
-	if o.network, o.routes = network, nil; network.Interface(o.uplink).Index == 0 {
-		o.uplink = 0
+	if o.network, o.routes = network, nil; network.Interface(o.uplink.Index).Index == 0 || o.uplink.Source.IsValid() && !network.Has(o.uplink.Source) {
+		o.uplink = Way{}
 	}
 	return opened
 }
@@ -85,7 +85,7 @@ func (o *Outlet) Plan(now time.Duration, to netip.AddrPort) (options Options, se
 		}
 	}
 	holding := now < o.darkUntil && len(o.dark) > 0
-	if !holding && o.uplink == 0 {
+	if !holding && o.uplink.Index == 0 {
 		return options, true
 	}
 	r := o.routeTo(now, to.Addr())
@@ -99,7 +99,7 @@ func (o *Outlet) routeTo(now time.Duration, peer netip.Addr) route {
 	}
 	r, known := o.routes[peer]
 	if !known {
-		if r = o.through(o.network.Interface(o.uplink), peer); r.index == 0 {
+		if r = o.through(o.Uplink(), peer); r.index == 0 {
 			r = route{index: o.lookUp(peer, Way{})}
 		}
 		o.routes[peer] = r
@@ -122,21 +122,46 @@ func (o *Outlet) through(i Interface, peer netip.Addr) route {
 	return route{}
 }
 
-// Uplink returns the interface that is used in place of the routing table's choice, or the zero value.
-func (o *Outlet) Uplink() Interface { return o.network.Interface(o.uplink) }
+// Uplink returns the interface that is used in place of the routing table's choice, or the zero value. If a source is chosen too, it has only that address.
+func (o *Outlet) Uplink() Interface {
+	i := o.network.Interface(o.uplink.Index)
+	if source := o.uplink.Source; source.IsValid() {
+		i.Addresses = []netip.Prefix{netip.PrefixFrom(source, source.BitLen())}
+	}
+	return i
+}
 
-// SetUplink takes an interface's index, or zero for the routing table's choice.
-func (o *Outlet) SetUplink(index int) { o.uplink, o.routes = index, nil }
+// Choice returns what SetUplink was last given.
+func (o *Outlet) Choice() Way { return o.uplink }
+
+// SetUplink takes zero for the routing table's choice.
+func (o *Outlet) SetUplink(uplink Way) { o.uplink, o.routes = uplink, nil }
 
 // NextUplink goes on to the next interface that has a route to a peer, and after the last back to the routing table's choice.
-func (o *Outlet) NextUplink(peer netip.Addr) {
+// But first it sends from the gateway's own address, if the routing table has come to prefer another on the same interface.
+func (o *Outlet) NextUplink(peer netip.AddrPort, own netip.Addr) {
+	after := o.uplink.Index
+	if o.uplink.Source.IsValid() {
+		after = 0
+	} else if usual := o.network.Interface(o.lookUp(peer.Addr(), Way{})); after == 0 && usual.has(own) && isPassedOver(own, peer) {
+		o.SetUplink(Way{usual.Index, own})
+		return
+	}
 	next := 0
-	for _, uplink := range o.Uplinks(peer) {
-		if index := uplink.Way.Index; index > o.uplink && (next == 0 || index < next) {
+	for _, uplink := range o.Uplinks(peer.Addr()) {
+		if index := uplink.Way.Index; index > after && (next == 0 || index < next) {
 			next = index
 		}
 	}
-	o.SetUplink(next)
+	o.SetUplink(Way{Index: next})
+}
+
+func isPassedOver(own netip.Addr, peer netip.AddrPort) bool {
+	return own.Is4() == peer.Addr().Is4() && own != sourceFor(peer)
+}
+
+func (i Interface) has(ip netip.Addr) bool {
+	return slices.ContainsFunc(i.Addresses, func(address netip.Prefix) bool { return address.Addr() == ip })
 }
 
 // Uplinks returns the ways to a peer through each other interface than the routing table's choice.

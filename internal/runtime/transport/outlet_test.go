@@ -73,7 +73,7 @@ func TestOnlyAFreshSignOfThatPeerConfirmsItsNextHop(t *testing.T) {
 func TestUplinksAreTriedInTurn(t *testing.T) {
 	o := newOutlet()
 	for _, want := range []Way{{backup, netip.MustParseAddr("10.2.0.2")}, {}, {backup, netip.MustParseAddr("10.2.0.2")}} {
-		o.NextUplink(farPeer.Addr())
+		o.NextUplink(farPeer, netip.Addr{})
 		if options, _ := o.Plan(0, farPeer); options.Way != want {
 			t.Fatalf("it sends by %v, want %v", options.Way, want)
 		}
@@ -81,9 +81,9 @@ func TestUplinksAreTriedInTurn(t *testing.T) {
 	if options, _ := o.Plan(0, netip.MustParseAddrPort("10.1.0.2:7480")); options.Way != (Way{}) {
 		t.Error("a datagram for this machine leaves it")
 	}
-	o.SetUplink(0)
+	o.SetUplink(Way{})
 	o.SetNetwork(0, threeWays(backup))
-	if o.NextUplink(farPeer.Addr()); o.Uplink().Index != 0 {
+	if o.NextUplink(farPeer, netip.Addr{}); o.Uplink().Index != 0 {
 		t.Error("it tries one with no carrier")
 	}
 }
