@@ -359,9 +359,7 @@ func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {
 		k.Self.NoteClaim(wire.Pointer{ID: m.Sender, Address: from}, wire.SignGreeting)
 	}
 	if k.unvouched() {
-		if m.Key.Rank > lone {
-			k.greet(from, wire.HelloBack)
-		}
+		k.askForVoucher(from, m)
 		return
 	}
 	if r := &k.ring; r.current.Rank == lone && m.Key.Rank == lone && m.Key.ID != r.current.ID {

@@ -20,6 +20,13 @@ type vouchers []skipplus.ID
 // unvouched reports whether this gateway's revocations rest on nothing yet.
 func (k *Keyring) unvouched() bool { return k.ring.current.Rank == lone && k.Unread() }
 
+// askForVoucher is all the answer that a greeting gets meanwhile.
+func (k *Keyring) askForVoucher(caller netip.AddrPort, greeting *wire.Keying) {
+	if greeting.Key.Rank > lone {
+		k.greet(caller, wire.HelloBack)
+	}
+}
+
 // isVouchedFor counts the giver of a handout, and reports whether its key may be taken.
 func (k *Keyring) isVouchedFor(from netip.AddrPort, m *wire.Keying) bool {
 	if !k.unvouched() || k.IsSeed(from) {
