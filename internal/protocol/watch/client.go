@@ -184,7 +184,7 @@ func (w *Watcher) inDoubt(c *client, unsettled memberList, lapsed idSet) bool {
 	}
 	c.doubtedAt = now
 	for _, r := range c.ranges {
-		c.doubtedAt = min(c.doubtedAt, w.doubts.oldest(r, now))
+		c.doubtedAt = min(c.doubtedAt, w.doubts.about(r, now).since)
 	}
 	return c.doubtedAt <= max(c.cutAt, now-youngFor)
 }
