@@ -59,6 +59,7 @@ func (w *Watcher) Audit() {
 		w.checkGaps()
 	}
 	w.limiter.opensAt, s.pagesAt = min(w.limiter.opensAt, now+base.Soon), min(s.pagesAt, now+base.Soon)
+	w.detours.opensAt, w.copies.opensAt = min(w.detours.opensAt, now+base.Soon), min(w.copies.opensAt, now+base.Soon)
 	w.crowd = min(max(w.crowd-w.crowd/8-time.Millisecond, 0), longestSpread)
 	w.sampleAt, s.restUntil = min(w.sampleAt, now+samplePeriod(w.Parts, w.covered)), min(s.restUntil, now+2*s.rest(w.Parts, w.crowd))
 	s.waitingSince, w.link.answeredAt, w.link.wokeAt = min(s.waitingSince, now), min(w.link.answeredAt, now), min(w.link.wokeAt, now)

@@ -23,6 +23,8 @@ const (
 	maxWanted    = 4096
 	// A page takes about roundsAhead on field links.
 	roundsAhead = 3
+	// One that has taken stuckAfter waits for verdicts or a slow machine. The pages of a dead district would otherwise hold up all others.
+	stuckAfter = 2 * time.Second
 	// The searches under way may be about idsPerDatagram ids for each datagram of the budget. Each counts for searchCost more.
 	idsPerDatagram, searchCost = 16, 8
 	// In a crowd, a watcher searches for idsPerSpread in the time of a spread. An unlisted range counts for feederSize.
@@ -154,7 +156,9 @@ func (w *Watcher) planSearches(restless memberList) (planned []openSearch, ids i
 	underWay := 0
 	for _, open := range s.open {
 		busy.add(open.ids)
-		room, underWay = room-open.size-searchCost, underWay+open.size
+		if room -= open.size + searchCost; w.Self.Now-open.began < stuckAfter {
+			underWay += open.size
+		}
 	}
 	for _, m := range restless {
 		if m.run == 0 && !m.question.Open() {

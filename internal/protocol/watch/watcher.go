@@ -43,6 +43,8 @@ type Watcher struct {
 	// crowd is the longest spread that any member has lately asked for.
 	crowd   base.Time
 	limiter limiter
+	// detours are the tries that others pass on, and copies those that are sent twice.
+	detours, copies fieldPace
 	// resumeAt is the member of each rank that is next to be asked.
 	resumeAt [ranks]skipplus.ID
 	// line has those that are asked before the next pass.

@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const centersBudget = 4096
@@ -103,6 +105,31 @@ func TestACenterGivesNoSearchMoreThanAPageWhileOthersAreSlow(t *testing.T) {
 	}
 	if r.run(5 * time.Second); len(r.watcher.searches.open) < 50 {
 		t.Errorf("only %d pages are under way", len(r.watcher.searches.open))
+	}
+}
+
+func TestThePagesOfADeadDistrictHoldUpNoOthers(t *testing.T) {
+	const dead, living = 15000, 5000
+	r := newCenter(t, dead+living)
+	r.watchAll()
+	r.stalls = func(request search.RangeRequest) bool { return request.Range.From < r.listed[dead] }
+	if r.run(5 * time.Second); len(r.events) < living-pageSize {
+		t.Errorf("%d of %d are up", len(r.events), living)
+	}
+}
+
+func TestACenterSparesItsNeighborsWhenThousandsAreSlowToAnswer(t *testing.T) {
+	r := newCenter(t, 5000)
+	clear(r.running)
+	r.watchAll()
+	relayed := 0
+	for _, l := range r.run(5 * time.Second) {
+		if _, is := l.message.(*wire.Relay); is {
+			relayed++
+		}
+	}
+	if most := int(6*time.Second/base.DefaultRound) * base.DefaultBudget; relayed == 0 || relayed > most {
+		t.Errorf("%d questions were given to others", relayed)
 	}
 }
 
