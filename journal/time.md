@@ -141,3 +141,8 @@ The hottest feeder and the holds were then most of what gave up. The last runs a
 
 12. Do `storm`, `rejoin` and `loops` keep their promises there? And question 7.
 13. Does a storm among 2,160 gateways on 36 machines of one core, which is the utility's density?
+
+The last runs on four cores were of an earlier release. With the fixes for [overrun processes](overrun.md) and [flanks](flanks.md), on 250 machines of 4 and one for each center:
+
+14. Where does the time of `storm` and `rejoin` go at the utility's density, in a fleet that is at rest first? Which messages fill the machines, and what do the keepers of the dead wait for?
+15. After the changes that this leads to: question 14 again, and questions 7 and 12.
