@@ -76,6 +76,9 @@ func (m *Mark) CutOff() bool {
 	return m.review(true).NearHalf && m.self.Joined || m.fading || m.markedAt == m.self.Now
 }
 
+// Clear reports whether a large fleet has just been counted as whole enough, and nothing else speaks of a cut. It takes no count.
+func (m *Mark) Clear() bool { return m.stage == whole && !m.fading && !m.tipped && m.count.Clear() }
+
 // Nearly reports whether the gateway's own count is so near to half that another's word of a cut tips it.
 func (m *Mark) Nearly() bool {
 	return m.count.Reach().nearly()
@@ -113,7 +116,7 @@ func (m *Mark) Advance() base.Time {
 	}
 	// A view can bring the count back with no change of neighbors.
 	if (m.due() || m.stage == cut) && (m.self.Now-m.reviewedAt).Abs() >= every {
-		if m.stage == whole && !m.fading && !m.tipped && m.count.Clear() {
+		if m.Clear() {
 			return m.self.Now + every
 		}
 		m.review(false)

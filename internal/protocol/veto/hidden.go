@@ -69,7 +69,10 @@ func (v *Hiders) hasCompany(s Stretch, lost LostBeside) bool {
 }
 
 // onSmallSide reports whether this gateway may be behind a block. Word of who answers directly must not cross that, since it is false on the other side.
-func (v *Hiders) onSmallSide() bool { return v.MissesMost() || v.wellRelayed() || v.CutOff() }
+// Each word that comes or goes asks, and a storm changes the views between any two.
+func (v *Hiders) onSmallSide() bool {
+	return v.MissesMost() || v.wellRelayed() || !v.Clear() && v.CutOff()
+}
 
 // OnHidden takes in another gateway's word.
 func (v *Hiders) OnHidden(from *session.Sender, m *wire.Hidden) {

@@ -30,9 +30,9 @@ const (
 type Load struct {
 	Parts
 	// CutOff reports whether this gateway reaches under half of its fleet, and CutSince when that began, if it lately has.
-	// A layer above sets them.
-	CutOff   func() bool
-	CutSince func() base.Time
+	// Clear reports whether a recent count speaks against that, which is far cheaper to ask. A layer above sets them.
+	CutOff, Clear func() bool
+	CutSince      func() base.Time
 	// swampedUntil: more is asked of its link or budget than that carries. drownedUntil: so it is, and the pacer does not know.
 	swampedUntil, drownedUntil base.Time
 	// drowningSince is when the present signs of that began, or never.
