@@ -101,7 +101,8 @@ The rest of this page lists every decision by its subject.
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
 | [openers](openers.md) | A feeder's first members call the rest | Stands |
 | [crowds](crowds.md) | Keeping a crowd off a narrow link | Stands. Marks for slow gateways won too, and are not merged |
-| [crowd-of-strangers](crowd-of-strangers.md) | With certificates, only a far larger crowd goes to collectors | Stands |
+| [crowd-of-strangers](crowd-of-strangers.md) | With certificates, only a far larger crowd goes to collectors | Stands for long chains |
+| [feeder-cost](feeder-cost.md) | Origins lend each other proofs, and word of a crowd rides on queries | Stands |
 | [centers](centers.md) | A control center's lookups share searches | Stands. Real processes miss the aim |
 | [shared-calls](shared-calls.md) | Openers call a feeder's other members | Won, and is not merged |
 | [model-check](model-check.md) | Checking that a denial is safe | Stands, with two open cases |

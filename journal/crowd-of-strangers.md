@@ -36,7 +36,7 @@ Where the origins already have the proofs, collectors were the cheaper way. Thes
 
 None gave up.
 
-## What is left
+## That was not enough
 
 Of the next four runs at 60,000, three carried their hottest feeders, one of which had 59 members. In the fourth, one of 36 was refused for the first 35 s. Some of its members were on a machine that lost half of its CPU.
-Retries probably took it past the new threshold, and so to the collectors. That was not traced. A proof would have to travel in bundles too.
+So the threshold is gone again, but for long chains. [A feeder's cost no longer follows its crowd](feeder-cost.md).

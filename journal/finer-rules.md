@@ -139,6 +139,7 @@ It also remembers where each gateway last answered, and calls it there first. It
 For a lightly loaded origin, the first members of a feeder that it asks call the others themselves, which saves half a round trip. An origin that [remembers addresses](../docs/design.md#lookups) calls them at once.
 
 The origin searches by itself, unless a member says that the range is crowded, or none of the first few answers. Then a *collector*, found by the range's bounds, does one search for all who ask.
+From three collectors on, those spread word of the crowd on queries, and origins that have it go straight to them. Their calls then tell the members how many wait. A list names two *lenders*, which are earlier origins that have its proofs.
 A client's retry calls the members whose addresses its last attempt learned. If it has few, or that has failed too, it goes to two collectors at once. An origin on a slow link, or one that hears nothing, leaves the search to a neighbor. A long page is shared among several.
 
 For a *stream*, the origin passes on each word as it comes, and a collector or neighbor sends the living ahead of its result. A gateway is `down` on the same terms on which a complete range would leave it out.

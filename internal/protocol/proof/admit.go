@@ -2,6 +2,7 @@ package proof
 
 import (
 	"net/netip"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -81,6 +82,9 @@ func (g *Guard) needWords(h *held, m *wire.Report) {
 	}
 	if len(m.Living) > 0 {
 		g.needTwin(h, m.Living[len(m.Living)-1].ID, &m.Twin)
+	}
+	if len(h.needs) > 0 && !g.Self.LongChain {
+		h.lenders = slices.Clone(m.Lenders[:min(len(m.Lenders), lentDemands)])
 	}
 }
 

@@ -186,7 +186,9 @@ func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
 		g.signedAfresh = true
 		fallthrough
 	case m.Nonce == 0:
-		proof = g.locate(m.Pointer)
+		if proof = g.locate(m.Pointer); proof == nil {
+			g.owe(from, m.Pointer) // as a lender, it may be waiting for that itself
+		}
 	}
 	if proof == nil {
 		return
@@ -194,17 +196,27 @@ func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
 	if proof.Number != m.Number {
 		pieces := g.Certificates.Pieces(proof.ID, credential.Number(proof.Number))
 		if g.outbox.Post(from, g.rotated(pieces)...); len(pieces) == 0 {
-			g.waiting.fetchedFor.Put(m.Pointer, from, aFew)
+			g.owe(from, m.Pointer)
 			g.fetch(m.Pointer)
 		}
 	}
 	g.outbox.Post(from, proof)
 }
 
+// owe notes who is to get a proof once it has come.
+func (g *Guard) owe(asker netip.AddrPort, gateway wire.Pointer) {
+	const maxOwed = 3
+	if askers, _ := g.waiting.owedTo.Get(gateway, aPage); !slices.Contains(askers, asker) {
+		g.waiting.owedTo.Put(gateway, append(askers[max(len(askers)+1-maxOwed, 0):], asker), aPage)
+	}
+}
+
 // passOnFetched does not wait for the next demand. An asker behind a block has only three that get through.
 func (g *Guard) passOnFetched(gateway wire.Pointer) {
-	if asker, _ := g.waiting.fetchedFor.Get(gateway, aFew); asker.IsValid() && g.canPassOn(gateway) {
-		g.waiting.fetchedFor.Put(gateway, netip.AddrPort{}, aFew)
-		g.onDemand(asker, &wire.Proof{Pointer: gateway})
+	if askers, _ := g.waiting.owedTo.Get(gateway, aPage); len(askers) > 0 && g.canPassOn(gateway) {
+		g.waiting.owedTo.Put(gateway, nil, aPage)
+		for _, asker := range askers {
+			g.onDemand(asker, &wire.Proof{Pointer: gateway})
+		}
 	}
 }

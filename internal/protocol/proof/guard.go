@@ -195,7 +195,7 @@ func (g *Guard) Audit() {
 		g.waiting.checkedSince.Age()
 		g.waiting.long.askedAt.Age()
 		g.waiting.fetchedAt.Age()
-		g.waiting.fetchedFor.Age()
+		g.waiting.owedTo.Age()
 		g.Certificates.partial.Age()
 	}
 	if (now - g.agedAt).Abs() > ageEvery {

@@ -17,6 +17,8 @@ const (
 	leastHeld = 256
 	// maxDemands are made for one proof.
 	maxDemands = 6
+	// lentDemands of those go to the lenders that a list names. No list can keep its members from being asked.
+	lentDemands = 3
 	// What is held is looked at looksPerRound times a round. A proof that follows its message has come by the first look.
 	looksPerRound = 4
 	// On a slow link, one look asks for slowBatch proofs, which its queue holds. The next waits for the time that slowBatchBytes take, so they leave a third of it free.
@@ -34,8 +36,8 @@ type waiting struct {
 	checkedSince Cache[spot, base.Time]
 	// fetchedAt is when a proof was last asked for on behalf of others.
 	fetchedAt Cache[wire.Pointer, base.Time]
-	// fetchedFor is the last who has asked for such a one.
-	fetchedFor Cache[wire.Pointer, netip.AddrPort]
+	// owedTo are the last who have asked for a proof that was not at hand.
+	owedTo Cache[wire.Pointer, []netip.AddrPort]
 	// proved: something has been since the last look, and lookAt is when the next is due in any case.
 	proved bool
 	lookAt base.Time
@@ -51,6 +53,8 @@ type held struct {
 	gone   run
 	// hosted: its needs are about leaves, so only its sender is asked.
 	hosted bool
+	// lenders are said to have the proofs.
+	lenders []netip.AddrPort
 }
 
 type demands struct {
@@ -139,7 +143,7 @@ func (g *Guard) demandAll(since base.Time) (made int) {
 	return made
 }
 
-// demand asks the gateway itself and whoever spoke for it in turn. The first spreads a crowd's load, and the second saves a slow link's.
+// demand asks each lender, and then the gateway itself and whoever spoke for it in turn. The second saves a slow link's load.
 func (g *Guard) demand(h *held, a answer) (made bool) {
 	key := a
 	if h.hosted {
@@ -150,13 +154,20 @@ func (g *Guard) demand(h *held, a answer) (made bool) {
 	if since > holdFor {
 		d.count = 0
 	}
-	if d.count >= maxDemands || d.count > 0 && since < g.Pacer.Timeout(0)*base.Time(d.count+1)/2 || !g.mayAskForChain(a.Address) {
+	takes := g.Pacer.Timeout(0) * base.Time(d.count+1) / 2
+	if len(h.lenders) > 0 {
+		takes += g.Pacer.Takes(len(h.needs)) // one gateway sends them all
+	}
+	if d.count >= maxDemands || d.count > 0 && since < takes || !g.mayAskForChain(a.Address) {
 		return false
 	}
 	m, to := &wire.Proof{Step: wire.Demand, Pointer: a.Pointer, Nonce: a.nonce, Number: g.knownAt(a.Address)}, a.Address
-	if a.nonce != 0 {
+	switch {
+	case a.nonce != 0:
 		m.Token = g.token(0, a.nonce)
-	} else if h.hosted || (d.count%2 == 0) == g.Pacer.Slowed() {
+	case d.count < lentDemands && len(h.lenders) > 0:
+		to = h.lenders[int(d.count)%len(h.lenders)]
+	case h.hosted || (d.count%2 == 0) == g.Pacer.Slowed():
 		to = h.from.Address
 	}
 	g.outbox.Post(to, m)

@@ -38,8 +38,11 @@ func NewOutbox(self *base.Self, port *session.Port, link *pacer.Pacer) Outbox {
 func (o *Outbox) Post(to netip.AddrPort, messages ...wire.Message) {
 	for _, m := range messages {
 		encoded, last := o.encoder.Append(nil, m), len(o.parcels)-1
+		for last >= 0 && o.parcels[last].to != to {
+			last--
+		}
 		switch {
-		case last >= 0 && o.parcels[last].to == to && len(o.parcels[last].payload)+len(encoded) <= session.MaxMessageBytes:
+		case last >= 0 && len(o.parcels[last].payload)+len(encoded) <= session.MaxMessageBytes:
 			o.parcels[last].payload = append(o.parcels[last].payload, encoded...)
 		case base.Usable(to) && o.Room() > 0:
 			o.parcels = append(o.parcels, parcel{to, encoded})

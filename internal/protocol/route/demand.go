@@ -18,11 +18,13 @@ const (
 	// Ranges go to a collector once they take crowdLoad of a member's budget, or busyLoad while its link is full.
 	// They are counted over rangeMemories times a rate's memory.
 	crowdLoad, busyLoad, rangeMemories = 0.3, 0.15, 8
-	// With certificates they go only from provedLoad. Each stranger that gets a list asks every member for its proof,
-	// which takes a datagram of its own, while answers to calls leave in bundles.
+	// With long chains they go only from provedLoad. Each stranger that gets a list asks every member for its chain,
+	// which no lender could carry, while answers to calls leave in bundles.
 	provedLoad = 2 * hotLoad
-	// A member that is short of CPU bears only lagLoad, since its whole feeder may share its core. Each collector calls it every lagCallEvery at most.
-	lagLoad, lagCallEvery = 0.01, 100 * time.Millisecond
+	// A member that is short of CPU bears only lagLoad, since its whole feeder may share its core.
+	lagLoad = 0.01
+	// All collectors together call a member every callEvery, or every lagCallEvery if it is short of CPU.
+	callEvery, lagCallEvery = 40 * time.Millisecond, 100 * time.Millisecond
 	// One collector can send a list every collectEvery, besides its calls.
 	collectEvery, maxCollectors = 40 * time.Millisecond, 16
 )
@@ -44,6 +46,8 @@ func (r *Router) count(q *wire.Query) {
 	switch {
 	case q.Way == wire.ByID:
 		return
+	case q.Subject == d.subject && q.Purpose == wire.Call:
+		d.queries.Add(now, 1) // its weight is that of a range's crowd, which collectors gather already
 	case q.Subject == d.subject:
 		d.queries.Add(now, float64(max(q.Weight, 1)))
 	case d.queries.LevelAt(now) < 1:
@@ -94,7 +98,7 @@ func (r *Router) tellNeighbors(m *wire.Spare) {
 // collectors counts a range's query, and returns how many collectors the ranges need, which is none while they are few.
 // A range opens at two of its ids, dead or alive, and then calls all the living. So an Open stands for half as many ranges as there are ids.
 func (r *Router) collectors(q *wire.Query, named int) uint8 {
-	weight, now := 1, r.Self.Now/rangeMemories
+	weight, now := max(int(q.Weight), 1), r.Self.Now/rangeMemories
 	if q.Purpose == wire.Open {
 		weight = min(max(named, r.listed(q.Range)), maxNear) / 2
 	}
@@ -112,7 +116,7 @@ func (r *Router) crowd() uint8 {
 	rate := base.Rate{Level: r.demand.ranges.LevelAt(now) - maxNear/2, At: now}
 	most := crowdLoad
 	switch {
-	case r.Port.Notarized() && !r.Pacer.Slowed():
+	case r.Self.LongChain && !r.Pacer.Slowed():
 		most = provedLoad
 	case r.shortOfCPU():
 		most = lagLoad
@@ -123,6 +127,17 @@ func (r *Router) crowd() uint8 {
 		return 0
 	}
 	return uint8(min(1+r.demand.ranges.Share(now, collectEvery)/rangeMemories, maxCollectors))
+}
+
+// collectorsRest is how long each of so many collectors is to leave this gateway alone, so that its load does not grow with their number.
+func (r *Router) collectorsRest(collectors uint8) base.Time {
+	switch {
+	case r.Pacer.Slowed():
+		return r.Pacer.Takes(maxCollectors) // so that its link carries the calls of as many as there can be
+	case r.shortOfCPU():
+		return base.Time(collectors) * lagCallEvery
+	}
+	return base.Time(collectors) * callEvery
 }
 
 // shortOfCPU outlasts a lag that recurs by some seconds, or the crowd would return as soon as collectors had ended that.

@@ -53,6 +53,7 @@ type Router struct {
 	receipts receipts
 	repeats  []queryKey
 	demand   demand
+	crowds   crowds
 	standing standing
 	// kept are the queries that have ended here unanswered, until Kept hands them over.
 	kept []wire.Query
@@ -332,6 +333,10 @@ func (r *Router) forward(q *wire.Query, to wire.Pointer, ownFirst bool) {
 		lane = pacer.Notices // this gateway's own few queries could be shut out for good by others'
 	}
 	r.Replier.Post(lane, to.Address, &sent, sent.Twice && q.Weight <= 1 && !r.narrow(to.ID)) // a narrow link loses most in its own queue
+	// A collector would tell only the members.
+	if q.Purpose != wire.Call {
+		r.tellCrowds(lane, to.Address)
+	}
 }
 
 func (r *Router) keep(q *wire.Query) {

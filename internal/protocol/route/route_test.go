@@ -1,7 +1,6 @@
 package route_test
 
 import (
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -217,15 +216,13 @@ func TestACrowdIsSharedOutAndAFewAskersAreNot(t *testing.T) {
 	}
 }
 
-func TestWithCertificatesOnlyALargerCrowdGoesToCollectors(t *testing.T) {
+func TestWithLongChainsOnlyALargerCrowdGoesToCollectors(t *testing.T) {
 	for _, c := range []struct {
-		perRound            int
-		certified, collects bool
+		perRound       int
+		long, collects bool
 	}{{25, false, true}, {25, true, false}, {200, true, true}} {
 		r := routetest.InFleet(1000, fleet)
-		if c.certified {
-			r.Port.SetNotary(func(_ netip.AddrPort, messages []byte, _ int) ([]byte, *wire.Sealer) { return messages, nil })
-		}
+		r.Self.LongChain = c.long
 		if _, collectors := beset(r, c.perRound); (collectors > 0) != c.collects {
 			t.Errorf("%+v: it called for %d", c, collectors)
 		}

@@ -36,6 +36,9 @@ func (a *asker) planRange(s *search) {
 	if s.role != origin || a.planRetry(s) || (s.lavish && count > 3*leastShare/2 || a.Pacer.Takes(count) > slowRetry && count > maxCollected) && a.delegator.shareOut(s, count) {
 		return
 	}
+	if a.delegator.joinCrowd(s) {
+		return
+	}
 	if count > fewMembers && count <= mostCharged && s.collectable() && s.wholesale {
 		s.delegate.on(memberIsCrowded)
 		s.delegate.collectors = 1

@@ -98,7 +98,7 @@ func (sv server) tellProgress(s *search, w waiter) {
 	m.Awaited = s.unconfirmed(w.since)
 	sv.Replier.Reply(&m, w.asker)
 	if words := s.wordsSoFar(w.since, nil); len(words) > 0 && !w.early && !sv.Pacer.Busy() {
-		ahead := wire.Report{Finding: wire.Collecting, Range: s.want}
+		ahead := wire.Report{Finding: wire.Collecting, Range: s.want, Lenders: sv.drawLenders(s)}
 		ahead.Fill(words, route.ListBytes)
 		sv.Replier.Reply(&ahead, w.asker)
 	}

@@ -187,3 +187,17 @@ func (m *Spare) fields(c *codec) {
 	c.flags(&m.Onward)
 	integer(c, &m.Rest, 1)
 }
+
+// Crowd says that so many ask for a range that its origins are to go straight to its collectors. It rides on queries.
+type Crowd struct {
+	Range      skipplus.Range
+	Collectors uint8
+	// Left is how much longer that holds.
+	Left Span
+}
+
+func (m *Crowd) fields(c *codec) {
+	c.rangeNear(&m.Range, 0)
+	integer(c, &m.Collectors, 1)
+	integer(c, &m.Left, 1)
+}

@@ -150,7 +150,7 @@ func (l *listener) take(m message, content wire.Message) {
 		l.noteQuery(m, c)
 	case *wire.Relay:
 		l.noteRelayed(m, c)
-	case *wire.Receipt, *wire.Spare:
+	case *wire.Receipt, *wire.Spare, *wire.Crowd:
 		job = lookups
 	case *wire.Subscribe, *wire.Update:
 		job = watches

@@ -1,0 +1,83 @@
+package route
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// Word of a crowd lasts crowdLasts, and is news again once it would last crowdRenewed longer.
+	crowdLasts, crowdRenewed = 16 * time.Second, 6 * time.Second
+	// Each gateway adds it to crowdTellings queries, which leaves out under 1% of a fleet.
+	crowdTellings = 6
+	// A range is made known from knownCollectors on. Fewer ranges cost their members little to turn away.
+	knownCollectors = 3
+	maxCrowds       = 8
+)
+
+// crowds are the ranges for which the whole fleet goes straight to collectors, or each origin would call on a member to learn of those.
+// The word rides on queries, so it takes no datagram of its own. No answer rests on it.
+type crowds []base.Checked[crowded]
+
+type crowded struct {
+	ids        skipplus.Range
+	until      base.Time
+	collectors uint8
+	// tellings is how many more queries are to carry it.
+	tellings uint8
+}
+
+func (c crowded) holds(now base.Time) bool { return now < c.until && c.until <= now+crowdLasts }
+
+// CollectorsOf returns how many collectors a range is known to have, or zero.
+func (r *Router) CollectorsOf(ids skipplus.Range) uint8 {
+	for i := range r.crowds {
+		if c := r.crowds[i].Get(); c.ids == ids && c.holds(r.Self.Now) {
+			return c.collectors
+		}
+	}
+	return 0
+}
+
+// NoteCrowd takes a member's word of how many collectors a range needs, which this gateway collects for several.
+func (r *Router) NoteCrowd(ids skipplus.Range, collectors uint8) {
+	if collectors >= knownCollectors {
+		r.learnCrowd(ids, collectors, crowdLasts)
+	}
+}
+
+// OnCrowd takes in another gateway's word of a crowd.
+func (r *Router) OnCrowd(m *wire.Crowd) { r.learnCrowd(m.Range, m.Collectors, m.Left.Duration()) }
+
+func (r *Router) learnCrowd(ids skipplus.Range, collectors uint8, left base.Time) {
+	now := r.Self.Now
+	news := crowded{ids, now + min(left, crowdLasts), min(collectors, maxCollectors), crowdTellings}
+	r.crowds = slices.DeleteFunc(r.crowds, func(kept base.Checked[crowded]) bool {
+		c := kept.Get()
+		return !c.holds(now) || c.ids == ids && news.until >= c.until+crowdRenewed
+	})
+	if collectors > 0 && r.CollectorsOf(ids) == 0 && len(r.crowds) < maxCrowds {
+		r.crowds = append(r.crowds, base.Checked[crowded]{})
+		r.crowds[len(r.crowds)-1].Set(news)
+	}
+}
+
+// tellCrowds adds the crowds that are news to the query that has just been queued.
+func (r *Router) tellCrowds(lane pacer.Lane, to netip.AddrPort) {
+	for i := range r.crowds {
+		c := r.crowds[i].Get()
+		if c.tellings == 0 || !c.holds(r.Self.Now) {
+			continue
+		}
+		c.tellings--
+		r.crowds[i].Set(c)
+		left := wire.SpanOf(c.until-r.Self.Now) - 1 // rounded down, so that passing it round cannot keep it alive
+		r.Pacer.Post(lane, to, &wire.Crowd{Range: c.ids, Collectors: c.collectors, Left: left})
+	}
+}

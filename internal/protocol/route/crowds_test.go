@@ -1,0 +1,35 @@
+package route_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/route/routetest"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+func TestWordOfACrowdRidesOnAFewQueriesAndLapses(t *testing.T) {
+	r, ids := routetest.InFleet(1000, fleet), skipplus.Range{From: 10, To: 20}
+	word := wire.Crowd{Range: ids, Collectors: 5, Left: wire.SpanOf(10 * time.Second)}
+	r.Router.OnCrowd(&word)
+	told := 0
+	for range 20 {
+		r.Pass(100 * time.Millisecond)
+		r.Router.Forward(&wire.Query{Purpose: wire.Locate, Subject: 1005}, coretest.Peer(1005))
+		for _, sent := range repairtest.Only[*wire.Crowd](r.Take()) {
+			if told++; sent.Message.Left >= word.Left {
+				t.Fatalf("it passed on %+v", sent.Message)
+			}
+		}
+		r.Router.OnCrowd(&word) // an echo of the same word is no news
+	}
+	if collectors := r.Router.CollectorsOf(ids); told == 0 || told > 8 || collectors != 5 {
+		t.Errorf("it was told %d times, and stands at %d collectors", told, collectors)
+	}
+	if r.Pass(9 * time.Second); r.Router.CollectorsOf(ids) != 0 {
+		t.Error("it has not lapsed")
+	}
+}
