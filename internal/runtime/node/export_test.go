@@ -49,3 +49,19 @@ func (c *CancelCounter) Cancel(now time.Duration, chosen func(tag uint64) bool) 
 		return true
 	})
 }
+
+// AfterHiccup tells a node with a crowd of clients of a lag. It returns for how long that refuses more, and how much of a timeout they may use.
+func (n *Node) AfterHiccup(waited, timeout time.Duration) (busy, toWork time.Duration) {
+	n.turn(func() {
+		clients := n.waiting.clients
+		defer func() { n.waiting.clients = clients }()
+		n.waiting.clients, n.lag = map[uint64]client{}, lag{}
+		for tag := range uint64(crowdOfClients) {
+			n.waiting.clients[tag] = client{}
+		}
+		n.priority.busyUntil.Store(int64(n.now))
+		n.noticeLag(waited)
+		busy, toWork = time.Duration(n.priority.busyUntil.Load())-n.now, n.timeToWork(timeout)
+	})
+	return busy, toWork
+}

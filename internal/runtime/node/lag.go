@@ -15,7 +15,11 @@ const (
 )
 
 // lag holds until when the processor counts as starved, and as far behind. The core keeps its own, longer memory to judge silence by.
-type lag struct{ until, shedUntil base.Time }
+type lag struct {
+	until, shedUntil base.Time
+	// worst is the longest wait since it was last not starved.
+	worst time.Duration
+}
 
 func (n *Node) starved() bool { return n.now < n.lag.until }
 
@@ -42,10 +46,13 @@ func (n *Node) noticeLag(waited time.Duration) {
 	if waited >= shedFrom {
 		n.lag.shedUntil = max(n.lag.shedUntil, n.now+n.shedsFor(waited))
 	}
-	n.lag.until = n.now + starvedFor
+	if !n.starved() {
+		n.lag.worst = 0
+	}
+	n.lag.until, n.lag.worst = n.now+starvedFor, max(n.lag.worst, waited)
 	// Requests that have waited out a stall in their sockets could no longer end on time, so they are refused for as long again.
 	if n.crowded() {
-		n.stayBusy(min(waited, starvedFor))
+		n.stayBusy(n.busyFor(waited))
 	}
 	n.stir()
 	n.core.Lagged(n.now, waited)
@@ -57,4 +64,21 @@ func (n *Node) shedsFor(lag time.Duration) time.Duration {
 		return min(lag, starvedFor)
 	}
 	return starvedFor
+}
+
+// busyFor is how long a crowd is refused after a lag. That costs a center twenty requests a millisecond,
+// so a hiccup counts for less than it has lasted. From shedFrom on, it counts in full.
+func (n *Node) busyFor(lag time.Duration) time.Duration {
+	if n.IsCenter() {
+		lag = min(lag, max(2*lag-shedFrom, 0))
+	}
+	return min(lag, starvedFor)
+}
+
+// overdueAfter is how late a turn may be before a crowd is refused.
+func (n *Node) overdueAfter() time.Duration {
+	if n.IsCenter() {
+		return shedFrom
+	}
+	return starvedAfter
 }

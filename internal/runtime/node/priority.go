@@ -22,6 +22,8 @@ const (
 	crowdOfClients = 32
 	// fewClients are served at once while the processor is far behind. Field load stays below that, even if every request waits for the dead.
 	fewClients = 16
+	// stallsKept is how many times its worst lag a center keeps of a request's time.
+	stallsKept = 3
 )
 
 // priority puts the protocol before the node's clients. It is read without the mutex.
@@ -93,10 +95,13 @@ func (n *Node) shedding() bool {
 // timeToWork is how much of its timeout a request may use. When clients starve the
 // processor, a third is kept for the stall that may come just as it must end.
 func (n *Node) timeToWork(timeout time.Duration) time.Duration {
-	if n.crowded() && n.starved() {
-		return timeout - timeout/3
+	switch {
+	case !n.crowded() || !n.starved():
+		return timeout
+	case n.IsCenter():
+		return timeout - min(timeout/3, stallsKept*n.lag.worst) // It always has a crowd, and two thirds are too little for a verdict.
 	}
-	return timeout
+	return timeout - timeout/3
 }
 
 // expectTurn ends a turn.
@@ -106,8 +111,8 @@ func (n *Node) expectTurn(at base.Time) {
 	}
 	n.reviewGathering()
 	overdueAt := agenda.Never
-	if n.crowded() && at < agenda.Never-starvedAfter {
-		overdueAt = at + starvedAfter
+	if grace := n.overdueAfter(); n.crowded() && at < agenda.Never-grace {
+		overdueAt = at + grace
 	}
 	n.priority.overdueAt.Store(int64(overdueAt))
 }

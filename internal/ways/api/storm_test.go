@@ -18,7 +18,7 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
-// stormy answers at once, but for id 0, whose verdict comes when the test says.
+// stormy answers at once, but for id 0 and its feeder, whose verdict comes when the test says.
 type stormy struct {
 	*directorytest.Fake
 
@@ -37,43 +37,65 @@ func (s *stormy) StartLookup(id fernmoor.ID, _ time.Duration, done func(fernmoor
 }
 
 func (s *stormy) Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error) {
-	defer s.asked.Add(1)
+	if s.asked.Add(1); r.From == 0 {
+		<-s.verdict.Done()
+	}
 	return s.Fake.Range(ctx, r, limit)
 }
 
-func TestACenterKeepsThreeSecondsOfItsLoadBehindDeadIDs(t *testing.T) {
-	const connections, rounds, lookups = 100, 60, 9 // 60,000 requests, of which a tenth are for a feeder
+const stormConnections = 100
+
+// openStorm returns a center's API with connections, and a function that sends a request on each.
+func openStorm(verdict context.Context, t *testing.T) (server *door.Server, all []net.Conn, send func(target string)) {
 	const head = " HTTP/1.1\r\nHost: localhost\r\n\r\n"
-	verdict, decide := context.WithCancel(t.Context())
-	defer decide()
 	s, tally := &stormy{Fake: directorytest.NewFake(1, 30), verdict: verdict}, new(door.Tally)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	p := &patron{t: t}
 	p.must(err)
 	config := door.Config{Handler: Handler(Config{Directory: s}), Scale: centerScale, Gateway: door.Unattended{}, Tally: tally, Log: slog.New(slog.DiscardHandler)}
-	server := Serve(listener, config)
-	defer server.Close()
-	var all []net.Conn
+	server = Serve(listener, config)
+	t.Cleanup(func() { _ = server.Close() })
 	sent := int64(0)
 	// Each waits until the last has been taken, and is short enough for one read. So no stall of this machine makes a backlog.
-	send := func(target string) {
+	send = func(target string) {
 		for _, conn := range all {
 			_, err := io.WriteString(conn, "GET "+target+head)
 			p.must(err)
 		}
-		sent += connections
+		sent += stormConnections
 		for deadline := time.Now().Add(time.Minute); s.asked.Load() < sent; time.Sleep(100 * time.Microsecond) {
 			if tally.Refused.Load() > 0 || time.Now().After(deadline) {
 				t.Fatalf("only %d were taken, and %d refused", s.asked.Load(), tally.Refused.Load())
 			}
 		}
 	}
-	for range connections {
+	for range stormConnections {
 		conn, err := net.Dial("tcp", listener.Addr().String())
 		p.must(err)
-		defer conn.Close()
+		t.Cleanup(func() { _ = conn.Close() })
 		all = append(all, conn)
 	}
+	return server, all, send
+}
+
+func TestACenterHasRoomForAQuarterOfItsLoadToWaitThreeSecondsForVerdicts(t *testing.T) {
+	const rounds, lookups = 15, 9 // 15,000 requests, of which a tenth are for a large feeder
+	verdict, decide := context.WithCancel(t.Context())
+	defer decide()
+	_, _, send := openStorm(verdict, t)
+	for range rounds {
+		send("/v1/gateways?limit=64&prefix=0/16&timeout=1m")
+		for range lookups {
+			send("/v1/gateways/0?timeout=1m")
+		}
+	}
+}
+
+func TestACenterKeepsThreeSecondsOfItsLoadBehindDeadIDs(t *testing.T) {
+	const rounds, lookups = 60, 9 // 60,000 requests, of which a tenth are for a feeder
+	verdict, decide := context.WithCancel(t.Context())
+	defer decide()
+	server, all, send := openStorm(verdict, t)
 	send("/v1/gateways/0?timeout=1m")
 	for range rounds {
 		send("/v1/gateways?limit=32&prefix=0101000000000000/16&timeout=1m")

@@ -31,11 +31,17 @@ const (
 // classBytes is what all requests of a class may hold together, at an ordinary agent. Each has room for its largest request.
 var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Report: 5 << 20, Watch: 12 << 20, Bulk: 12 << 20, arriving: 1 << 20}
 
+// stormPerScale is the memory for questions, for each step of a [Config.Scale] above 1. In a storm, a quarter of a center's
+// 20,000 requests a second may wait 3 s for verdicts. Those are 13,500 lookups of 4 KiB, and 1,500 feeders of up to 60 KiB.
+const stormPerScale = 24 << 20
+
 // bytesAt is what they may hold with a [Config.Scale].
 func (c Class) bytesAt(scale int) int64 {
 	switch c {
 	case Local:
 		return classBytes[c]
+	case Question:
+		return classBytes[c] + stormPerScale*int64(scale-1)
 	case parked:
 		return parkingPerScale * int64(scale-1)
 	default:
