@@ -139,12 +139,35 @@ func (h *History) trimInPlace(first mark, full error) error {
 	if opened, err := file.Stat(); err != nil || !unchanged(h.known, opened) {
 		return cmp.Or(err, errHistoryChanged)
 	}
+	if err = reserve(file, text.Len()); err != nil {
+		return errors.Join(err, h.recognize(file))
+	}
 	_, err = file.WriteAt(text.Bytes(), 0)
 	if err = cmp.Or(err, file.Sync()); err == nil {
 		err = errors.Join(free(file, int64(text.Len()), first.offset-1), file.Sync()) // The last newline stays.
 	}
+	if err != nil {
+		return err
+	}
+	return h.recognize(file)
+}
+
+// reserve has the disk make room for a file's first bytes, by writing them as they are.
+// An earlier trim may have left a hole there, at which a longer head would be torn.
+func reserve(file files.File, size int) error {
+	present := make([]byte, size)
+	if _, err := file.ReadAt(present, 0); err != nil {
+		return err
+	}
+	_, err := file.WriteAt(present, 0)
+	return cmp.Or(err, file.Sync())
+}
+
+// recognize keeps a write to the file from passing for another program's.
+func (h *History) recognize(file files.File) error {
+	written, err := file.Stat()
 	if err == nil {
-		h.known, err = file.Stat()
+		h.known = written
 	}
 	return err
 }
