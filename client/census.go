@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 
 	"fernmoor.example/fernmoor/directory"
@@ -47,7 +49,10 @@ func (c *Client) takeCensus(ctx context.Context, r directory.Range) *census {
 func (c *census) noting(q question[directory.Page]) question[directory.Page] {
 	try := q.try
 	q.try = func(ctx context.Context, a *agent) reply[directory.Page] {
-		r := try(ctx, a)
+		r := try(directory.WithMaxAge(ctx, cmp.Or(directory.MaxAgeOf(ctx), directory.LongestMaxAge)), a) // so that no leaf is called
+		if errors.Is(r.err, directory.ErrInvalid) {
+			r = try(ctx, a) // An agent that knows no leaves takes no age.
+		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for _, peer := range r.value.Gateways {

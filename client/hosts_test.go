@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -86,6 +87,23 @@ func TestTwinLeavesBehindNATAreAConflictAcrossAPartition(t *testing.T) {
 	})
 }
 
+func TestAFleetsStatusIsListedByAnAgentThatTakesNoAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newSite(t, 1, 2)
+		a.before = func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Query().Has("max_age") {
+				w.Header().Set("Content-Type", "application/json")
+				w.WriteHeader(http.StatusBadRequest)
+				_, _ = io.WriteString(w, `{"status": "error", "reason": "max_age is no parameter"}`)
+			}
+			return r.URL.Query().Has("max_age")
+		}
+		if all := clientOf(t, a, newSite(t, 3)).takeCensus(t.Context(), fernmoor.Prefix(0, 0)); all.err != nil || len(all.ids) != 3 {
+			t.Errorf("it has %v, with %v", all.ids, all.err)
+		}
+	})
+}
+
 func TestAFleetsStatusThroughTwoAgentsCallsNoLeaf(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, calls := newSite(t, 1, 2), atomic.Bool{}
@@ -96,10 +114,8 @@ func TestAFleetsStatusThroughTwoAgentsCallsNoLeaf(t *testing.T) {
 			return false
 		}
 		_, _ = clientOf(t, a, newSite(t, 1, 2)).Health(t.Context(), fernmoor.Prefix(0, 0), nil)
-		var shown error
 		if calls.Load() {
-			shown = errors.New("it lists the fleet with no max_age")
+			t.Error("it lists the fleet with no max_age")
 		}
-		knownbug.Always(t, "s-status-calls-the-leaves", shown)
 	})
 }

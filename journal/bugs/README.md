@@ -570,7 +570,6 @@ Some came from the fixes above, and were in no release.
 | [Gateways of 0.6.1 admit what an old copy of the authority has revoked](s-old-copy-beside-0-6-1.md) | open |
 | [Two agents miss twin leaves behind NAT](s-twin-leaves-across-a-partition.md) | open |
 | [Whoever has `ca.crt` can keep newcomers from a seed](s-flood-with-ca-crt.md) | open |
-| [`status` called the leaves](s-status-calls-the-leaves.md) | open |
 | [A NAT that keeps the port gave no `short_binding`](s-kept-port-hides-a-short-binding.md) | fixed |
 | [A batch of leaves jammed a narrow link](s-batch-of-leaves-jams-a-narrow-link.md) | fixed |
 | [A busy center blamed its budget](s-busy-center-blames-its-budget.md) | fixed |
@@ -630,6 +629,7 @@ Some came from the fixes above, and were in no release.
 | [A returner of a large fleet was denied by its seed's fleet](s-returner-denied-by-its-seeds-fleet.md) | fixed |
 | [A rollback left a leaf down, and had a center list running leaves as dark](s-rollback-denies-leaves.md) | fixed |
 | [A second address that was not routed isolated a gateway](s-unrouted-source-isolates-a-gateway.md) | fixed |
+| [A second trim on a full disk tore the history](s-second-trim-tears-the-history.md) | fixed |
 | [A sighting from an old island doubted any later retirement](s-old-island-doubts-every-retirement.md) | fixed |
 | [A silent leaf held back a stream's verdicts on members](s-silent-leaf-holds-back-downs.md) | fixed |
 | [A site that is most of its fleet stayed cut off at a dead IP version](s-site-of-half-the-fleet-keeps-a-dead-ip-version.md) | fixed |
@@ -704,5 +704,6 @@ Some came from the fixes above, and were in no release.
 | [`revoke` through an inner row of `--gateways` was never confirmed](s-revocation-in-a-site-is-never-confirmed.md) | fixed |
 | [`silent_ms` reached back past an answer](s-silent-ms-reaches-back.md) | fixed |
 | [`status --by` ignored `--max-age`, and a twin behind NAT had a garbled address](s-count-by-tag-ignores-max-age.md) | fixed |
+| [`status` called the leaves](s-status-calls-the-leaves.md) | fixed |
 | [`why` said that gateways which died together had outlived one another](s-why-invents-an-order-of-failure.md) | fixed |
 | [`why` through a leaf and a center called an unknown id dark](s-why-takes-a-leafs-report.md) | fixed |

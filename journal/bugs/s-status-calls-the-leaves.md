@@ -1,6 +1,6 @@
 # `status` called the leaves
 
-Status: open.
+Status: fixed.
 
 ## Found by
 A model that tested the clients and connectors on real agents.
@@ -12,10 +12,10 @@ A model that tested the clients and connectors on real agents.
 Each begins with a lookup or a list, which had no `max_age`.
 
 ## Fix
-`status ID` now finds a leaf by its lease. The client's list for two agents still has no `max_age`, since an agent of 0.6.1 refuses that parameter. Giving `--max-age` avoids it.
+`status ID` now finds a leaf by its lease. So does the client's list for two agents. An agent of 0.6.1 refuses that parameter, and is asked again without it.
 
 ## Cost
 None.
 
 ## Test
-`TestALeafsStatusNeedsNoCall` failed before the fix. `TestAFleetsStatusThroughTwoAgentsCallsNoLeaf` is marked.
+`TestALeafsStatusNeedsNoCall` and `TestAFleetsStatusThroughTwoAgentsCallsNoLeaf` failed before the fix.
