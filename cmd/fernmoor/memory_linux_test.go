@@ -86,7 +86,10 @@ func TestAFullBatchJustAsAWholeFleetGoesDarkFitsTheMemory(t *testing.T) {
 	p.awaitDark(t, fmt.Sprint(gateways))
 	time.Sleep(3 * time.Second) // for the record to be saved
 	var excess error
-	if peak := p.peakMiB(t); peak > limitMiB {
+	switch peak := p.peakMiB(t); {
+	case peak > limitMiB*3/2:
+		t.Errorf("it peaked at %.1f MiB, which is more than that bug explains", peak)
+	case peak > limitMiB:
 		excess = fmt.Errorf("it peaked at %.1f MiB", peak)
 	}
 	knownbug.Sometimes(t, "k61-clients-pass-64-mib", excess)

@@ -2,7 +2,7 @@
 
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- With certificates, `fernlab chaos --shapes leaves` has an unmarked denial on seed 920018. It may be that of a carrier which loses most leaves.
+- With certificates, `fernlab chaos --shapes leaves` has an unmarked denial on seed 920018. That is 16 s after a carrier has lost 107 of 136 leaves, as in [the known issue](../leaves-acceptance.md#the-last-checks).
 - `Skim` drops Hidden, Sought and Plea, but heeds Verdict. No block has yet turned that into a denial.
 - A lease from a host's disk outlasts an authority or key that is dropped after the other site has vouched for it.
 - The preview's command, at a later agent, gives a marked `down` for each slow leaf behind NAT when it reconnects. An unheard leaf's goodbye comes as `silent`.
@@ -12,7 +12,6 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - Among 1,150 real agents on full cores, a district's gateway got one unmarked `not_found` as a block began, behind one healthy bridge. Four more blocks did not show it again.
 - `fernlab chaos --mode garbage --shapes leaves --seed 900048` had an unmarked denial at `dd57b9f3`, after memory was scrambled in a partition.
 - By reading, `awaitReturn` dates an unseen death by another agent's time of a retirement, so clocks that differ can give wrong bounds.
-- By reading, a second trim of the history on a wholly full disk writes its head into a hole, and may tear it.
 - By reading, a marked down of a leaf during a stale watch may blur the dates of other outages, and a retired gateway's run beyond a cut may leave no gap while the watch is stale.
 - By reading, once the roster has lost the missing, any new retirement is taken off the fleet's size, even that of a leaf.
 - `outage --history` says "began between" the first down's two times, even after a heal has widened the list's date.
@@ -22,7 +21,6 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - Through unbound, the A query of a feeder with a leaf behind NAT, at a round trip of 3 s, once got no reply in 12 s.
 - `audit` has no `--max-age`, so a running leaf that its NAT has forgotten is undecided. `find` says "this agent is cut off" when only a leaf is unsure.
 - By reading, a client lists its watched ranges every 3 s at an agent whose stream is stale, which calls the leaves.
-- `--retire` on a hung or full disk exits 4, and the manual lists only 0 and 3.
 - While simulated gateways saved their peers only once, the luck of all tests shifted. `TestAConflictEndsWithEitherTwinsCleanStop` then had a conflict outlast a clean stop by 10 s, on one seed of 24.
 - A bulk revocation through a slow agent kept the key changing for three minutes, with 1 to 11% retries.
 - Clocks that step have been tried only in [the ledger](n-first-setting-of-the-clock.md) and in [the recorder's search](../recorder.md), and not on a real agent.

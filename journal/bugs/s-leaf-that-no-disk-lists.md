@@ -19,6 +19,7 @@ None.
 
 ## Tried in vain
 Nothing was built. A host could acknowledge a leaf only once its own disk has the entry. Full or hung disks at the hosts would then keep every new leaf out, and members would still deny it until a host is back.
+It could instead have the leaf renew every 25 s until a disk has it. That only shortens the denial, and breaks the leaf's plan.
 
 ## Test
 `TestALeafThatNoDiskListsIsDeniedAfterABlackoutUntilItSpeaks`, which is marked to fail.

@@ -12,10 +12,14 @@ Two leaves with one id ran on two sides of a partition. Each agent found its own
 The client compares runs only once it has two addresses, and these have none.
 
 ## Fix
-None yet. Untried: while an agent is cut off, comparing the runs of every leaf that two agents find with no address.
+None yet. It needs each lookup and list to give the run of a leaf that has no address, which is a new field.
 
 ## Cost
 None.
+
+## Tried in vain
+On paper: while an agent is cut off, the client could ask for the status of every leaf that two agents find with no address. But leaves reach both sites, so in a partition that is nearly all of them, and each range would wait for one status a leaf.
+Comparing only profiles costs nothing, but misses clones, and ranges have none.
 
 ## Test
 `TestTwinLeavesBehindNATAreAConflictAcrossAPartition` is marked.

@@ -56,14 +56,16 @@ func TestAFadeBeforeACutGetsNothingRefused(t *testing.T) {
 	world.Partition(nodes[3*district : 5*district])
 	world.RunTo(began + askedFor + 11*time.Second)
 
-	var shown error
+	var shown []error
 	for _, call := range calls {
 		if call.Answer.Outcome == search.NotFound {
 			continue
 		}
-		if shown = fmt.Errorf("a lookup of the dead after %v is %v", call.Began-began, call.Answer.Outcome); call.Answer.Outcome != search.Retry || call.Began > began+calmAfter {
-			t.Fatal(shown)
+		err := fmt.Errorf("a lookup of the dead after %v is %v", call.Began-began, call.Answer.Outcome)
+		if call.Answer.Outcome != search.Retry || call.Began > began+calmAfter {
+			t.Fatal(err)
 		}
+		shown = append(shown, err)
 	}
-	knownbug.Sometimes(t, "r148-fade-before-a-cut-feigns-a-bridge", shown)
+	knownbug.AtMost(t, "r148-fade-before-a-cut-feigns-a-bridge", knownbug.Rate{Most: len(calls) / 3, Of: len(calls)}, shown)
 }

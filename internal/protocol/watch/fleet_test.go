@@ -316,18 +316,21 @@ func TestWatchesRecoverFromJunkEverywhere(t *testing.T) {
 }
 
 func TestACrashSoonAfterJunkShowsInTime(t *testing.T) {
-	for seed := range uint64(24) {
+	var late [24]error
+	t.Cleanup(func() {
+		shown := slices.DeleteFunc(late[:], func(err error) bool { return err == nil })
+		knownbug.AtMost(t, "n-crash-shows-late-after-junk", knownbug.Rate{Most: len(late) / 2, Of: len(late)}, shown)
+	})
+	for seed := range uint64(len(late)) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			f := newSeededFleet(t, 4, seed+1)
 			views := f.watchThroughJunk()
 			f.RunFor(15 * time.Second)
 			f.feeder(2)[3].PowerCut()
 			f.RunFor(5 * time.Second)
-			var late error
 			if flaw := f.flaw(views[0]) + f.flaw(views[1]); flaw != "" {
-				late = errors.New("after 5s: " + flaw)
+				late[seed] = errors.New("after 5s: " + flaw)
 			}
-			knownbug.Sometimes(t, "n-crash-shows-late-after-junk", late)
 		})
 	}
 }

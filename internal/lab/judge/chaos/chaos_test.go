@@ -48,17 +48,21 @@ func TestGeneratedRunsKeepThePromises(t *testing.T) {
 // These go on from the seeds of "links" above. About one in sixty has a refusal.
 func TestMoreRunsOnSlowLinksKeepThePromises(t *testing.T) {
 	const first, count = 40, 120
-	var shown error
+	var shown []error
 	Search(t.Context(), count, func(i int) Findings { return Generate(Clean, uint64(first+i), Links).Run(Log{}) }, func(i int, found Findings) {
+		var refused error
 		for _, f := range found {
 			if f.Kind == Refusal {
-				shown = fmt.Errorf("seed %d: %v", first+i, f)
+				refused = fmt.Errorf("seed %d: %v", first+i, f)
 			} else {
 				t.Errorf("seed %d: %v", first+i, f)
 			}
 		}
+		if refused != nil {
+			shown = append(shown, refused)
+		}
 	})
-	knownbug.Sometimes(t, "k19-refusals-near-a-slow-gateway", shown)
+	knownbug.AtMost(t, "k19-refusals-near-a-slow-gateway", knownbug.Rate{Most: count / 10, Of: count}, shown)
 }
 
 // refusedOffDefaults reports whether a request was refused from or about a gateway whose budget or round is not the default. No promise covers that.

@@ -118,11 +118,11 @@ func TestALinkThatFlapsInStepWithAClientsAttemptsDoesNotHoldItUp(t *testing.T) {
 		heal()
 		f.RunFor(glimpse)
 	}
-	var refused error
+	var refused []error
 	for _, calls := range clients {
 		if !slices.ContainsFunc(f.finish(calls), func(c *Call) bool { return c.Answer.Outcome != search.Retry }) {
-			refused = f.refusals(calls)
+			refused = append(refused, f.refusals(calls))
 		}
 	}
-	knownbug.Sometimes(t, "n-flapping-link-holds-its-feeder", refused)
+	knownbug.AtMost(t, "n-flapping-link-holds-its-feeder", knownbug.Rate{Most: len(clients) / 2, Of: len(clients)}, refused)
 }

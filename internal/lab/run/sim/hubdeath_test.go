@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
@@ -25,9 +23,5 @@ func TestAFleetThatReachesOnlyTwoHubsOutlivesOne(t *testing.T) {
 	if slices.ContainsFunc(calls, func(c *Call) bool { return c.Answer.Outcome == search.NotFound }) {
 		t.Error("a running gateway was denied")
 	}
-	var shown error
-	if refused := slices.DeleteFunc(calls, func(c *Call) bool { return c.Began < calmAt || c.Answer.Outcome != search.Retry }); len(refused) > 0 {
-		shown = fmt.Errorf("%d late requests were refused, the first after %v", len(refused), refused[0].Ended-refused[0].Began)
-	}
-	knownbug.Sometimes(t, "n-hub-only-fleet-loses-a-hub", shown)
+	f.refusedAtMost("n-hub-only-fleet-loses-a-hub", 25, slices.DeleteFunc(calls, func(c *Call) bool { return c.Began < calmAt }))
 }

@@ -179,7 +179,7 @@ func forgedAddress(i uint16) netip.AddrPort {
 }
 
 func TestAFloodThatKnowsTheAuthorityKeepsNoNewcomerOut(t *testing.T) {
-	knownbug.Sometimes(t, "s-flood-with-ca-crt", flooded(t, 0, forgedAddress, true))
+	knownbug.Always(t, "s-flood-with-ca-crt", flooded(t, 0, forgedAddress, true))
 }
 
 func TestAFloodFromForgedAddressesKeepsNoNewcomerOut(t *testing.T) {

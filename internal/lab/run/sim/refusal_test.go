@@ -21,6 +21,18 @@ func (f fleet) refusals(calls []*Call) error {
 	return fmt.Errorf("%d of %d requests were refused for %v", len(refused), len(calls), calls[0].Timeout)
 }
 
+// refusedAtMost marks a bug that has up to so many percent of some calls refused.
+func (f fleet) refusedAtMost(bug string, percent int, calls []*Call) {
+	f.t.Helper()
+	var shown []error
+	for _, c := range f.finish(calls) {
+		if c.Answer.Outcome == search.Retry {
+			shown = append(shown, fmt.Errorf("the call at %v was refused", c.Began))
+		}
+	}
+	knownbug.AtMost(f.t, bug, knownbug.Rate{Most: len(calls) * percent / 100, Of: len(calls)}, shown)
+}
+
 // scan has the origins list each of some feeders a few times a second, with all of a client's patience.
 func (f fleet) scan(period time.Duration, origins, members []*Node, feederSize int) (calls []*Call) {
 	const perSecond = 7
@@ -66,5 +78,8 @@ func TestADeadFeederIsListedBesideJammedChannels(t *testing.T) {
 	for _, n := range dead {
 		n.PowerCut()
 	}
-	knownbug.Sometimes(t, "k18-shared-channels-jam-after-a-storm", f.refusals(f.scan(3*time.Second, f.Up(), dead, members)))
+	const bug = "k18-shared-channels-jam-after-a-storm"
+	knownbug.Sometimes(t, bug, f.refusals(f.scan(3*time.Second, f.Up(), dead, members)))
+	f.RunFor(time.Minute)
+	f.refusedAtMost(bug, 50, f.scan(3*time.Second, f.Up(), dead, members))
 }
