@@ -660,6 +660,7 @@ Some came from the fixes above, and were in no release.
 | [An overrun gateway turned its lag into loss](s-overrun-gateway-turns-lag-into-loss.md) | fixed |
 | [Answers hid that a member and a leaf had one id](s-conflict-of-member-and-leaf-hidden.md) | fixed |
 | [Any member could pass for a host](s-member-passes-for-a-host.md) | fixed |
+| [Beside slow machines, word of a hidden gateway goes round for three times its lease](s-hidden-word-outlives-its-lease.md) | fixed |
 | [Beside the last build, a revoked leaf was never told](s-badge-field-in-the-middle.md) | fixed |
 | [Constraints on directory names that are not critical are ignored](s-constraints-that-are-not-critical.md) | impossible |
 | [Four warnings had no series while nobody had them](s-warning-codes-beyond-32.md) | fixed |

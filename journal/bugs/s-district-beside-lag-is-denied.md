@@ -16,7 +16,7 @@ Lag excuses the signs that begin a hold or prove a tie, but puts off the verdict
 [Flanks](../flanks.md) mended the real case. They also have these rules for lag, of which the first three hold only at a gateway that does not lag itself:
 
 - A loss that lagged waits for its flanks, as among poor links, and then for one more turn. A heal would otherwise release it while it is stalled.
-- A suspect that a lagging neighbor still lists counts as hidden, for 1.5 s and six times that lag, up to 6 s. That is not so in a storm that is under way.
+- A suspect that a lagging neighbor still lists counts as hidden, for 1.5 s and six times that lag, up to 7.5 s. That is not so in a storm that is under way.
 - Any veto that rests on a hearing counts as word of a hidden gateway, and lasts longer beside a laggard.
 - No date of a direct answer is taken from a laggard or given about one, and a way gives none about those whom others miss.
 

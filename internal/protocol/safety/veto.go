@@ -46,7 +46,7 @@ func Bridge(roundTrip time.Duration) time.Duration { return VetoEvery + callTrip
 func LaggingWay(lag time.Duration) time.Duration { return Bridge(3 * lag) }
 
 // LongestLaggingWay is the most of that for which losses wait with no word at all. A storm's answers must still come within 10 s.
-const LongestLaggingWay = 6 * time.Second
+const LongestLaggingWay = 7500 * time.Millisecond
 
 // SlowEnd is how long after that try word may come of a silent gateway with this round trip, or of those behind it, if only one neighbor still reaches it.
 // It must miss several tries before it is sought. No storm waits longer for that than for the slowest bridge.

@@ -21,9 +21,14 @@ type hidden struct {
 	wire.Pointer
 	// It first came at since, and holds until a time. The last that was passed on ends at passedUntil.
 	since, until, passedUntil base.Time
+	// waited is how long it may have lain unread here. That is taken off when it is passed on, or beside laggards it would go round as news.
+	waited base.Time
 	// alone: it is word of the opposite, that this gateway hides nobody.
 	alone bool
 }
+
+// givenUntil is when it ends by its witness's word.
+func (h *hidden) givenUntil() base.Time { return h.until - min(max(h.waited, 0), base.MaxLag) }
 
 // Hiders find such gateways, and tell of them.
 type Hiders struct {
@@ -83,11 +88,11 @@ func (v *Hiders) OnHidden(from *session.Sender, m *wire.Hidden) {
 	if ago := m.DirectAgo.Duration(); ago < safety.LongestVeto && !apart && !v.lags(from.ID) {
 		v.reached.Renew(m.Subject.ID, sentAt-ago, maxFlanks)
 	}
-	v.hide(m.Subject, sentAt+min(m.Lasts.Duration(), safety.LongestVeto), m.Alone)
+	v.hide(m.Subject, sentAt+min(m.Lasts.Duration(), safety.LongestVeto), v.Self.Lag, m.Alone)
 }
 
 // hide keeps a word. A full table gives up the one that is nearest its end.
-func (v *Hiders) hide(subject wire.Pointer, until base.Time, alone bool) {
+func (v *Hiders) hide(subject wire.Pointer, until, waited base.Time, alone bool) {
 	now := v.Self.Now
 	if until <= now || subject.ID == v.Self.ID {
 		return
@@ -100,9 +105,12 @@ func (v *Hiders) hide(subject wire.Pointer, until base.Time, alone bool) {
 		}
 		i, v.hidden = len(v.hidden), append(v.hidden, hidden{since: now, until: now, passedUntil: base.LongAgo, alone: alone})
 	}
-	if h := &v.hidden[i]; until > h.until {
+	h := &v.hidden[i]
+	given := max(h.givenUntil(), until-waited)
+	if until > h.until {
 		h.Pointer, h.until = subject, until
 	}
+	h.waited = h.until - given
 }
 
 // ReviewHidden looks for such gateways, and passes on what is news. It also drops junk.
@@ -163,7 +171,7 @@ func (v *Hiders) awaitLaggard(way *overlay.Neighbor, takes base.Time, lost LostB
 		}
 		missedAt := n.Challenge().FirstAt
 		if until := missedAt + takes; until > v.Self.Now && !v.inStorm(missedAt) && v.hasCompany(v.stretchAround(n.ID), lost) {
-			v.hide(n.Pointer, until, false)
+			v.hide(n.Pointer, until, 0, false)
 		}
 	}
 }
@@ -182,7 +190,7 @@ func (v *Hiders) witnessHidden(subject wire.Pointer, directAt, until base.Time, 
 	if !v.lags(subject.ID) && !v.laggards.Has(subject.ID) { // or the two may miss each other on one side of a block
 		v.reached.Renew(subject.ID, directAt, maxFlanks)
 	}
-	v.hide(subject, min(until, v.Self.Now+safety.LongestVeto), false)
+	v.hide(subject, min(until, v.Self.Now+safety.LongestVeto), 0, false)
 }
 
 // witnessAlone tells of a neighbor behind a relay whose own view has nobody between it and gateways that answer directly. It is the way to nobody.
@@ -208,19 +216,19 @@ func (v *Hiders) witnessAlone(n *overlay.Neighbor, lost LostBeside) {
 		}
 	}
 	v.reached.Renew(n.ID, at, maxFlanks)
-	v.hide(n.Pointer, at+safety.VetoLasts, true)
+	v.hide(n.Pointer, at+safety.VetoLasts, 0, true)
 }
 
 // passHidden tells the neighbors, if the word concerns this gateway, and they have not been told as much of the same stretch.
 func (v *Hiders) passHidden(h *hidden, lost LostBeside) {
-	now := v.Self.Now
-	if h.until < h.passedUntil+max(safety.VetoEvery*2/3, (h.until-now)/4) || h.until < now+leastGrace {
+	now, until := v.Self.Now, h.givenUntil()
+	if until < h.passedUntil+max(safety.VetoEvery*2/3, (until-now)/4) || until < now+leastGrace {
 		return
 	}
 	s, first := v.stretchAround(h.ID), h.passedUntil <= now
 	for _, other := range v.hidden {
 		if !h.alone && !other.alone && other.ID != h.ID && other.passedUntil > now && s.has(other.ID) {
-			if first = false; h.until < other.passedUntil+safety.VetoEvery {
+			if first = false; until < other.passedUntil+safety.VetoEvery {
 				return
 			}
 		}
@@ -228,7 +236,7 @@ func (v *Hiders) passHidden(h *hidden, lost LostBeside) {
 	if !s.has(h.ID) || !v.hasCompany(s, lost) {
 		return
 	}
-	h.passedUntil = h.until
+	h.passedUntil = until
 	if !v.Detector.Own.Strained() && v.Pacer.Takes(v.Pacer.Waiting(pacer.Chores)) <= leastGrace { // otherwise it only rides on the Syncs
 		v.tellHidden(v.wordOf(h), first)
 	}
