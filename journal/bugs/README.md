@@ -676,6 +676,7 @@ Some came from the fixes above, and were in no release.
 | [Part of a site stayed at an IP version that its uplink had lost](s-large-site-stays-at-a-dead-ip-version.md) | fixed |
 | [Replacing the authority could leave the old group key in use](s-old-key-outlasts-the-replacement.md) | fixed |
 | [Requests within the manual's limits were refused as overloaded](s-memory-classes-do-not-fit-the-limits.md) | fixed |
+| [Retired leaves ended the mark of a long partition](s-retired-leaves-end-the-mark.md) | fixed |
 | [Silent leaves kept a stream from naming the survivors](s-silent-leaves-fill-the-window.md) | fixed |
 | [The count by a tag passed over a twin](s-count-by-tag-passes-a-twin.md) | fixed |
 | [The end of a pair took its link for 64 kbit/s, and its district was denied after a restart](s-block-passes-for-a-narrow-link.md) | fixed |

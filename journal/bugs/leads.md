@@ -13,7 +13,6 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - `fernlab chaos --mode garbage --shapes leaves --seed 900048` had an unmarked denial at `dd57b9f3`, after memory was scrambled in a partition.
 - By reading, `awaitReturn` dates an unseen death by another agent's time of a retirement, so clocks that differ can give wrong bounds.
 - By reading, a marked down of a leaf during a stale watch may blur the dates of other outages, and a retired gateway's run beyond a cut may leave no gap while the watch is stale.
-- By reading, once the roster has lost the missing, any new retirement is taken off the fleet's size, even that of a leaf.
 - `outage --history` says "began between" the first down's two times, even after a heal has widened the list's date.
 - A center's fade of 4.5 s, with one death, once gave a `partitioned` down and a gap.
 - A gateway that restarted mute, and then reached only one gateway, was found 13 times but did not join in 85 s.

@@ -5,7 +5,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// retired is how many retirements stand in a register, and how many of those are of the ids of a roster of some length.
+// retired is how many retirements of members stand in a register, and how many retirements are of the ids of a roster of some length.
 type retired struct {
 	register      register.Summary
 	rosterLen     int
@@ -13,9 +13,9 @@ type retired struct {
 }
 
 // FollowRetirements counts them, so that they end the mark of a fleet that has really shrunk. The register and the roster must have caught up.
-func (c *Census) FollowRetirements(table register.Table) {
+func (c *Census) FollowRetirements(table register.Table, isLeaf func(skipplus.ID) bool) {
 	before, most := c.retired, c.roster.Most()
-	now := c.countRetired(table, most)
+	now := c.countRetired(table, most, isLeaf)
 	c.retired.Set(now)
 	// The ids of the missing expire after a week or two, and a roster may have been built anew. Then only new retirements can be theirs.
 	added := now.total - before.Get().total
@@ -40,7 +40,7 @@ func (c *Census) activeSize() int {
 }
 
 // countRetired counts again only if the register or the roster has changed.
-func (c *Census) countRetired(table register.Table, rosterLen int) retired {
+func (c *Census) countRetired(table register.Table, rosterLen int, isLeaf func(skipplus.ID) bool) retired {
 	count := retired{register: table.Summary(), rosterLen: rosterLen}
 	if last := c.retired.Get(); last.register == count.register && last.rosterLen == rosterLen {
 		return last
@@ -49,7 +49,9 @@ func (c *Census) countRetired(table register.Table, rosterLen int) retired {
 		if !register.IsRetired(e.Version) {
 			continue
 		}
-		count.total++
+		if !isLeaf(e.Key) {
+			count.total++
+		}
 		for range c.roster.Within(skipplus.Only(e.Key)) {
 			count.listed++
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/run/sim"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -71,5 +72,45 @@ func TestTheMarkReturnsWhenTheRetirementsEnd(t *testing.T) {
 		if world.RunFor(2 * counted); warned(left) != marked {
 			t.Errorf("%d are warned, want %d", warned(left), marked)
 		}
+	}
+}
+
+// The roster no longer has the ids of the missing, so it cannot show whose a retirement is.
+func TestRetiredLeavesEndNoMark(t *testing.T) {
+	world, nodes := converged(t, 40)
+	world.RunFor(counted)
+	left, missing := nodes[:8], nodes[8:]
+	world.Partition(left)
+	world.RunFor(counted)
+	var leaves []*sim.Node
+	for _, n := range nodes {
+		leaf := world.Add(n.ID()+1, sim.FieldLink)
+		leaf.MakeLeaf(sim.LeafSettings{Keepalive: time.Minute})
+		leaves = append(leaves, leaf)
+	}
+	var unexpired []skipplus.ID
+	for _, n := range left {
+		n.Save()
+		n.PowerCut()
+		unexpired = append(unexpired, n.ID())
+	}
+	sim.GiveLeafLists(left, leaves)
+	for _, n := range left {
+		n.SetRoster(unexpired)
+		n.Start(left[0].Address(), left[1].Address())
+	}
+	retire := func(some []*sim.Node) {
+		for _, n := range some {
+			left[0].WriteRetirements(register.Retirement(n.ID(), register.Reversed(0), 1))
+		}
+		world.RunFor(2 * counted)
+	}
+	world.RunFor(counted)
+	retire(missing[:1])
+	if retire(leaves); warned(left) != len(left) {
+		t.Errorf("only %d are still warned", warned(left))
+	}
+	if retire(missing[1:]); warned(left) > 0 {
+		t.Errorf("once the members are retired too, %d are still warned", warned(left))
 	}
 }

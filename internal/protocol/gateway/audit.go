@@ -34,7 +34,7 @@ func (g *Gateway) audit() {
 	}
 	g.retirements.Audit()
 	if g.roster.CaughtUp() && g.retirements.CaughtUp() {
-		g.census.FollowRetirements(g.retirements.Table())
+		g.census.FollowRetirements(g.retirements.Table(), g.LeafList().Knows)
 	}
 	g.identity.audit()
 	g.leaves.audit()
