@@ -64,6 +64,7 @@ The rest of this page lists every decision by its subject.
 | [time](time.md) | Where the time goes among 60,000 gateways on 250 machines | Stands |
 | [slow-hosts](slow-hosts.md) | A storm beside slow hosts fed on itself | Stands |
 | [overrun](overrun.md) | A process with more work than time skims, shortens its turns and says so | Stands |
+| [joins-under-lag](joins-under-lag.md) | What a returner waits for on a full core, and why its timer stays | Stands |
 | [vetoes](vetoes.md) | A doubt names the gateways that it protects | Its disputes are replaced by [pleas](pleas.md) |
 | [pleas](pleas.md) | Those who lose a gateway prove the block, and the origin calls last | Stands |
 | [false-walls](false-walls.md) | Why storms passed for walls, and the fixes for weak bridges | Stands |

@@ -98,6 +98,7 @@ It learns those while the trials run, so that adds a round trip only where the v
 
 A gateway that remembers a fleet of over 1,024 knocks on its seeds only after 1.5 s. In a crowd that has found the fleet, each knocks at its own time within 20 s more, and names its fleet only if it is asked or not answered.
 It tries a remembered peer through a relay only once a direct try has failed while some view listed that peer.
+One that lags, and has a neighbor that is joining too, [counts on its remembered peers](joins-under-lag.md) for its first 2.5 s and two lags. It calls nobody whom those would displace, and is not placed meanwhile.
 
 Beside a recent death or another joiner, views may not show them all, so it waits as long as a Recent tenure does. So does one that returns to a fleet of up to 256, until the seeds that it does not remember have answered. That takes 5 s more if an eighth of its neighbors need relays.
 

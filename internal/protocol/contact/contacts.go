@@ -47,6 +47,8 @@ type Contacts struct {
 	// blocked: the hints hold a wanted gateway that does not answer.
 	// gapBlocked: it lies nearer than the adjacent neighbor, so the gap may not be empty.
 	blocked, gapBlocked bool
+	// patient: remembered peers that have missed a try are still counted on.
+	patient bool
 	// retried is the last candidate to get a second try, or a later one.
 	retried wire.Pointer
 	heard   heardSet

@@ -11,6 +11,7 @@ import (
 // Review gives up the silent, takes what the hints offer, and decides whom to challenge.
 func (c *Contacts) Review() {
 	c.giveUpSilent()
+	c.reviewPatience()
 	if c.rescanAt <= c.self.Now {
 		c.rescanAt, c.blocked, c.gapBlocked = base.Never, false, false
 		for _, side := range base.BothSides {
@@ -55,7 +56,7 @@ func (c *Contacts) scanHints(side base.Side) {
 			return false
 		}
 		k := glut{c}.admit(c.table.Hints.Pointer(*h), hearsay)
-		return k != nil && !k.overdue()
+		return k != nil && c.countsOn(k)
 	})
 }
 
@@ -87,13 +88,13 @@ func (c *Contacts) choose(side base.Side) {
 			continue
 		case hoped.Wants(k.bits) || impatient && k.duty != rumor:
 			k.on(wantedNow)
-			if !k.overdue() && !known && k.duty != rumor {
+			if c.countsOn(k) && !known && k.duty != rumor {
 				hoped.Pass(k.bits)
 			}
 		default:
 			k.on(wantedLater)
 		}
-		impatient = impatient || k.overdue()
+		impatient = impatient || !c.countsOn(k)
 	}
 }
 

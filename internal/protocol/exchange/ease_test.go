@@ -52,3 +52,25 @@ func TestAGatewayThatLagsAnswersItsNeighborsInTurn(t *testing.T) {
 		t.Errorf("two turns answer %d of %d", len(answered), len(all))
 	}
 }
+
+func TestTheLastEchoesOfALateTurnCarryWholeViews(t *testing.T) {
+	for owed, want := range map[int]int{3: 3, 20: 8} {
+		r := repairtest.NewRig(1, repairtest.Span(10, 200, 10)...)
+		r.Take()
+		r.Self.NoteLag(100 * time.Millisecond)
+		for _, n := range r.Table.Neighbors[:owed] {
+			n.Echo = 1
+		}
+		r.Exchange.SendEchoes(pacer.Echoes)
+		echoes := repairtest.Only[*wire.Sync](r.Take())
+		views := 0
+		for _, echo := range echoes {
+			if len(echo.Message.Added) == len(r.Table.Neighbors) {
+				views++
+			}
+		}
+		if len(echoes) != owed || views != want {
+			t.Errorf("%d echoes are owed, %d sent, and %d have the view, want %d", owed, len(echoes), views, want)
+		}
+	}
+}

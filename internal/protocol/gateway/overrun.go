@@ -9,7 +9,7 @@ import (
 )
 
 // A gateway that is far behind cannot serve all that has piled up. To drop it all unseen would turn its lag, which trials allow for,
-// into loss, which they do not. So it still takes in its neighbors' word, and concludes nothing from silence meanwhile.
+// into loss, which they do not. So it still takes in its neighbors' word and the echoes that it has asked for, and concludes nothing from silence meanwhile.
 
 // BriefTurn is the most datagrams that such a gateway reads in full in one turn.
 const BriefTurn = 32
@@ -41,7 +41,8 @@ const (
 func (g *Gateway) Skim(now base.Time, source netip.AddrPort, datagram []byte) Depth {
 	g.setClock(now)
 	g.detector.Own.NoteSkipped()
-	if _, known := g.table.Neighbors.LastHeader(base.Unmapped(source)); !known {
+	from := base.Unmapped(source)
+	if _, known := g.table.Neighbors.LastHeader(from); !known && !g.contacts.Awaits(from) {
 		g.Dropped(1)
 		return Unopened
 	}

@@ -46,6 +46,9 @@ func (p *Place) review() (looked bool) {
 		if p.held() && p.since > now {
 			p.since, p.holders = now, p.presentHolders()
 		}
+		if p.Contacts.PutsOff() {
+			p.since, p.holders = base.Never, nil
+		}
 	}
 	if looked && !p.Self.Calm() && !p.Table.Anchored() {
 		p.Self.RepairBy(now + base.LongPause) // a new fleet's idle turns alone would keep a shared core full

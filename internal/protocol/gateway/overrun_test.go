@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+)
+
+func TestAGatewayThatSkimsTakesInOnlyTheStrangerThatItHasChallenged(t *testing.T) {
+	const newcomer = wiredID + 1
+	w, address := newWired(t), coretest.Peer(newcomer).Address
+	w.start(newcomer, address, w.own.config.Address)
+	skimUntil := func(done func() bool) {
+		for range 50 {
+			if done() {
+				return
+			}
+			others := w.inFlight[:0]
+			for _, f := range w.inFlight {
+				if f.from == address && f.to == w.own.config.Address {
+					w.own.Skim(w.now, f.from, f.datagram)
+				} else {
+					others = append(others, f)
+				}
+			}
+			w.inFlight = others
+			w.run(wireTakes)
+		}
+	}
+	held := func() bool { return w.own.table.Neighbors.Find(newcomer) != nil }
+	if skimUntil(held); held() || w.own.contacts.Len() > 0 {
+		t.Fatal("it has read the call of a stranger")
+	}
+	for !w.own.contacts.Awaits(address) {
+		w.run(wireTakes)
+	}
+	if skimUntil(held); !held() {
+		t.Error("it has dropped the echo of its challenge")
+	}
+}
