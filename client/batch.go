@@ -230,7 +230,7 @@ func (r *batchRun) note(from int, result *directory.Result) []*entry {
 	}
 	switch e.words[from] = value; {
 	case value == final && best == final:
-		e.best.Conflict = joinConflicts(e.best.Gateway.Peer, slices.Concat(e.best.Conflict, []directory.Peer{result.Gateway.Peer}, result.Conflict))
+		e.best.Conflict = joinConflicts(e.best.Gateway.Peer, slices.Concat(e.best.Conflict, []directory.Peer{placeOf(result.Gateway, e.best.Gateway)}, result.Conflict))
 	case value == final:
 		e.foundAt, r.finds = time.Now(), append(r.finds, e)
 		fallthrough

@@ -173,7 +173,7 @@ func (c *Client) lookup(ctx context.Context, id directory.ID, query url.Values) 
 
 func lookupOf(id directory.ID, query url.Values) question[directory.Found] {
 	return aboutGateway(id, "", query,
-		func(f *directory.Found) (directory.Peer, *directory.Caveats) { return f.Gateway.Peer, &f.Caveats })
+		func(f *directory.Found) (directory.Record, *directory.Caveats) { return f.Gateway, &f.Caveats })
 }
 
 // Range returns the first page of a range: at most limit gateways, or

@@ -72,19 +72,55 @@ func TestALeafsDeathIsNotDatedByTheListThatStillHadIt(t *testing.T) {
 	})
 }
 
+// sidesWithALeaf each find the id 2 behind NAT, with some name and run.
+func sidesWithALeaf(t *testing.T, names [2]string, runs [2]uint64) []*site {
+	sides := []*site{newSite(t), newSite(t)}
+	for i, s := range sides {
+		s.Members, s.Marks.Translated = []fernmoor.Peer{{ID: 2, Address: netip.AddrPort{}}}, []fernmoor.ID{2}
+		s.Profiles[2], s.Run = fernmoor.Profile{Name: names[i]}, runs[i]
+	}
+	return sides
+}
+
 func TestTwinLeavesBehindNATAreAConflictAcrossAPartition(t *testing.T) {
+	names := [2]string{"north", "south"}
 	synctest.Test(t, func(t *testing.T) {
-		sides := []*site{newSite(t), newSite(t)}
-		for i, s := range sides {
-			s.Members, s.Marks.Translated = []fernmoor.Peer{{ID: 2, Address: netip.AddrPort{}}}, []fernmoor.ID{2}
-			s.Profiles[2] = fernmoor.Profile{Name: []string{"north", "south"}[i]}
+		for _, kind := range []string{"lookup", "status"} {
+			if caveats, err := endings[kind](t.Context(), clientOf(t, sidesWithALeaf(t, names, [2]uint64{1, 2})...)); !errors.Is(err, fernmoor.ErrConflict) {
+				t.Errorf("%s: got %+v, %v", kind, caveats, err)
+			}
+			if caveats, err := endings[kind](t.Context(), clientOf(t, sidesWithALeaf(t, names, [2]uint64{1, 1})...)); err != nil {
+				t.Errorf("%s of one run that is being renamed: got %+v, %v", kind, caveats, err)
+			}
 		}
-		var shown error
-		if _, err := clientOf(t, sides...).Lookup(t.Context(), 2); err == nil {
-			shown = errors.New("one of them is found, with no conflict")
-		}
-		knownbug.Always(t, "s-twin-leaves-across-a-partition", shown)
 	})
+}
+
+func TestAWatchShowsTwinLeavesBehindNAT(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sides := sidesWithALeaf(t, [2]string{"north", "north"}, [2]uint64{1, 2})
+		v := watchThrough(t, sides...)
+		v.expect(time.Second, "up 2, synced")
+		sides[1].Profiles[2] = fernmoor.Profile{Name: "south"}
+		twin := sides[1].Event(fernmoor.EventUp, sides[1].Members[0])
+		twin.Gateway.Boot++
+		sides[1].Changes <- twin
+		if v.expect(time.Minute, "up 2"); len(v.last.Conflict) != 2 {
+			t.Errorf("got %+v", v.last)
+		}
+	})
+}
+
+func TestNeitherAListNorEqualProfilesHideTwinLeaves(t *testing.T) {
+	for kind, second := range map[string]string{"range": "south", "lookup": "north"} {
+		synctest.Test(t, func(t *testing.T) {
+			var shown error
+			if _, err := endings[kind](t.Context(), clientOf(t, sidesWithALeaf(t, [2]string{"north", second}, [2]uint64{1, 2})...)); err == nil {
+				shown = errors.New(kind + ": one of them is found, with no conflict")
+			}
+			knownbug.Always(t, "s-twin-leaves-across-a-partition", shown)
+		})
+	}
 }
 
 func TestAFleetsStatusIsListedByAnAgentThatTakesNoAge(t *testing.T) {

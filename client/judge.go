@@ -66,8 +66,11 @@ func (r *roll) weigh(m *member) (life, down word, stands bool) {
 func (r *roll) rivals(m *member, life word) (peers []directory.Peer) {
 	for i, w := range m.words {
 		up := w.Event != nil && w.Kind == directory.EventUp && !w.at.Before(r.views[i].trustFrom)
-		if up && w.Gateway.Peer != life.Gateway.Peer && w.Gateway.Boot != life.Gateway.Boot {
-			peers = append(peers, w.Gateway.Peer)
+		if !up || w.Gateway.Boot == life.Gateway.Boot {
+			continue
+		}
+		if at := placeOf(w.Gateway.Record, life.Gateway.Record); at != life.Gateway.Peer {
+			peers = append(peers, at)
 		}
 	}
 	return peers

@@ -201,10 +201,10 @@ func silenceAsRetry(err error) error {
 }
 
 // aboutGateway is the question for a path below a gateway's, whose positive answer is found. Parts returns the gateway and the caveats of such an answer.
-func aboutGateway[Value any](id directory.ID, path string, query url.Values, parts func(*Value) (directory.Peer, *directory.Caveats)) question[Value] {
+func aboutGateway[Value any](id directory.ID, path string, query url.Values, parts func(*Value) (directory.Record, *directory.Caveats)) question[Value] {
 	try := func(ctx context.Context, a *agent) (r reply[Value]) {
 		partitioned, err := a.ask(ctx, "v1/gateways/"+id.String()+path, query, "found", &r.value)
-		if gateway, caveats := parts(&r.value); isRetry(err) && isTwinned(gateway, *caveats) {
+		if gateway, caveats := parts(&r.value); isRetry(err) && isTwinned(gateway.Peer, *caveats) {
 			err = nil
 		}
 		r.err, r.worth = err, worthOf(err, partitioned)
@@ -230,7 +230,7 @@ func aboutGateway[Value any](id directory.ID, path string, query url.Values, par
 			gateway, caveats := parts(&value)
 			for _, r := range replies[1:] {
 				if other, its := parts(&r.value); r.worth == final {
-					caveats.Conflict = joinConflicts(gateway, slices.Concat(caveats.Conflict, []directory.Peer{other}, its.Conflict))
+					caveats.Conflict = joinConflicts(gateway.Peer, slices.Concat(caveats.Conflict, []directory.Peer{placeOf(other, gateway)}, its.Conflict))
 				} else if r.worth >= cutOff {
 					caveats.SilentMs = min(caveats.SilentMs, its.SilentMs)
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"net/url"
 	"slices"
 
@@ -14,6 +15,17 @@ import (
 
 // Two agents that find one id at two addresses may have found twins. They may also have found one gateway,
 // which has two addresses or has moved between their replies. This file tells which.
+
+// behindOtherNAT stands for the address of a second leaf that has none. It is not valid either, but keeps the two apart.
+var behindOtherNAT = netip.AddrPortFrom(netip.Addr{}, 1)
+
+// placeOf returns where another agent has found the id of an answer. Of two leaves behind NAT, only their profiles can show that they may be two.
+func placeOf(other, shown directory.Record) directory.Peer {
+	if other.Peer == shown.Peer && !other.Address.IsValid() && !directory.SameProfile(other.Profile, shown.Profile) {
+		other.Address = behindOtherNAT
+	}
+	return other.Peer
+}
 
 // askDirectory is ask for what an agent must put to the fleet. Its answer has a conflict only for twins.
 func askDirectory[Value any](ctx context.Context, c *Client, q question[Value]) (Value, error) {
@@ -100,7 +112,7 @@ func (c *Client) compareRuns(ctx context.Context, a, b directory.Peer) finding {
 // conditionOf is the question for a gateway's status. One run that answers at two addresses is no conflict.
 func conditionOf(id directory.ID) question[directory.Condition] {
 	q := aboutGateway(id, "/status", url.Values{},
-		func(c *directory.Condition) (directory.Peer, *directory.Caveats) { return c.Gateway.Peer, &c.Caveats })
+		func(c *directory.Condition) (directory.Record, *directory.Caveats) { return c.Gateway, &c.Caveats })
 	merge := q.merge
 	q.merge = func(replies []reply[directory.Condition]) directory.Condition {
 		first := replies[0]
