@@ -146,3 +146,7 @@ The last runs on four cores were of an earlier release. With the fixes for [over
 
 14. Where does the time of `storm` and `rejoin` go at the utility's density, in a fleet that is at rest first? Which messages fill the machines, and what do the keepers of the dead wait for?
 15. After the changes that this leads to: question 14 again, and questions 7 and 12.
+
+That storm was held for a block beside one starved machine, whose tunnel is late too. Neither the simulator nor one machine has that. So, on twelve machines, of which one shares its cores with other work:
+
+16. Who begins those holds, and on what evidence?
