@@ -154,11 +154,31 @@ func (v *Flanks) OnUnlisted(id skipplus.ID) {
 // hiddenWithin returns a hidden gateway on one side of an id, and nearer than a distance, or nil.
 func (v *Flanks) hiddenWithin(id skipplus.ID, side base.Side, within uint64) *hidden {
 	for i := range v.hidden {
-		if h := &v.hidden[i]; !h.alone && v.Self.Now < h.until && away(id, h.ID, side) < within {
+		h := &v.hidden[i]
+		if h.basis == hidesNobody || v.Self.Now >= h.until || away(id, h.ID, side) >= within {
+			continue
+		}
+		if h.basis == onHearing || v.laggardMayTell(id) {
 			return h
 		}
 	}
 	return nil
+}
+
+// laggardMayTell reports whether a silence is so young that a laggard's word of it may still come. One that only views have shown goes by the others here.
+func (v *Flanks) laggardMayTell(id skipplus.ID) bool {
+	if !v.hasLost(id) {
+		return v.missedLately()
+	}
+	return v.Self.Now < v.silentSince(id)+safety.LongestLaggingWay
+}
+
+// missedLately reports whether any neighbor's silence is that young. Laggards are missed all the time.
+func (v *Flanks) missedLately() bool {
+	since := v.Self.Now - safety.LongestLaggingWay
+	losses, _ := v.lossesSince(since)
+	missed := func(n *overlay.Neighbor) bool { return n.Doubted() && !n.Lagging() && n.Challenge().FirstAt > since }
+	return losses > 0 || v.count(missed) > 0
 }
 
 // known yields the neighbors and hints on one side of an id, nearest first and up to a distance, and whether anybody misses each.

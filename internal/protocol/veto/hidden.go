@@ -23,8 +23,30 @@ type hidden struct {
 	since, until, passedUntil base.Time
 	// waited is how long it may have lain unread here. That is taken off when it is passed on, or beside laggards it would go round as news.
 	waited base.Time
-	// alone: it is word of the opposite, that this gateway hides nobody.
-	alone bool
+	basis  basis
+}
+
+// basis is what such word rests on.
+type basis uint8
+
+const (
+	// onHearing: it has been heard through another.
+	onHearing basis = iota
+	// onListing: a gateway that is short of CPU still lists it. Word that has waited on such a machine comes back as news,
+	// so it holds each loss only for so long after that one's own first missed try.
+	onListing
+	// hidesNobody is word of the opposite.
+	hidesNobody
+)
+
+func basisOf(m *wire.Hidden) basis {
+	switch {
+	case m.Alone:
+		return hidesNobody
+	case m.Presumed:
+		return onListing
+	}
+	return onHearing
 }
 
 // givenUntil is when it ends by its witness's word.
@@ -88,22 +110,22 @@ func (v *Hiders) OnHidden(from *session.Sender, m *wire.Hidden) {
 	if ago := m.DirectAgo.Duration(); ago < safety.LongestVeto && !apart && !v.lags(from.ID) {
 		v.reached.Renew(m.Subject.ID, sentAt-ago, maxFlanks)
 	}
-	v.hide(m.Subject, sentAt+min(m.Lasts.Duration(), safety.LongestVeto), v.Self.Lag, m.Alone)
+	v.hide(m.Subject, sentAt+min(m.Lasts.Duration(), safety.LongestVeto), v.Self.Lag, basisOf(m))
 }
 
 // hide keeps a word. A full table gives up the one that is nearest its end.
-func (v *Hiders) hide(subject wire.Pointer, until, waited base.Time, alone bool) {
+func (v *Hiders) hide(subject wire.Pointer, until, waited base.Time, basis basis) {
 	now := v.Self.Now
 	if until <= now || subject.ID == v.Self.ID {
 		return
 	}
-	i := slices.IndexFunc(v.hidden, func(h hidden) bool { return h.ID == subject.ID && h.alone == alone })
+	i := slices.IndexFunc(v.hidden, func(h hidden) bool { return h.ID == subject.ID && h.basis == basis })
 	if i < 0 {
 		if len(v.hidden) >= maxHidden {
 			soonest := slices.MinFunc(v.hidden, func(a, b hidden) int { return cmp.Compare(a.until, b.until) })
 			v.hidden = slices.DeleteFunc(v.hidden, func(h hidden) bool { return h == soonest })
 		}
-		i, v.hidden = len(v.hidden), append(v.hidden, hidden{since: now, until: now, passedUntil: base.LongAgo, alone: alone})
+		i, v.hidden = len(v.hidden), append(v.hidden, hidden{since: now, until: now, passedUntil: base.LongAgo, basis: basis})
 	}
 	h := &v.hidden[i]
 	given := max(h.givenUntil(), until-waited)
@@ -171,7 +193,7 @@ func (v *Hiders) awaitLaggard(way *overlay.Neighbor, takes base.Time, lost LostB
 		}
 		missedAt := n.Challenge().FirstAt
 		if until := missedAt + takes; until > v.Self.Now && !v.inStorm(missedAt) && v.hasCompany(v.stretchAround(n.ID), lost) {
-			v.hide(n.Pointer, until, 0, false)
+			v.hide(n.Pointer, until, 0, onListing)
 		}
 	}
 }
@@ -183,14 +205,14 @@ func (v *Hiders) witnessHidden(subject wire.Pointer, directAt, until base.Time, 
 		return
 	}
 	for _, h := range v.hidden {
-		if h.ID == subject.ID && !h.alone {
+		if h.ID == subject.ID && h.basis == onHearing {
 			until += (v.Self.Now - h.since) / 3
 		}
 	}
 	if !v.lags(subject.ID) && !v.laggards.Has(subject.ID) { // or the two may miss each other on one side of a block
 		v.reached.Renew(subject.ID, directAt, maxFlanks)
 	}
-	v.hide(subject, min(until, v.Self.Now+safety.LongestVeto), 0, false)
+	v.hide(subject, min(until, v.Self.Now+safety.LongestVeto), 0, onHearing)
 }
 
 // witnessAlone tells of a neighbor behind a relay whose own view has nobody between it and gateways that answer directly. It is the way to nobody.
@@ -216,7 +238,7 @@ func (v *Hiders) witnessAlone(n *overlay.Neighbor, lost LostBeside) {
 		}
 	}
 	v.reached.Renew(n.ID, at, maxFlanks)
-	v.hide(n.Pointer, at+safety.VetoLasts, 0, true)
+	v.hide(n.Pointer, at+safety.VetoLasts, 0, hidesNobody)
 }
 
 // passHidden tells the neighbors, if the word concerns this gateway, and they have not been told as much of the same stretch.
@@ -227,13 +249,13 @@ func (v *Hiders) passHidden(h *hidden, lost LostBeside) {
 	}
 	s, first := v.stretchAround(h.ID), h.passedUntil <= now
 	for _, other := range v.hidden {
-		if !h.alone && !other.alone && other.ID != h.ID && other.passedUntil > now && s.has(other.ID) {
+		if h.basis != hidesNobody && other.basis <= h.basis && (other.ID != h.ID || other.basis != h.basis) && other.passedUntil > now && s.has(other.ID) {
 			if first = false; until < other.passedUntil+safety.VetoEvery {
 				return
 			}
 		}
 	}
-	if !s.has(h.ID) || !v.hasCompany(s, lost) {
+	if !s.has(h.ID) || !v.hasCompany(s, lost) || h.basis == onListing && !v.missedLately() {
 		return
 	}
 	h.passedUntil = until
@@ -247,7 +269,7 @@ func (v *Hiders) tellHidden(word *wire.Hidden, first bool) {
 	left := farTold
 	if v.swamped() || v.Pacer.Slowed() {
 		left = fewTold
-	} else if first {
+	} else if first && !word.Presumed { // each neighbor of the laggard begins that, and it is in no hurry
 		left = len(v.Table.Neighbors)
 	}
 	for _, i := range v.Self.Random.Perm(len(v.Table.Neighbors)) {
@@ -263,11 +285,14 @@ func (v *Hiders) tellHidden(word *wire.Hidden, first bool) {
 func (v *Hiders) wordOf(h *hidden) *wire.Hidden {
 	ago := safety.LongestVeto + roundGap
 	for id, at := range v.reached.All() {
-		if id == h.ID && !v.onSmallSide() && (h.alone || !v.isWayTo(id)) {
+		if id == h.ID && !v.onSmallSide() && (h.basis == hidesNobody || !v.isWayTo(id)) {
 			ago = min(ago, v.Self.Now-at)
 		}
 	}
-	return &wire.Hidden{Lasts: wire.SpanOf(h.passedUntil-v.Self.Now) - 1, Alone: h.alone, DirectAgo: wire.SpanOf(ago), Subject: h.Pointer}
+	return &wire.Hidden{
+		Lasts: wire.SpanOf(h.passedUntil-v.Self.Now) - 1, DirectAgo: wire.SpanOf(ago), Subject: h.Pointer,
+		Alone: h.basis == hidesNobody, Presumed: h.basis == onListing,
+	}
 }
 
 // isWayTo reports whether a gateway answers here while others miss it. Its answers then say nothing of their side.

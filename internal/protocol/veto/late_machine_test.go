@@ -1,0 +1,50 @@
+package veto_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// A starved machine keeps each word for seconds, and then passes it on as if it were new.
+func TestWordOfALaggardsListingDoesNotGoRoundForGood(t *testing.T) {
+	lost := right[len(right)-1]
+	for _, presumed := range []bool{false, true} {
+		r := bereft(lost)
+		hear := func() {
+			r.hearHidden(wire.Hidden{DirectAgo: never, Presumed: presumed})
+			r.ReviewHidden(oneLoss(lost))
+		}
+		if r.pass(time.Second, hear); !r.Shadows(lost) {
+			t.Errorf("presumed: %v; the loss does not wait at all", presumed)
+		}
+		r.wait(safety.LongestLaggingWay)
+		hear()
+		if passed := len(repairtest.Only[*wire.Hidden](r.Take())) > 0; passed == presumed || r.Shadows(lost) == presumed {
+			t.Errorf("presumed: %v; passed on: %v; the loss waits: %v", presumed, passed, r.Shadows(lost))
+		}
+	}
+}
+
+func TestWordOfOneThatHasToldOfSomeLagHoldsNoFleet(t *testing.T) {
+	for lag, want := range map[time.Duration]bool{0: true, wire.SlackUnit: false} {
+		r, late := newRig(), right[0]
+		r.forgetInViews(right[:3]...)
+		r.Neighbor(late).Synced(r.Self.Now, &wire.Sync{Neighbor: true, Wanted: true, Joined: true, Lag: uint8(lag / wire.SlackUnit)})
+		r.wait(step)
+		r.miss(late)
+		r.lose(right[1])
+		r.lose(right[2])
+		for range (safety.Fade + time.Second) / step {
+			r.wait(step)
+			r.hearOfAnswer(late)
+			r.review()
+		}
+		if told := len(repairtest.Only[*wire.Tie](r.Take())) > 0; told != want {
+			t.Errorf("after a lag of %v, a hold was told: %v", lag, told)
+		}
+	}
+}
