@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// A starved machine keeps each word for seconds, and then passes it on as if it were new.
+// A starved process keeps each word for seconds, and may then pass it on as if it were new.
 func TestWordOfALaggardsListingDoesNotGoRoundForGood(t *testing.T) {
 	lost := right[len(right)-1]
 	for _, presumed := range []bool{false, true} {
@@ -30,21 +31,23 @@ func TestWordOfALaggardsListingDoesNotGoRoundForGood(t *testing.T) {
 }
 
 func TestWordOfOneThatHasToldOfSomeLagHoldsNoFleet(t *testing.T) {
-	for lag, want := range map[time.Duration]bool{0: true, wire.SlackUnit: false} {
+	for _, toldTo := range []string{"nobody", "this gateway", "the helper"} {
 		r, late := newRig(), right[0]
 		r.forgetInViews(right[:3]...)
-		r.Neighbor(late).Synced(r.Self.Now, &wire.Sync{Neighbor: true, Wanted: true, Joined: true, Lag: uint8(lag / wire.SlackUnit)})
+		if toldTo == "this gateway" {
+			r.Neighbor(late).Synced(r.Self.Now, &wire.Sync{Neighbor: true, Wanted: true, Joined: true, Lag: 1})
+		}
 		r.wait(step)
 		r.miss(late)
 		r.lose(right[1])
 		r.lose(right[2])
 		for range (safety.Fade + time.Second) / step {
 			r.wait(step)
-			r.hearOfAnswer(late)
+			r.OnSought(repairtest.From(bridge), &wire.Sought{By: coretest.Peer(late), Answering: true, Late: toldTo == "the helper"})
 			r.review()
 		}
-		if told := len(repairtest.Only[*wire.Tie](r.Take())) > 0; told != want {
-			t.Errorf("after a lag of %v, a hold was told: %v", lag, told)
+		if held := len(repairtest.Only[*wire.Tie](r.Take())) > 0; held != (toldTo == "nobody") {
+			t.Errorf("with its lag told to %s, a hold was begun: %v", toldTo, held)
 		}
 	}
 }

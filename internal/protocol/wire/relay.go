@@ -99,6 +99,8 @@ type Sought struct {
 	Direct bool
 	// Poll is as in the Seek. Such a question is no word of the asker.
 	Poll bool
+	// Late: By has told the sender of some lag. One that falls behind has room to tell only a few in each turn.
+	Late bool
 	// Overrun is as in the Seek, which By has sent.
 	Overrun uint8
 	Queued
@@ -106,7 +108,7 @@ type Sought struct {
 
 func (m *Sought) fields(c *codec) {
 	c.pointer(&m.By)
-	c.flags(&m.Answering, &m.Stray, &m.Direct, &m.Poll)
+	c.flags(&m.Answering, &m.Stray, &m.Direct, &m.Poll, &m.Late)
 	integer(c, &m.Waited, 1)
 	integer(c, &m.Overrun, 1)
 }
