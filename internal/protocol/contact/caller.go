@@ -22,6 +22,13 @@ func (c *Contacts) AnswerCallers(share pacer.Share) {
 	}
 }
 
+func (c *Contacts) busy() bool {
+	return c.pacer.Waiting(pacer.Chores) > 0 || c.Len() > maxAnsweredCallers
+}
+
+// Thronged reports whether this gateway is busy, in a fleet so large that a crowd of callers may be why.
+func (c *Contacts) Thronged() bool { return c.self.Listed > smallFleet && c.busy() }
+
 // OnCaller takes in a Sync from a gateway that is not a neighbor.
 func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 	c.hearOf(m.Added, hearsay)
@@ -34,7 +41,7 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 	if m.Knock && m.Joined && !c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID)) {
 		// A seed is knocked on for ever, and keeps nothing of it. If the two are apart, the echo lets the caller join them.
 		// A busy one stays silent, and is knocked on again.
-		if c.pacer.Waiting(pacer.Chores) == 0 && c.Len() <= maxAnsweredCallers {
+		if !c.busy() {
 			reply := c.NewSync(m.Nonce)
 			reply.At, reply.Knock = from.Address, true
 			c.pacer.Post(pacer.Chores, from.Address, &reply)

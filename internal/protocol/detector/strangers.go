@@ -47,6 +47,11 @@ func (s *Strangers) Found(address netip.AddrPort) bool {
 	return len(s.sought) < count
 }
 
+// Spare takes back a Seek.
+func (s *Strangers) Spare(pointer wire.Pointer) {
+	s.sought = slices.DeleteFunc(s.sought, func(stranger stranger) bool { return stranger.Pointer == pointer })
+}
+
 // announce tells the gateways that views name that this one runs, while all its neighbors are silent.
 // It cannot tell their deaths from its own outage, and so is slow to replace them, while others gain tenure for its id.
 func (s *Strangers) announce(helpers *Helpers) {

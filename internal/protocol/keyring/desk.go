@@ -117,6 +117,11 @@ func (k *Keyring) busy(toFetch bool) bool {
 // Thronged reports whether callers have lately been sent on.
 func (k *Keyring) Thronged() bool { return (k.Self.Now - k.desk.referrals.at).Abs() < visitLasts }
 
+// servesCallers reports whether one has just been given the key, or sent on. A crowd of them would leave this gateway's clients no budget.
+func (k *Keyring) servesCallers() bool {
+	return k.desk.served[0].IsValid() && (k.Self.Now-k.desk.servedAt).Abs() < k.Self.Round || k.Thronged()
+}
+
 func (k *Keyring) fetchers() (count int) {
 	for _, f := range k.desk.fetching {
 		if f.from.IsValid() && (k.Self.Now-f.at).Abs() < fetcherStays && k.lately(&k.desk.guests, f.from) {

@@ -127,6 +127,7 @@ func (k *Keyring) SealerFor(to netip.AddrPort, messages []byte) *wire.Sealer {
 // send sends the exchange's own messages.
 func (k *Keyring) send() base.Time {
 	k.exchange.sending = true
+	k.exchange.outbox.TakeTurns(k.servesCallers())
 	next := k.exchange.outbox.Drain()
 	k.exchange.sending = false
 	return next

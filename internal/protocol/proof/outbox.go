@@ -56,6 +56,9 @@ func (o *Outbox) Room() int { return outboxRounds*o.self.Budget + wire.MaxPieces
 // crowded reports whether more waits than can go in a round.
 func (o *Outbox) crowded() bool { return len(o.parcels) >= o.pacer.Budget() }
 
+// TakeTurns has it send only every other datagram while queries wait, or go before them again.
+func (o *Outbox) TakeTurns(on bool) { o.takesTurns = on }
+
 // Drain sends what the budget allows, and returns when it is next needed.
 func (o *Outbox) Drain() base.Time {
 	for len(o.parcels) > 0 {
