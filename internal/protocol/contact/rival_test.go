@@ -114,3 +114,21 @@ func TestARivalOfAnEarlierRunIsNoTwinOfTheNext(t *testing.T) {
 		f.run(50 * time.Millisecond)
 	}
 }
+
+// Word of a twin names no id, so the gateway that has the address by now would take it for its own, and fall silent.
+func TestOnlyAClaimantIsToldThatItsIDIsHeld(t *testing.T) {
+	f, former := newFixture(), wire.Pointer{ID: 20, Address: coretest.Peer(21).Address}
+	f.befriend(coretest.Peer(20))
+	told := false
+	f.sent = func(_ netip.AddrPort, message wire.Message) {
+		_, contests := message.(*wire.Twin)
+		told = told || contests
+	}
+	f.Introduce([]wire.Pointer{former})
+	if f.run(time.Second); f.asked[former.Address] == 0 || told {
+		t.Fatalf("the former address had the challenge %x, and word of a twin: %v", f.asked[former.Address], told)
+	}
+	if f.claim(former); !told {
+		t.Error("a claimant is not told")
+	}
+}

@@ -102,8 +102,9 @@ func (t *table) knownElsewhere(claimant wire.Pointer) bool {
 }
 
 // contest adds to the datagram for a candidate that its id is held at another address, if it is.
+// That word names no id, so it is only for one that has spoken. A former address may be another gateway's by now.
 func (tw *Twin) contest(k *candidate) {
-	if n := tw.table.Neighbors.Find(k.ID); n != nil {
+	if n := tw.table.Neighbors.Find(k.ID); n != nil && (k.owed || k.alive) {
 		tw.port.Put(&wire.Twin{Address: n.Address, Boot: n.Boot})
 	}
 }
