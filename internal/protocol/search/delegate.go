@@ -17,7 +17,7 @@ const (
 	silent
 	// crowded: a collector does, since a member has said that too many call it.
 	crowded
-	// checkingSilent and checkingCrowded: the collector has denied one that this gateway takes for running, so it asks too.
+	// checkingSilent and checkingCrowded: the collector has denied one that this gateway takes for running, or is not heard, so it asks too.
 	checkingSilent
 	checkingCrowded
 	charges
@@ -33,6 +33,7 @@ const (
 	firstWordWasLate
 	memberIsCrowded
 	denialIsInDoubt
+	collectorIsUnheard
 	nothingIsHeard
 	pageIsTooLong
 	events
@@ -40,14 +41,15 @@ const (
 
 // nextCharge is the whole of the hand-over. A row has what follows each charge, in the order above.
 var nextCharge = [events][charges]charge{
-	neighborIsQuicker: {helped, helped, silent, crowded, checkingSilent, checkingCrowded},
-	helperIsLate:      {alone, alone, silent, crowded, checkingSilent, checkingCrowded},
-	noMemberAnswers:   {silent, helped, silent, crowded, silent, silent},
-	firstWordWasLate:  {alone, helped, alone, crowded, alone, checkingCrowded},
-	memberIsCrowded:   {crowded, crowded, silent, crowded, checkingSilent, checkingCrowded},
-	denialIsInDoubt:   {alone, alone, checkingSilent, checkingCrowded, checkingSilent, checkingCrowded},
-	nothingIsHeard:    {alone, alone, silent, crowded, silent, crowded},
-	pageIsTooLong:     {alone, alone, alone, alone, alone, alone},
+	neighborIsQuicker:  {helped, helped, silent, crowded, checkingSilent, checkingCrowded},
+	helperIsLate:       {alone, alone, silent, crowded, checkingSilent, checkingCrowded},
+	noMemberAnswers:    {silent, helped, silent, crowded, silent, silent},
+	firstWordWasLate:   {alone, helped, alone, crowded, alone, checkingCrowded},
+	memberIsCrowded:    {crowded, crowded, silent, crowded, checkingSilent, checkingCrowded},
+	denialIsInDoubt:    {alone, alone, checkingSilent, checkingCrowded, checkingSilent, checkingCrowded},
+	collectorIsUnheard: {alone, helped, checkingSilent, checkingCrowded, checkingSilent, checkingCrowded},
+	nothingIsHeard:     {alone, alone, silent, crowded, silent, crowded},
+	pageIsTooLong:      {alone, alone, alone, alone, alone, alone},
 }
 
 // delegate is the other gateway that does a search's work, if any does.
