@@ -50,15 +50,14 @@ func (g *Gateway) onRelay(from *session.Sender, m *wire.Relay) {
 
 // hasReturned reports whether the sender of relayed repair says that its link has only just come back.
 func hasReturned(m *wire.Relay) bool {
-	inner, _, _ := new(wire.Decoder).Next(m.Messages)
-	sync, isSync := inner.(*wire.Sync)
+	sync, isSync := wire.First(m.Messages).(*wire.Sync)
 	return isSync && sync.Returned
 }
 
 // carryWatch takes a watch across a tie. Neither end of a pair reaches both gateways, so a question also goes through the other end.
 // That one notes the way back, as does the first when the answer comes.
 func (g *Gateway) carryWatch(from *session.Sender, m *wire.Relay, to netip.AddrPort, first bool, ends []netip.AddrPort) {
-	switch inner, _, _ := new(wire.Decoder).Next(m.Messages); inner.(type) {
+	switch wire.First(m.Messages).(type) {
 	case *wire.Subscribe, *wire.Update:
 	default:
 		return

@@ -66,6 +66,12 @@ func HoldsRelay(messages []byte) bool {
 	return len(messages) > 0
 }
 
+// First returns the first of some messages, or nil.
+func First(messages []byte) Message {
+	first, _, _ := new(Decoder).Next(messages)
+	return first
+}
+
 // Direct tests whether two gateways that use a relay still need it. It never goes through one.
 // Step 1 is answered with 2, and that with 3. Whoever gets 2 or 3 knows that both directions work.
 type Direct struct{ Step uint8 }

@@ -296,18 +296,24 @@ func TestMostRangesCrossABlockBeforeItsWaysAreNamed(t *testing.T) {
 	}
 }
 
-// walledFleet has a quarter that has reached only two centers for a while.
-func walledFleet(t *testing.T) (f fleet, nodes, walled []*Node) {
+// fleetWithCenters has 100 gateways, of which those at 10 and 90 are control centers.
+func fleetWithCenters(t *testing.T) (fleet, []*Node) {
 	const centerBudget = 4096
-	f, nodes = newFleet(t, Settings{Seed: 1}, 100)
-	centers, walled := []*Node{nodes[10], nodes[90]}, nodes[30:55]
-	for _, n := range centers {
+	f, nodes := newFleet(t, Settings{Seed: 1}, 100)
+	for _, n := range []*Node{nodes[10], nodes[90]} {
 		n.Config.Budget = centerBudget
 		setLink(n, link.Profile{DelayMs: 2})
 	}
 	f.must(f.Converge(nodes))
 	f.RunFor(10 * time.Second)
-	f.cut(walled, except(nodes, centers...))
+	return f, nodes
+}
+
+// walledFleet has a quarter that has reached only two centers for a while.
+func walledFleet(t *testing.T) (f fleet, nodes, walled []*Node) {
+	f, nodes = fleetWithCenters(t)
+	walled = nodes[30:55]
+	f.cut(walled, except(nodes, nodes[10], nodes[90]))
 	f.RunFor(15 * time.Second)
 	return f, nodes, walled
 }
