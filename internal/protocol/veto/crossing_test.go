@@ -33,6 +33,15 @@ func (r *rig) testimony(m wire.Testimony, ago time.Duration, heard ...skipplus.I
 	r.OnTestimony(repairtest.From(bridge), &m)
 }
 
+// testifyTwice has the bridge hear some gateways before their first direct tries, and after them.
+func (r *rig) testifyTwice(heard ...skipplus.ID) {
+	r.testimony(wire.Testimony{}, 0, heard...)
+	r.review()
+	r.wait(step)
+	r.review()
+	r.testimony(wire.Testimony{}, 0, heard...)
+}
+
 func (r *rig) pleas(period time.Duration, each func()) []repairtest.Sent[*wire.Plea] {
 	for range period / step {
 		r.wait(step)
@@ -50,16 +59,18 @@ func TestTestimonyIsLodgedOnlyOnProofOfABlock(t *testing.T) {
 		hear func(*rig)
 		want bool
 	}{
-		"it was heard since":            {func(r *rig) { r.testimony(wire.Testimony{}, 0, lost) }, true},
+		"it is heard again":             {func(r *rig) { r.testifyTwice(lost) }, true},
+		"it was heard once, and died":   {func(r *rig) { r.testimony(wire.Testimony{}, 0, lost) }, false},
+		"a weak way has heard it once":  {func(r *rig) { r.testimony(wire.Testimony{Weak: true}, 0, lost) }, true},
 		"it was heard before its death": {func(r *rig) { r.testimony(wire.Testimony{Weak: true}, time.Second, lost) }, false},
 		"nobody that it lists was lost": {func(r *rig) { r.testimony(wire.Testimony{Weak: true}, 0, right[1]) }, false},
 		"another has the proof":         {func(r *rig) { r.testimony(wire.Testimony{Proved: true}, 0) }, true},
-		"its fade has ended":            {func(r *rig) { r.testimony(wire.Testimony{}, 0, lost); r.Befriend(lost) }, false},
+		"its fade has ended":            {func(r *rig) { r.testifyTwice(lost); r.Befriend(lost) }, false},
 		"it answers a direct try": {func(r *rig) {
-			r.testimony(wire.Testimony{}, 0, lost)
+			r.testifyTwice(lost)
 			r.OnTestimony(repairtest.From(lost), &wire.Testimony{})
 		}, false},
-		"this gateway lags": {func(r *rig) { r.Self.Lag = step; r.testimony(wire.Testimony{}, 0, lost) }, false},
+		"this gateway lags": {func(r *rig) { r.Self.Lag = step; r.testifyTwice(lost) }, false},
 	} {
 		r := bereft(lost)
 		c.hear(r)
@@ -88,8 +99,8 @@ func TestAPoorLinkIsTakenForABlockOnlyOnceThatHasLasted(t *testing.T) {
 func TestAHoleOpensAroundTwoBlockedGatewaysAndNotAroundOne(t *testing.T) {
 	for count, want := range map[int]bool{1: false, 2: true} {
 		r := bereft(right[:count]...)
-		r.testimony(wire.Testimony{}, 0, right[:count]...)
-		if r.pass(3*step, idle); r.Covers(right[0]+1, r.Self.Now, base.LongAgo) != want {
+		r.testifyTwice(right[:count]...)
+		if r.pass(2*step, idle); r.Covers(right[0]+1, r.Self.Now, base.LongAgo) != want {
 			t.Errorf("around %d, a hole: %v", count, !want)
 		}
 	}

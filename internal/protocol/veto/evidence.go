@@ -142,7 +142,7 @@ func (e *evidence) waitForProof(c *crossing) ruling {
 	case !c.outOfReach() || e.heldHere:
 	case c.poorWitness: // word that it answers may be seconds behind word that it runs
 		return waitUntil(c.livedAt+safety.VetoLasts+safety.VetoEvery, base.HoldPoorWitness)
-	case c.isNews():
+	case c.isNews() && !c.mayBeBack(e.now):
 		return waitUntil(c.livedAt+safety.VetoLasts, base.HoldAnswer)
 	}
 	return ruling{}

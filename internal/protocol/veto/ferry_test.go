@@ -3,6 +3,7 @@ package veto_test
 import (
 	"testing"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -11,6 +12,24 @@ import (
 
 // relayBothWays has the gateway pass repair between two others, perhaps through a second relay.
 func (r *rig) relayBothWays(a, b skipplus.ID, chained bool) {
+	if chained {
+		r.needRelay(b, bridge)
+	}
+	r.passBothWays(a, b, chained)
+}
+
+// needRelay has a gateway answer through another, and fail the first tests of the direct way.
+func (r *rig) needRelay(id, via skipplus.ID) {
+	r.Port.LearnPath(coretest.Peer(id), coretest.Peer(via).Address)
+	for range 3 {
+		r.wait(step)
+		for due := true; due; {
+			_, due = r.Port.BeginTest(func(dueAt base.Time) bool { return dueAt <= r.Self.Now })
+		}
+	}
+}
+
+func (r *rig) passBothWays(a, b skipplus.ID, chained bool) {
 	r.OnPassedOn(coretest.Peer(a).Address, coretest.Peer(b).Address, chained, false)
 	r.OnPassedOn(coretest.Peer(b).Address, coretest.Peer(a).Address, chained, false)
 }
@@ -30,6 +49,19 @@ func TestOneChainOfRelaysAmongDeathsIsNoSignOfABlock(t *testing.T) {
 		if told := repairtest.Only[*wire.Tie](r.Take()); len(told) > 0 != c.holds {
 			t.Errorf("%s: %d were told to hold their losses", name, len(told))
 		}
+	}
+}
+
+// A fade or a heal leaves relays at work until the direct ways have been tested.
+func TestAChainOfRelaysIsASignOnlyOnceItsDirectWayHasFailed(t *testing.T) {
+	r := newRig()
+	r.passBothWays(left[0], right[0], true)
+	r.passBothWays(left[1], right[1], true)
+	if told := repairtest.Only[*wire.Tie](r.Take()); len(told) > 0 {
+		t.Errorf("before any test, %d were told to hold their losses", len(told))
+	}
+	if r.relayBothWays(left[1], right[1], true); len(repairtest.Only[*wire.Tie](r.Take())) == 0 {
+		t.Error("after the tests, nobody was told")
 	}
 }
 

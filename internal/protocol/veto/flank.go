@@ -48,7 +48,7 @@ func away(from, to skipplus.ID, side base.Side) uint64 {
 func (v *Flanks) flank(id skipplus.ID, side base.Side, since base.Time) uint64 {
 	nearest := away(id, v.Self.ID, side)
 	for _, n := range v.Table.Neighbors {
-		if far := away(id, n.ID, side); far < nearest && n.DirectAt-n.RoundTrip() > since && v.answersDirectly(n) {
+		if far := away(id, n.ID, side); far < nearest && v.flankedAt(n) > since {
 			nearest = far
 		}
 	}
@@ -58,6 +58,19 @@ func (v *Flanks) flank(id skipplus.ID, side base.Side, since base.Time) uint64 {
 		}
 	}
 	return nearest
+}
+
+// flankedAt is the last time at which a neighbor has shown that no block hides it.
+// One that has fallen silent since still counts, as those of a moving storm do, unless it may have done so in the same moment.
+func (v *Flanks) flankedAt(n *overlay.Neighbor) base.Time {
+	switch at := n.DirectAt - n.RoundTrip(); {
+	case v.answersDirectly(n):
+		return at
+	case n.DirectAt < n.RelayedAt+safety.SameBlock: // a broken link may blink
+		return base.LongAgo
+	default:
+		return at - sameMoment
+	}
 }
 
 // silentSince is when a loss was first missed, or last heard of. Older answers than a veto's longest are not kept.
@@ -106,25 +119,36 @@ func (v *Flanks) unflanked(id skipplus.ID) bool {
 // wary reports whether word of others that fell silent with a gateway may yet come. It ends, since a flank may be blocked from this gateway alone.
 // A storm that is under way has all neighbors watched, and its front would leave no flank alive to answer.
 func (v *Flanks) wary(id skipplus.ID) bool {
-	if v.amongFew() {
+	if v.amongFew() || !v.wordIsSlow(id) {
 		return false
 	}
 	if n := v.Table.Neighbors.Find(id); n != nil && !n.PresumedDead() {
-		return n.Doubted() && (v.amongPoorLinks() || n.Slowed || v.lagsAlone(n) || n.Slowest() >= slowEnd)
+		return n.Doubted()
 	}
-	l := v.find(id)
-	if l == nil || l.missedAt == base.LongAgo {
+	if !v.hasLost(id) {
 		return false
 	}
 	since := v.silentSince(id)
 	switch silence := v.Self.Now - since; {
-	case silence >= safety.LongestVeto || !l.narrow && !l.poorWitness && !v.laggards.Has(id) && !v.amongPoorLinks():
+	case silence >= safety.LongestVeto:
 		return false
 	case silence < safety.VetoLasts:
 		return true
 	default:
 		return !v.inStorm(since) && silence < safety.HoldDeadline+safety.Stretch(safety.HoldDeadline, v.meanTrip())
 	}
+}
+
+// wordIsSlow reports whether poor links or lag may keep word of a silent gateway, and of those beside it, for seconds.
+func (v *Flanks) wordIsSlow(id skipplus.ID) bool {
+	if v.amongPoorLinks() {
+		return true
+	}
+	if n := v.Table.Neighbors.Find(id); n != nil && !n.PresumedDead() {
+		return n.Slowed || v.lagsAlone(n) || n.Slowest() >= slowEnd
+	}
+	l := v.find(id)
+	return l != nil && (l.narrow || l.poorWitness || v.laggards.Has(id))
 }
 
 func (v *Flanks) amongPoorLinks() bool {
@@ -256,6 +280,13 @@ func (v *Flanks) reviewFlanks() {
 // lagsAlone reports whether a neighbor is short of CPU, and this gateway has not lately been. Where both are, the trials allow for it.
 func (v *Flanks) lagsAlone(n *overlay.Neighbor) bool {
 	return n.Lagging() && v.Self.Calm() && !v.Self.Lagging()
+}
+
+// keepFlank follows a loss, which goes on bounding earlier ones. Under lag, even the way to a gateway may lose it.
+func (v *Flanks) keepFlank(n *overlay.Neighbor) {
+	if at := v.flankedAt(n); at > v.Self.Now-safety.LongestVeto && !v.lags(n.ID) {
+		v.reached.Renew(n.ID, at, maxFlanks)
+	}
 }
 
 // noteLaggard follows a loss.

@@ -169,7 +169,7 @@ func (v *Hiders) seekHidden(lost LostBeside) {
 	}
 	for i := range v.leases {
 		switch l, n := &v.leases[i], v.Table.Neighbors.Find(v.leases[i].id); {
-		case !l.apart(v.Self.Now):
+		case !l.apart(v.Self.Now) || renewalTakes == 0 && v.awaitsSecondWord(l):
 		case n == nil:
 			v.witnessHidden(wire.Pointer{ID: l.id, Address: l.address}, l.directAt-v.Pacer.RoundTrip(), l.heardUntil+renewalTakes, lost)
 		case n.Doubted():
@@ -178,9 +178,27 @@ func (v *Hiders) seekHidden(lost LostBeside) {
 	}
 	for i := 0; i < len(v.Table.Neighbors) && v.Port.HasPaths(); i++ {
 		if n := v.Table.Neighbors[i]; !n.Doubted() && v.Detector.Ways().Relayed(n) {
-			v.witnessHidden(n.Pointer, n.DirectAt-n.RoundTrip(), n.EchoedAt()+safety.VetoLasts, lost)
+			v.witnessRelayed(n, lost)
 			v.witnessAlone(n, lost)
 		}
+	}
+}
+
+// awaitsSecondWord reports whether a gateway has yet to be heard after a direct try has had its time.
+// Until then it may only have come back from a fade, and died. Where word is slow, the first must do, but for the end of a fade here.
+func (v *Hiders) awaitsSecondWord(l *lease) bool {
+	if l.heardUntil-safety.VetoLasts >= l.apartSince+leastGrace {
+		return false
+	}
+	return !v.wordIsSlow(l.id) || v.Pacer.FadedWithin(safety.VetoLasts)
+}
+
+// witnessRelayed goes by a neighbor's echo through a relay, if that came after the direct way had failed its test. The dead fail it too.
+func (v *Hiders) witnessRelayed(n *overlay.Neighbor, lost LostBeside) {
+	if sentAt := n.EchoedAt() - n.RelayedAfter.Duration(); v.Port.NeedsRelay(n.Address, sentAt-min(n.EchoTakes(), safety.UsualRoundTrip)) {
+		v.witnessHidden(n.Pointer, n.DirectAt-n.RoundTrip(), n.EchoedAt()+safety.VetoLasts, lost)
+	} else if v.hasCompany(v.stretchAround(n.ID), lost) {
+		v.Detector.Probe(n)
 	}
 }
 
@@ -204,9 +222,13 @@ func (v *Hiders) witnessHidden(subject wire.Pointer, directAt, until base.Time, 
 	if !base.Usable(subject.Address) || v.returned(subject.ID) || !v.hasCompany(v.stretchAround(subject.ID), lost) {
 		return
 	}
+	lastedUntil := until - safety.VetoLasts
+	if v.wordIsSlow(subject.ID) {
+		lastedUntil = v.Self.Now
+	}
 	for _, h := range v.hidden {
 		if h.ID == subject.ID && h.basis == onHearing {
-			until += (v.Self.Now - h.since) / 3
+			until += max(lastedUntil-h.since, 0) / 3
 		}
 	}
 	if !v.lags(subject.ID) && !v.laggards.Has(subject.ID) { // or the two may miss each other on one side of a block
@@ -257,6 +279,9 @@ func (v *Hiders) passHidden(h *hidden, lost LostBeside) {
 	}
 	if !s.has(h.ID) || !v.hasCompany(s, lost) || h.basis == onListing && !v.missedLately() {
 		return
+	}
+	if n := v.Table.Neighbors.Find(h.ID); n != nil && n.Doubted() {
+		v.keepFlank(n) // the witness may never have had a direct answer
 	}
 	h.passedUntil = until
 	if !v.Detector.Own.Strained() && v.Pacer.Takes(v.Pacer.Waiting(pacer.Chores)) <= leastGrace { // otherwise it only rides on the Syncs

@@ -125,7 +125,7 @@ func (v *Vetoes) OnAnswer(from *session.Sender) {
 		return
 	}
 	if i := slices.IndexFunc(v.detours, func(d detour) bool { return d.ID == id }); i >= 0 {
-		v.detours[i].heardAt = v.Self.Now
+		v.hearDetour(&v.detours[i])
 	}
 	if c := v.findCrossing(id); c != nil {
 		c.hears = true
@@ -200,5 +200,6 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
 	v.alone = nil // the block may have grown
 	v.noteLoss(n)
+	v.keepFlank(n)
 	v.noteLaggard(n)
 }

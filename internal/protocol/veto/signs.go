@@ -81,7 +81,7 @@ func (v *Signs) holdForSuspects() {
 func (v *Signs) holdForCrossings() {
 	for i := range v.crossings {
 		c := &v.crossings[i]
-		if losses, _ := v.lossesSince(c.missedAt - safety.SameBlock); c.answered || losses < wallCrossings || c.mayBeLate() || v.lags(c.id) {
+		if losses, _ := v.lossesSince(c.missedAt - safety.SameBlock); c.answered || c.disowned || losses < wallCrossings || c.mayBeLate() || v.lags(c.id) {
 			continue
 		}
 		e := v.ownEvidence()
