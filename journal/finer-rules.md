@@ -88,7 +88,7 @@ One gateway's hold goes two hops, and spreads from where it meets another's, or 
 A gateway that finds its place after the block began is an *arrival*, which the far side has not lost. It sends a veto on its own id to the ways every 1.5 s, and they lodge it on every side. In a fleet of over 1,024, one on the large side does so for a minute only, and those who could deny it keep it as a loss behind the tie.
 
 A *spoke* reaches three neighbors at most, beside a tie that another has told of. While its relay has a queue, it repeats no try or call through that within twice the wait.
-With or without a tie, such a gateway sends its queries and reports for strangers through its last relay, unless that is often full. An origin beside a tie whose collector has left two questions unanswered searches too, by ferry.
+With or without a tie, such a gateway sends its queries and reports for strangers through its last relay, unless that has been full in the last 10 s. An origin beside a tie whose collector has left two questions unanswered searches too, by ferry.
 
 Word of another gateway says how long it was queued. Word from before the first direct try proves nothing.
 
@@ -99,7 +99,7 @@ It learns those while the trials run, so that adds a round trip only where the v
 
 A gateway that remembers a fleet of over 1,024 knocks on its seeds only after 1.5 s. In a crowd that has found the fleet, each knocks at its own time within 20 s more, and names its fleet only if it is asked or not answered.
 It tries a remembered peer through a relay only once a direct try has failed while some view listed that peer.
-For its first 0.15 s a run gives no word, and answers no member's try. For its first 2.3 s it answers directly, even if it was asked through a relay.
+For its first 0.15 s a run gives no word, and answers no member's try. If it remembers a fleet, it answers directly for its first 2.3 s, even if it was asked through a relay.
 One that lags, and has a neighbor that is joining too, [counts on its remembered peers](joins-under-lag.md) for its first 2.5 s and two lags. It calls nobody whom those would displace, and is not placed meanwhile.
 
 Beside a recent death or another joiner, views may not show them all, so it waits as long as a Recent tenure does. So does one that returns to a fleet of up to 256, until the seeds that it does not remember have answered. That takes 5 s more if an eighth of its neighbors need relays.

@@ -26,7 +26,6 @@ func (e *end) next(t *testing.T, other *end) (Sender, wire.Message) {
 func relayed(t *testing.T) (a, b, relay *end) {
 	t.Helper()
 	a, b = twoEnds()
-	b.self.Joined = true // one that has just started answers directly
 	relay = newEnd(3, netip.AddrPort{})
 	a.Begin()
 	a.Shorten()

@@ -5,12 +5,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/session"
 )
 
-// mostlyIdle is the share of its datagrams in which a relay may say that it is full, and still have room for strangers.
-const mostlyIdle = 0.2
+// A relay has room for strangers once it has not been full for roomAfter. A hub with the default budget would otherwise stay so.
+const roomAfter = 2 * safety.VetoLasts
 
 // wayOut names the relay that has last served a gateway which reaches only a few hubs, if that has room. Any other gateway has none.
 func (v *Thrift) wayOut() (way session.WayOut) {
-	if !v.Port.HasPaths() || v.fullShare > mostlyIdle || !v.wellRelayed() || v.count(v.answersDirectly) > mostHubs {
+	if !v.Port.HasPaths() || (v.Self.Now-v.fullAt).Abs() < roomAfter || !v.wellRelayed() || v.count(v.answersDirectly) > mostHubs {
 		return way
 	}
 	newest := v.Self.Now - safety.VetoLasts
