@@ -19,7 +19,7 @@ A gateway passes such word on less its own lag. It keeps the whole for itself. O
 ## Cost
 Those three storms give up 226, with the crowd's fixes of the same day. A true word that passes a laggard ends when its witness said, and no longer a turn later.
 Of 74 districts whose way's whole machine lags, 4 were denied before and 7 after. The stolen time had covered the gap between the longest wait for a laggard, which was 6 s, and its first word.
-So that wait may now last 7.5 s, which only a lag of over 0.75 s reaches. The three further fleets then denied nobody.
+So that wait may now last 7.5 s, which only a lag of over 0.75 s reaches. Then 5 of 75 were denied, which is within chance of the 4.
 
 ## Tried in vain
 Taking the lag off the gateway's own wait too gave up 344, and passing nothing on while it lags 299. Both weaken more, for a gain within luck.

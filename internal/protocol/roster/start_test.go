@@ -20,17 +20,26 @@ type coldStart struct {
 	joined int
 }
 
-func newColdStart(seed uint64, size int) *coldStart {
-	c := &coldStart{World: sim.NewWorld(sim.Settings{Seed: seed, Workers: runtime.GOMAXPROCS(0)})}
+func emptyColdStart(seed uint64, workers int) *coldStart {
+	c := &coldStart{World: sim.NewWorld(sim.Settings{Seed: seed, Workers: workers})}
 	c.OnEvent = func(_ time.Duration, _ *sim.Node, e base.Event) {
 		if e.Kind == base.EventJoined {
 			c.joined++
 		}
 	}
-	random := rand.New(rand.NewPCG(seed, 1))
+	return c
+}
+
+func newColdStart(seed uint64, size int) *coldStart {
+	c, random := emptyColdStart(seed, runtime.GOMAXPROCS(0)), rand.New(rand.NewPCG(seed, 1))
 	for i := range size {
 		c.Add(skipplus.ID(i/32<<32+i%32*16+random.IntN(16)), sim.FieldLink)
 	}
+	c.start()
+	return c
+}
+
+func (c *coldStart) start() {
 	expected := sim.Expect(c.Nodes())
 	for i, n := range expected.Nodes {
 		var planted []contact.Planted
@@ -40,7 +49,6 @@ func newColdStart(seed uint64, size int) *coldStart {
 		n.Start()
 		n.Plant(planted, false)
 	}
-	return c
 }
 
 func (c *coldStart) allJoined() bool { return c.joined == len(c.Nodes()) }

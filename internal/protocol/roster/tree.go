@@ -80,7 +80,9 @@ func (r *Roster) heeds(n *overlay.Neighbor) bool {
 }
 
 // quick reports whether it would do so at once.
-func (r *Roster) quick(n *overlay.Neighbor) bool { return r.heeds(n) && !r.slow(n) && !n.Slowed }
+func (r *Roster) quick(n *overlay.Neighbor) bool {
+	return r.heeds(n) && !r.slow(n) && !n.Slowed && !n.Lagging()
+}
 
 // shareOut has ids passed on to all of a stretch but one gateway.
 func (r *Roster) shareOut(ids []skipplus.ID, stretch skipplus.Range, but skipplus.ID, beganAt base.Time) {
