@@ -26,7 +26,7 @@ const (
 	dearAbove = 1024
 )
 
-// latest is the last count, when it was taken, and the fingerprint that the table had then.
+// latest is the last count, when it last held, and the fingerprint that the table had then.
 type latest struct {
 	count int
 	at    base.Time
@@ -47,9 +47,10 @@ func (c *Census) Clear() bool {
 func (c *Census) count() int {
 	last := c.latest.Get()
 	if table := fingerprint(c.table) + uint64(c.roster.Most()); table != last.table {
-		last = latest{c.countWithout(presumed), c.self.Now, table}
-		c.latest.Set(last)
+		last.count, last.table = c.countWithout(presumed), table
 	}
+	last.at = c.self.Now
+	c.latest.Set(last)
 	// A handful are marked below exactly half, where one too many matters. No more can run than the roster has.
 	if listed := c.self.Listed; listed <= safety.SiteSize && 2*last.count <= 3*listed {
 		return min(last.count, listed)

@@ -82,7 +82,7 @@ func (t *Table) HearPaces(from *Neighbor, m *wire.Standing) {
 		return
 	}
 	place := 0
-	for i := range t.Hints.Entries {
+	for i, marks := 0, m.Slow|m.Narrow; i < len(t.Hints.Entries) && marks<<place != 0; i++ {
 		h := &t.Hints.Entries[i]
 		if h.Holder != from.Slot {
 			continue

@@ -109,6 +109,9 @@ func NewSealer(network string, keys []Key) *Sealer {
 
 // SetKeys replaces the keys. Those that it leaves out are retired.
 func (s *Sealer) SetKeys(keys []Key) {
+	if slices.EqualFunc(s.held, keys, func(k keyed, key Key) bool { return k.key == key }) {
+		return // Each audit sets them, and a key takes as long to derive as a datagram to handle.
+	}
 	s.retired = slices.DeleteFunc(append(s.held, s.retired...), func(k keyed) bool { return slices.Contains(keys, k.key) })
 	s.held, s.retired = nil, s.retired[:min(len(s.retired), maxRetiredKeys)]
 	for _, key := range keys {

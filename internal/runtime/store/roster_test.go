@@ -86,3 +86,17 @@ func TestADamagedOrForeignRosterGivesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestASampleHasTheLastIDOfEachEqualPart(t *testing.T) {
+	for _, size := range []int{0, 1, 31, 32, 33, 1000} {
+		var roster gateway.Roster
+		want := Sample{size: size}
+		for place := range size {
+			roster.Known, _ = roster.Known.With(skipplus.ID(place + 1))
+			want.ids[place*want.taken()/size] = skipplus.ID(place + 1)
+		}
+		if got := SampleOf(roster); got != want {
+			t.Errorf("of %d ids: got %v, want %v", size, got, want)
+		}
+	}
+}

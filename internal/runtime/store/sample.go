@@ -19,10 +19,9 @@ type Sample struct {
 
 // SampleOf is zero for an empty roster.
 func SampleOf(roster gateway.Roster) Sample {
-	s, place := Sample{size: roster.Known.Len()}, 0
-	for id := range roster.Known.Within(skipplus.WholeLine) {
-		s.ids[min(place*s.taken()/max(s.size, 1), sampledIDs-1)] = id
-		place++
+	s := Sample{size: roster.Known.Len()}
+	for part := range s.taken() {
+		s.ids[part] = roster.Known.At(((part+1)*s.size - 1) / s.taken()) // the last of each
 	}
 	return s
 }
