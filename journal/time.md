@@ -150,3 +150,7 @@ The last runs on four cores were of an earlier release. With the fixes for [over
 That storm was held for a block beside one starved machine, whose tunnel is late too. Neither the simulator nor one machine has that. So, on twelve machines, of which one shares its cores with other work:
 
 16. Who begins those holds, and on what evidence?
+
+That led to fixes for the holds, the hottest feeder, the roster and the centers. Each depends on the fleet's size, so on the large rig again, while there is time to act:
+
+17. Which of them hold there, and what is the next cause?

@@ -1,0 +1,42 @@
+# One starved machine holds all of a storm's dead for over 10 s
+
+Status: fixed.
+
+## Found by
+The model that led the work on speed, in a storm among 60,000 on real machines.
+
+## How it showed
+[That storm](../time.md) gave up 14,766 requests, two thirds of them about the dead. Their keepers were held until 9 s after the deaths, and shadowed until 12 s.
+Word of holds and of hidden gateways was over half of all messages. Counting the fleet for each of the latter took 18% of all CPU.
+
+Twelve machines with 2,880 gateways showed the same, second for second, once other work took 72% of two of them. A build that logged each hold's evidence then named the causes.
+
+## Cause
+1. **Each word of a hidden gateway counted the fleet afresh,** to ask whether its receiver was cut off. A count is kept only until a view changes, which in a storm is at once.
+2. **A suspect that a laggard still lists counts as hidden for some seconds.** That word waited on the starved machine, and came back as news. It went round for 13 s.
+3. **A process that falls behind answers a helper before it answers the accuser.** That passed for word from across a block, and began a hold of the whole fleet. Lag was an excuse only from 250 ms, and in each such hold the accuser knew of 50 to 200 ms.
+
+## Fix
+1. Above 1,024 gateways, a clear count of the last 2 s answers that question.
+2. Such word is marked as presumed. It holds each loss only for so long after that one's own first missed try, and is passed on only by those with so young a loss. Each tells six, and not all.
+3. Any lag that either end has told of keeps a crossing from beginning or seconding a nameless hold, unless its link is slow too. A helper says if the gateway that it has heard has told it of lag. The losses beside such a gateway are still held, by [flanks](../flanks.md).
+
+| `storm` 66103 on those twelve machines, one run each | Gave up, of 46,100 | About dead ids | Keepers' waits 6 to 10 s after the deaths |
+|---|---|---|---|
+| With the first fix | 706 | 595 | Held, then shadowed |
+| And the second and third | 482 | 315 | A laggard's view |
+| And [word ages by the lag](../overrun.md), with other changes of that hour | 305 | 179 | A laggard's view, and shadows |
+
+The helper's flag came after those runs. The first fix was not timed by itself.
+
+## Cost
+Where [a blocked district or its only way lags](s-district-beside-lag-is-denied.md), 5 of 162 simulated runs on fresh seeds denied, against 3 before. That is within chance, and does not rule out a rise.
+None of 40 fresh fleets of `districts` denied.
+
+## Tried in vain
+We first blamed the machines' tunnel, for keeping datagrams where no agent could see it. The lab's own probes through it were never more than 0.3 s late.
+Numbering the words would not stop their return, since a storm has thousands of subjects and witnesses. A limit on hops would leave five rounds.
+We did not let a keeper ignore a laggard's view after some time. That view is all that protects [a gateway which only the laggard reaches](s-gateway-behind-a-slow-machine-is-denied.md).
+
+## Test
+`TestWordOfAHiddenGatewayTakesNoCountOfAFleetThatIsClearlyWhole`, `TestWordOfALaggardsListingDoesNotGoRoundForGood` and `TestWordOfOneThatHasToldOfSomeLagHoldsNoFleet`. They were written after the fixes, and each has a control that shows the old behavior.
