@@ -29,12 +29,14 @@ type Fleet struct {
 	Seeds, Hosts []netip.AddrPort
 	// BeforePowerCut may be nil.
 	BeforePowerCut func(*Agent)
-	random         *rand.Rand
+	// KeptEvents is the length of each history that begins from now on. Zero is the agent's.
+	KeptEvents uint64
+	random     *rand.Rand
 }
 
 // NewFleet returns one with no gateway.
 func NewFleet(seed uint64) *Fleet {
-	f := &Fleet{World: sim.NewWorld(sim.Settings{Seed: seed}), random: rand.New(rand.NewPCG(seed, 1))}
+	f := &Fleet{World: sim.NewWorld(sim.Settings{Seed: seed}), KeptEvents: keptEvents, random: rand.New(rand.NewPCG(seed, 1))}
 	f.OnEvent = func(_ time.Duration, n *sim.Node, event base.Event) {
 		if r := f.Agents[n.Index()].run; r != nil && !r.stopped {
 			r.keeper.Notice(event)

@@ -46,7 +46,7 @@ func newRun(a *Agent) *run {
 		ID: settings.ID, Network: a.network(), Keys: settings.Keys, Credentials: settings.Credentials, Inventory: a.Inventory,
 		Open: func() (*store.Folder, error) { return store.OpenOn(a.Disk, dataDir) }, Shared: true, HistoryGrown: func() {},
 		Boot: a.boot, Clock: store.MachineClock{Boot: a.boot, Origin: r.origin},
-		Random: a.fleet.random, Log: slog.New(logHandler{slog.DiscardHandler, r}), KeptEvents: keptEvents,
+		Random: a.fleet.random, Log: slog.New(logHandler{slog.DiscardHandler, r}), KeptEvents: a.fleet.KeptEvents,
 	}
 	for _, seed := range r.seeds {
 		config.Seeds = append(config.Seeds, seed.String())
