@@ -4,6 +4,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/merge"
 	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -42,4 +43,10 @@ func (v View) LeavesOut(m *wire.Report) bool {
 func (v View) Qualify(m *wire.Report) *wire.Report {
 	m.CutOff = m.CutOff || v.LeavesOut(m) && v.CutOff()
 	return m
+}
+
+// RosterIsWhole reports whether the roster can check a stretch for which only a recent tenure vouches.
+// One that has been hearing its neighbors has had the news, so a digest that differs is only newer.
+func (r *Router) RosterIsWhole() bool {
+	return r.Roster.Trusted() || r.Roster.CaughtUp() && !r.Roster.MeetsStrangers() && r.Tenure.Holds(tenure.Recent)
 }

@@ -61,7 +61,9 @@ func (w *Watcher) Open(request Request) error {
 	added := c.ranges.without(w.covered)
 	w.clients, w.covered = append(w.clients, c), covered
 	for _, r := range added {
-		w.relist(r)
+		if w.relist(r); w.listsAhead() {
+			w.searches.untouched.add(r)
+		}
 	}
 	for _, r := range c.ranges {
 		members := w.members.within(r)

@@ -110,7 +110,7 @@ func newRigWith(t testing.TB, budget int, members ...skipplus.ID) *rig {
 	r.Partitioned = func() bool { return false }
 	r.Expected = func(skipplus.Range) iter.Seq[skipplus.ID] { return slices.Values([]skipplus.ID{}) }
 	r.MarksAt = func(netip.AddrPort) wire.AddressMarks { return wire.AddressMarks{} }
-	r.Healing, r.CutOff = r.Partitioned, r.Partitioned
+	r.Healing, r.CutOff, r.RosterIsWhole = r.Partitioned, r.Partitioned, r.Partitioned
 	r.watcher, r.publisher = NewWatcher(r.Parts), NewPublisher(r.Parts, []byte("profile"))
 	r.caller = NewCaller(&r.watcher)
 	r.start(members...)

@@ -18,9 +18,8 @@ func (w *Watcher) checkGaps() {
 		from, to := w.members.bounds(r)
 		poll := from == to && w.crowd == 0 && w.Self.Random.IntN(emptyAudits) == 0
 		for place := from; place <= to; place++ {
-			gap := w.members.between(place, place)
-			gap.From, gap.To = max(gap.From, r.From), min(gap.To, r.To)
-			if gap.From > gap.To || w.looksAcross(place, gap, poll) || len(w.members.within(gap)) > 0 || w.searches.lists(gap) {
+			gap, found := w.members.gapBefore(place, r)
+			if !found || w.looksAcross(place, gap, poll) || w.searches.lists(gap) {
 				continue
 			}
 			w.list(gap)
@@ -31,6 +30,19 @@ func (w *Watcher) checkGaps() {
 	}
 }
 
+// gapBefore returns the ids of a range that lie between the member at a place and the one before, if there are any.
+func (l memberList) gapBefore(place int, within skipplus.Range) (gap skipplus.Range, found bool) {
+	gap = l.between(place, place)
+	gap.From, gap.To = max(gap.From, within.From), min(gap.To, within.To)
+	pastTheEnds := place > 0 && l[place-1].ID == skipplus.MaxID || place < len(l) && l[place].ID == 0
+	return gap, gap.From <= gap.To && !pastTheEnds
+}
+
+// sees reports whether a member would tell of a joiner anywhere in a gap.
+func (m *member) sees(gap skipplus.Range) bool {
+	return m.sides[base.Left].end <= gap.From && gap.To <= m.sides[base.Right].end
+}
+
 // looksAcross reports whether a member at either end of the gap before a place would tell of a joiner there, or is being looked into.
 // At a poll, only one counts that this gateway's own table shows to be of its overlay.
 func (w *Watcher) looksAcross(place int, gap skipplus.Range, poll bool) bool {
@@ -38,7 +50,7 @@ func (w *Watcher) looksAcross(place int, gap skipplus.Range, poll bool) bool {
 		if poll && m.ID != w.Self.ID && w.Table.Neighbors.Find(m.ID) == nil {
 			continue
 		}
-		if m.run == 0 && !m.question.Open() || m.missed || m.run != 0 && m.sides[base.Left].end <= gap.From && gap.To <= m.sides[base.Right].end {
+		if m.run == 0 && !m.question.Open() || m.missed || m.run != 0 && m.sees(gap) {
 			return true
 		}
 	}

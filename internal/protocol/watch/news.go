@@ -68,7 +68,9 @@ func (w *Watcher) meet(m *member, next *wire.Adjacent, first bool) {
 	if next.Doubted || w.members.find(next.ID) != nil || first && !w.covered.overlaps(skipplus.Range{From: min(m.ID, next.ID), To: max(m.ID, next.ID)}) {
 		return
 	}
-	if first && w.covered.contains(next.ID) {
+	if w.searches.chains(next.ID) {
+		w.line = append(w.line, next.ID)
+	} else if first && w.covered.contains(next.ID) {
 		w.list(w.members.gap(next.ID))
 	}
 	w.add(next.Pointer, m.spread)

@@ -10,7 +10,7 @@ const (
 	// pageFill is how many ids a page is cut for. The rest is room for those that are not expected.
 	pageFill = pageSize * 7 / 8
 	// The pages that are asked for ahead take one part in pagesShare of the budget.
-	pagesShare = 3
+	pagesShare = 2
 )
 
 // listsAhead reports whether the budget has room for pages that are asked for ahead.
@@ -56,7 +56,7 @@ func (w *Watcher) pagesAhead(room int) (pages []openSearch) {
 				return pages
 			}
 			if !slices.ContainsFunc(s.open, func(other openSearch) bool { return other.lists(ids) }) {
-				pages, room = append(pages, openSearch{ids: ids, size: pageFill}), room-pageFill
+				pages, room = append(pages, openSearch{ids: ids, size: pageFill, chained: w.mayChain(ids)}), room-pageFill
 				s.pagesAt = max(s.pagesAt, now-w.Self.Round) + w.Pacer.Takes(pagesShare*pageFill)*w.burden()
 			}
 			rest.From = ids.To + 1

@@ -42,6 +42,8 @@ type searches struct {
 	waitingSince base.Time
 	turn         uint8
 	failures     uint8
+	// untouched has the ids of a center's new watches that no search has yet been for.
+	untouched idSet
 	// pagesAt is when the next page may be asked for ahead.
 	pagesAt base.Time
 }
@@ -52,8 +54,8 @@ type openSearch struct {
 	began base.Time
 	// size is about how many ids it asks for.
 	size int
-	// lookup: it is for one member that is in doubt.
-	lookup bool
+	// lookup: it is for one gateway. chained: the members' answers stand in for it.
+	lookup, chained bool
 }
 
 // lists reports whether any part of a range is yet to be listed.
@@ -68,6 +70,7 @@ func (s openSearch) lists(r skipplus.Range) bool {
 // keepTo gives up the searches, wanted or under way, for what is no longer watched.
 func (s *searches) keepTo(covered idSet, searcher Searcher) {
 	s.wanted, s.failed = s.wanted.shared(covered), s.failed.shared(covered)
+	s.untouched = s.untouched.shared(s.wanted)
 	var needless []uint64
 	s.open = slices.DeleteFunc(s.open, func(open openSearch) bool {
 		if !covered.overlaps(open.ids) {
@@ -128,6 +131,10 @@ func (w *Watcher) relist(r skipplus.Range) {
 // startSearches starts as many as may be under way. The watchers of a popular range would all do so at once, so each waits for a random turn.
 func (w *Watcher) startSearches(restless memberList) (started bool) {
 	s, now := &w.searches, w.Self.Now
+	for _, next := range w.endChains() {
+		w.start(next)
+		started = true
+	}
 	planned, ids := w.planSearches(restless)
 	if ids == 0 {
 		s.waitingSince, s.turn = now, uint8(w.Self.Random.Uint32())
@@ -136,7 +143,7 @@ func (w *Watcher) startSearches(restless memberList) (started bool) {
 	wait := w.crowd * base.Time(min(ids+len(s.open)-1, feederSize)) / idsPerSpread * base.Time(s.turn) / math.MaxUint8
 	if turnAt := s.waitingSince + wait; ids > 0 && now < turnAt {
 		w.dueAt = min(w.dueAt, turnAt)
-		return false
+		return started
 	}
 	s.waitingSince = now
 	if now < s.restUntil {
@@ -145,7 +152,7 @@ func (w *Watcher) startSearches(restless memberList) (started bool) {
 	for _, next := range planned {
 		w.start(next)
 	}
-	return len(planned) > 0
+	return started || len(planned) > 0
 }
 
 // planSearches picks lookups for the members in doubt that no range is about to settle, and then ranges.
@@ -206,13 +213,17 @@ func (w *Watcher) start(s openSearch) {
 	timeout := timeoutOf(w.Parts)
 	if s.lookup {
 		w.Searcher.Lookup(search.LookupRequest{Tag: s.tag, ID: s.ids.From, Timeout: timeout})
-	} else {
-		if w.Self.Listed >= pageSize {
-			timeout = max(timeout, pageTakes(w.Self))
-		}
-		w.searches.wanted.remove(s.ids)
-		w.Searcher.Range(search.RangeRequest{Tag: s.tag, Range: s.ids, Limit: pageSize, Timeout: timeout, Flanks: len(w.members.within(s.ids)) == 0})
+		return
 	}
+	w.searches.wanted.remove(s.ids)
+	if w.searches.untouched.remove(s.ids); s.chained {
+		w.startChain(s.ids)
+		return
+	}
+	if w.Self.Listed >= pageSize {
+		timeout = max(timeout, pageTakes(w.Self))
+	}
+	w.Searcher.Range(search.RangeRequest{Tag: s.tag, Range: s.ids, Limit: pageSize, Timeout: timeout, Flanks: len(w.members.within(s.ids)) == 0})
 }
 
 // OnAnswer takes in the answer to a search. It starts no other.
