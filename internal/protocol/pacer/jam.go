@@ -45,6 +45,7 @@ type jam struct {
 	// ceiling is in bytes a second, or zero.
 	ceiling           float64
 	at, cutAt, roseAt base.Time
+	blink             blink
 }
 
 // newJam is most of the way to a cut, since those who share a channel tend to start together.
@@ -145,6 +146,9 @@ func (p *Pacer) ObserveEcho(c *base.Challenge, try uint8, roundTrip, quickest ba
 	since := func(at base.Time) bool { return c.FirstAt < at && at <= now }
 	if since(p.jam.cutAt) || try > 0 && (since(p.capacity.train.leftAt+queueDepth) || prompt && since(p.fadedAt)) {
 		return // its tries are accounted for
+	}
+	if blinked := p.jam.blink.explains(now, c, try, quickest); blinked && p.self.Joined && !p.Slowed() {
+		return
 	}
 	in := load(&p.received, now)
 	if took <= base.SlowRoundTrip || in >= freeCeiling {
