@@ -104,6 +104,7 @@ The rest of this page lists every decision by its subject.
 | [crowds](crowds.md) | Keeping a crowd off a narrow link | Stands. Marks for slow gateways won too, and are not merged |
 | [crowd-of-strangers](crowd-of-strangers.md) | With certificates, only a far larger crowd goes to collectors | Stands for long chains |
 | [feeder-cost](feeder-cost.md) | Origins lend each other proofs, and word of a crowd rides on queries | Stands |
+| [fair-turns](fair-turns.md) | Requests wait in line on an overrun loop, which foresees a long pass | Stands |
 | [first-start](first-start.md) | No gossip while rosters are being built, and no laggard in a newcomer's way | Stands |
 | [centers](centers.md) | A control center's lookups share searches | Stands. Real processes miss the aim |
 | [shared-calls](shared-calls.md) | Openers call a feeder's other members | Won, and is not merged |

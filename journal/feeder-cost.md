@@ -2,7 +2,7 @@
 
 ## The problem
 
-The most popular feeder among 60,000 draws 250 ranges a second, nearly all from strangers, and its members share a machine. It was nearly all of the violations in [the last real runs](time.md).
+The most popular feeder among 60,000 draws 250 ranges a second, nearly all from strangers, and its members share a machine. It was nearly all of the violations in [earlier real runs](time.md), and 32,515 of the 60,559 requests that gave up in a later `rejoin`.
 Three costs grew with the crowd:
 
 | Cost | For 36 members, a second |

@@ -74,7 +74,7 @@ All changes together, with those of the same day to other parts. Each cell is on
 | 9,600 on seed 1, before | 8,091 | 565 | 5 | |
 | After | 1,882 | 1 | None | |
 
-**The later build is worse, and that is not traced.** It has the fixes for districts that lag or restart, runs that speak sooner, and a messenger that heeds the overrun.
+**The later build is worse.** Most of that was [word that went round](bugs/s-hidden-word-outlives-its-lease.md). It has the fixes for districts that lag or restart, runs that speak sooner, and a messenger that heeds the overrun.
 Without [the last fix for a slow way](bugs/s-gateway-behind-a-slow-machine-is-denied.md) it gave up 1,987 and 992, and had 50 and 33 evictions, so that one is not the cause. In each of those two runs, they were of two gateways that had had every turn in time.
 
 Storm p99 is still 10 s in all. `rejoin`, certificates and centers were not played.
@@ -110,6 +110,8 @@ So shorter turns cost some answers near the edge, and spare evictions beyond it.
 | Housemates share their lag (the review's) | Not redone. The announcement reaches them too, unless they are known to lag |
 
 ## What stands in the way
+
+This list is of that day. [Fair turns](fair-turns.md) and [a feeder's cost](feeder-cost.md) go on from it.
 
 1. **A process that dies while overrun is denied after 20 s,** which is nearly all that gives up on seed 22. Turns are now about 2 s apart, so that allowance could shrink. It was not tried, since it risks a wrong answer.
 2. **A laggard drops the dead from its view 4.5 to 6.5 s after its first try,** since it needs three tries, one in each turn. Its view vetoes their denial meanwhile, which is a third of the keepers' waits.

@@ -15,6 +15,8 @@ const (
 	laggingFrom = 120 * time.Millisecond
 	// LongPause is one after which others are well on their way to a verdict.
 	LongPause = 500 * time.Millisecond
+	// LongPass is a round of turns among the gateways of a process at which they say so beforehand.
+	LongPass = 2 * LongPause
 	// StaleAfter so long unread, a datagram's sender has asked again or elsewhere.
 	StaleAfter = MaxLag / 2
 	// A lag that recurs within lagMemory fades slowly, since a starved process is run promptly now and then.
@@ -35,6 +37,13 @@ func (s *Self) NoteLag(lag Time) {
 	s.lagCheck = ^s.Lag
 	if s.lateAgain && lag >= laggingFrom {
 		s.Warn(WarnShortOfCPU, netip.AddrPort{})
+	}
+}
+
+// ForeseeLag takes in how long the next turn will be in coming. This one may be the last in which to say so before the verdicts.
+func (s *Self) ForeseeLag(lag Time) {
+	if lag = min(lag, MaxLag); lag > s.Lag {
+		s.Lag, s.lagCheck, s.lateAgain = lag, ^lag, true
 	}
 }
 

@@ -14,11 +14,12 @@ import (
 // BriefTurn is the most datagrams that such a gateway reads in full in one turn.
 const BriefTurn = 32
 
-// Overrun reports that this turn is cut short, since other gateways of the process have waited long for theirs.
+// Overrun reports that this turn is cut short, since other gateways of the process have waited long for theirs, or are foreseen to.
 // It returns how many datagrams the turn has time for. The later the turns come, the shorter they are, so that all
 // get theirs well within a verdict's time. Their first datagrams then say why they are slow.
-func (g *Gateway) Overrun(now base.Time) (datagrams int) {
+func (g *Gateway) Overrun(now, foreseen base.Time) (datagrams int) {
 	g.setClock(now)
+	g.self.ForeseeLag(foreseen)
 	g.detector.Own.NoteOverrun()
 	share := float64(base.LongPause) / float64(max(g.self.Lag, base.LongPause))
 	g.pacer.Ration(int(share * float64(g.self.Budget)))
@@ -62,8 +63,14 @@ func (g *Gateway) skips(from *session.Sender, message wire.Message) bool {
 		heeds = !g.repeatsTry(from, m)
 	case *wire.Standing:
 		heeds = g.skimmed == Heeded
+	case *wire.Relay:
+		heeds = !m.To.IsValid() // lag has neighbors try through others, and its messages are then looked at in turn
 	case *wire.Veto, *wire.Tie, *wire.Verdict, *wire.Goodbye:
 		heeds = true
+	case *wire.Direct:
+		heeds = true // a relay that lag has brought in would pass for a block
+	case *wire.Bulletin, *wire.Noted, *wire.Extend, *wire.Stretch:
+		heeds = true // others' rosters wait for these, and their senders would only try again
 	}
 	if heeds {
 		g.skimmed = Heeded

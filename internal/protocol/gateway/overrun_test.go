@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 )
@@ -37,4 +38,27 @@ func TestAGatewayThatSkimsTakesInOnlyTheStrangerThatItHasChallenged(t *testing.T
 	if skimUntil(held); !held() {
 		t.Error("it has dropped the echo of its challenge")
 	}
+}
+
+func TestAGatewayThatSkimsGivesUpARelayThatItDoesNotNeed(t *testing.T) {
+	const other = wiredID + 1
+	w, peer := newWired(t), coretest.Peer(other)
+	w.start(other, peer.Address, w.own.config.Address)
+	w.run(time.Minute)
+	w.own.port.LearnPath(peer, coretest.Peer(other+1).Address)
+	for range 20 {
+		flying := w.inFlight
+		w.inFlight = nil
+		for _, f := range flying {
+			if f.to == w.own.config.Address {
+				w.own.Skim(w.now, f.from, f.datagram)
+			} else {
+				w.inFlight = append(w.inFlight, f)
+			}
+		}
+		if w.run(wireTakes); !w.own.port.Relays(peer.Address) {
+			return
+		}
+	}
+	t.Error("it has dropped the answers to its tests of the direct way")
 }

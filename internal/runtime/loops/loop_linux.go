@@ -46,8 +46,9 @@ type loop struct {
 	// These belong to the goroutine.
 	urgent    []seat.Occupant
 	yieldedAt base.Time
-	// behind: the present pass has grown long.
-	behind atomic.Bool
+	// behind: the present pass or the last has grown long, or this one is foreseen to take so long.
+	behind   atomic.Bool
+	foreseen atomic.Int64
 
 	mu        sync.Mutex
 	occupants []seat.Occupant
@@ -134,6 +135,8 @@ func (s place) Forget(socket *transport.Socket) { s.loop.poller.Forget(socket) }
 
 func (s place) Behind() bool { return s.loop.behind.Load() }
 
+func (s place) Foreseen() base.Time { return base.Time(s.loop.foreseen.Load()) }
+
 // Set replaces the time at which an alarm rings.
 func (s place) Set(a seat.Alarm, at base.Time) {
 	l := s.loop
@@ -168,19 +171,26 @@ func (l *loop) run() {
 // as much time as the breaks do. Each deadline and each new request is a whole turn, so on a full core the nodes
 // that have clients would otherwise take nearly all of it, and the others be given up for dead.
 func (l *loop) serve(line []visit, began base.Time) {
-	defer l.behind.Store(false)
+	// If each pass began with whole turns, the same first seats would take half a second from all the others.
+	shared := len(line) > 1
+	wasLong, progress := shared && l.behind.Load(), pass{length: len(line), began: began, lookedAt: began}
+	l.behind.Store(wasLong)
 	l.ringUrgent()
 	now := clock.Now()
 	breakAt := now + ringEvery
-	for _, v := range line {
+	for i, v := range line {
 		v.occupant.Visit(v.readable || now-began > staleAfter)
 		if brokeAt := clock.Now(); brokeAt >= breakAt {
-			l.behind.Store(brokeAt-began >= base.LongPause)
+			foreseen := progress.foresee(brokeAt, i+1)
+			l.foreseen.Store(int64(foreseen))
+			l.behind.Store(wasLong || foreseen > 0 || brokeAt-began >= base.LongPause)
 			l.ringUrgent()
 			now = clock.Now()
 			breakAt = now + max(ringEvery, min(now-brokeAt, (now-began)/fewestBreaks))
 		}
 	}
+	l.foreseen.Store(0)
+	l.behind.Store(shared && now-began >= base.LongPause)
 }
 
 // visit is a place in the line.

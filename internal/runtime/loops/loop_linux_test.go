@@ -114,14 +114,15 @@ type visitor func()
 func (v visitor) Visit(bool)    { v() }
 func (visitor) Ring(seat.Alarm) {}
 
-func TestALongPassHasTheRestOfItsTurnsCutShort(t *testing.T) {
+func TestALongPassHasTheRestOfItsTurnsCutShortAndThoseOfTheNext(t *testing.T) {
 	s, behind := place{loop: new(loop)}, []bool{}
 	look := visit{occupant: visitor(func() {
 		behind = append(behind, s.Behind())
 		time.Sleep(2 * ringEvery)
 	})}
 	s.loop.serve([]visit{look, look}, clock.Now()-time.Second)
-	if behind = append(behind, s.Behind()); !slices.Equal(behind, []bool{false, true, false}) {
-		t.Errorf("behind at the first visit, at the second, and after the pass: %v", behind)
+	s.loop.serve([]visit{look, look}, clock.Now()+time.Hour) // so it is short, however slow the machine
+	if behind = append(behind, s.Behind()); !slices.Equal(behind, []bool{false, true, true, true, false}) {
+		t.Errorf("behind at the two visits of a long pass, at those of a short one, and after that: %v", behind)
 	}
 }

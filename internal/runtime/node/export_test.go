@@ -65,3 +65,9 @@ func (n *Node) AfterHiccup(waited, timeout time.Duration) (busy, toWork time.Dur
 	})
 	return busy, toWork
 }
+
+// InLine counts the requests that wait for the node's next turn.
+func (n *Node) InLine() (count int) {
+	n.hold(func() { count = len(n.putOff.arrivals) })
+	return count
+}

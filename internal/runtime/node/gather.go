@@ -68,10 +68,12 @@ func (n *Node) newArrival(timeout time.Duration, done func(search.Answer), start
 
 func (n *Node) request(a arrival) (tag uint64) {
 	g := &n.gathering
-	if !g.pays.Load() {
+	if g.pays.Load() {
+		if g.add(a) == 1 {
+			g.ushers.Start(n.enterGathered)
+		}
+	} else if !n.putInLine(func(p *putOff) { p.arrivals = append(p.arrivals, a) }) {
 		n.enter(func() []arrival { return []arrival{a} })
-	} else if g.add(a) == 1 {
-		g.ushers.Start(n.enterGathered)
 	}
 	return a.tag
 }
@@ -89,9 +91,14 @@ func (n *Node) enterGathered() {
 func (n *Node) enter(take func() []arrival) {
 	n.Attend()
 	if !n.call(func() { n.admit(take()) }) {
-		for _, a := range take() {
-			a.done(search.Answer{Outcome: search.Retry, Reason: search.ReasonStopping, Tag: a.tag})
-		}
+		turnAway(take())
+	}
+}
+
+// turnAway ends requests that a stopped node never began.
+func turnAway(arrivals []arrival) {
+	for _, a := range arrivals {
+		a.done(search.Answer{Outcome: search.Retry, Reason: search.ReasonStopping, Tag: a.tag})
 	}
 }
 

@@ -39,7 +39,7 @@ func (n *Node) newKeeper(config Config, core gateway.Config) *keeper.Keeper {
 		settings.Open = func() (*store.Folder, error) { return open(dir) }
 	}
 	n.timeOfDay = timeOfDay
-	n.keeperAlarm = time.AfterFunc(time.Hour, func() { n.turn(n.keeper.Run) })
+	n.keeperAlarm = time.AfterFunc(time.Hour, n.runKeeper)
 	n.keeperAlarm.Stop()
 	return keeper.New(settings, (*keeperDriver)(n))
 }

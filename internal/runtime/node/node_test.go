@@ -178,6 +178,7 @@ type absentSeat struct{}
 
 func (absentSeat) Watch(*transport.Socket) error { return nil }
 func (absentSeat) Behind() bool                  { return false }
+func (absentSeat) Foreseen() base.Time           { return 0 }
 func (absentSeat) Forget(*transport.Socket)      {}
 func (absentSeat) Set(seat.Alarm, base.Time)     {}
 func (absentSeat) Leave()                        {}

@@ -45,6 +45,8 @@ type Seat interface {
 	// Behind reports whether other nodes, which this one's turn holds up, have waited for [base.LongPause].
 	// Turns are then brief, so that each gets to say that it lags before a verdict falls.
 	Behind() bool
+	// Foreseen is how long this node will wait for its next turn, if the line has just become slow, or else zero.
+	Foreseen() base.Time
 	// Leave gives the seat up. Its occupant may still be called once for each reason.
 	Leave()
 }
@@ -118,6 +120,8 @@ func (s *alone) Set(a Alarm, at base.Time) {
 }
 
 func (*alone) Behind() bool { return false }
+
+func (*alone) Foreseen() base.Time { return 0 }
 
 // Leave has nothing to do: the goroutine ends with the watch.
 func (s *alone) Leave() {}

@@ -119,10 +119,10 @@ func TestACrowdOnASlowProcessGetsNobodyEvictedAndIsMostlyAnswered(t *testing.T) 
 
 // The alarm of a storm elsewhere gives an idle process seconds of work at once.
 func TestAnAlarmGetsNobodyInASlowProcessEvicted(t *testing.T) {
-	const speed = 0.033
-	for seed := range uint64(3) {
+	// On the slower core, one round of whole turns would outlast the verdicts.
+	for seed, speed := range []float64{0.033, 0.033, 0.033, 0.02, 0.02} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			f, m, slow := fleetWithProcess(t, 1+seed, 300, 60)
+			f, m, slow := fleetWithProcess(t, uint64(1+seed), 300, 60)
 			m.SetSpeed(speed)
 			f.RunFor(5 * time.Second)
 			dead := slices.Clone(f.Nodes()[250:260])
