@@ -27,6 +27,9 @@ Those ids were in the fleet, are dead and were never retired, so the list says n
 There is no proof that this must be. The island could spread who has run on it, as a third set of the roster. But it cannot know how long it was off, so every island would have to.
 That includes each part of a black start of 60,000, where all links are needed for the repair. A cap on the island's size would spare those, and leave the bug for large sites. Neither was built.
 
+A narrower rule was worked out on paper. A gateway with no witness left had dead neighbors on both sides, so only the ids in a stretch between survivors that has two dead in a row need be passed on.
+But a site's ids lie together, so the death of its last two would pass on all ids beyond it, where today none are. And it does nothing for an island that gains a gateway.
+
 One proof was tried, and rejected. The lost half may only have been cut off, and the expired gateway may have run among them, which the survivors could never know. But no directory could name a new gateway in that run either, so no promise demands it.
 Letting the disk's date overrule the mark is two lines in `judgeAside`. Six seeds did not show that form of the bug, so there was no test to fail.
 

@@ -19,6 +19,7 @@ None.
 
 ## Tried in vain
 Earlier, on paper: a cookie's answer takes the same budget as the greeting's.
+A proof of work in the pass would let the costliest greetings go first, but is a new protocol. And 8,000 datagrams a second already fill a field link several times over, which no rule at the seed can help.
 
 ## Test
 `TestAFloodThatKnowsTheAuthorityKeepsNoNewcomerOut` is marked.

@@ -13,7 +13,8 @@ The client compares runs only once it has two addresses, and these have none.
 
 ## Fix
 The client also compares runs if two agents give such a leaf with different profiles, which costs nothing in a sound fleet.
-Lists, and clones with one profile, would need each answer to give the run of a leaf that has no address. That is a new field.
+On real agents, `lookup`, `status` and the watch then showed the conflict, and `lookups`, `range` and `audit` did not.
+Those, and clones with one profile, would need each answer to give the run of a leaf that has no address. That is a new field.
 
 ## Cost
 None.
