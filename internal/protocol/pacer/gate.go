@@ -173,6 +173,12 @@ func (g *gate) pace(now base.Time, s Share, airTime base.Time, slow, shared bool
 	}
 }
 
+// keepToHalf holds repair that has just been paced to its reserved half of a slow link. Where a feeder's links are full,
+// most of what fills them is the answers to one another's repair, so it ends sooner the less each sends.
+func (g *gate) keepToHalf(airTime base.Time) {
+	g.idleAt += airTime*8/base.Time(eighths[ReservedRepair]) - airTime*8/base.Time(eighths[SpareRepair])
+}
+
 func (g *gate) crowded(now base.Time) bool { return (now - g.crowdedAt).Abs() < 2*g.round }
 
 func (g *gate) count(sent sending, sign int) {

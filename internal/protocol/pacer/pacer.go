@@ -119,6 +119,9 @@ func (p *Pacer) pace(share Share, bytes int) {
 	switch now := p.self.Now; {
 	case !p.Shared():
 		p.gate.pace(now, share, p.AirTime(bytes), p.Slowed(), p.Narrow())
+		if share < Echoes && p.Slowed() && p.Flooded() && !p.Narrow() { // a ceiling has cut it already
+			p.gate.keepToHalf(p.AirTime(bytes))
+		}
 	case share == Lookups:
 		p.gate.pace(now, share, airTime(bytes, p.lookupRate()), true, false)
 	default:

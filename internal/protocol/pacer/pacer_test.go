@@ -146,3 +146,22 @@ func TestAnAnswerThatHasWaitedTooLongGivesWayToANewerOne(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairKeepsToHalfOfASlowLinkThatIsFull(t *testing.T) {
+	const rate, lasts = 8000, 10 * time.Second
+	for full, want := range map[bool]float64{false: 0.75, true: 0.5} {
+		sent := 0
+		p := newPacer(1, func(_ netip.AddrPort, datagram []byte) { sent += len(datagram) + packetOverhead })
+		p.Gauge().SetRate(rate, 0)
+		for ; p.self.Now < lasts; p.self.Now += time.Millisecond {
+			if full {
+				p.NoteFlood()
+			}
+			p.Post(Chores, coretest.Peer(skipplus.ID(p.self.Now/time.Millisecond)).Address, &wire.Taken{})
+			p.Drain(Chores, SpareRepair)
+		}
+		if share := float64(sent) / lasts.Seconds() / p.Link().Rate; share < want-0.05 || share > want+0.05 {
+			t.Errorf("full %v: repair took %.2f of the link", full, share)
+		}
+	}
+}
