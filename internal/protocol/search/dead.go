@@ -8,12 +8,12 @@ import (
 // A range waits for the last of its dead. Of twenty lookups one is mostly lost, so each must be quick to make up for that.
 
 // askInDoubt asks the kin of a gateway that is likely dead, and returns how many datagrams that takes.
-// Near the dead a hop may be one too, so a range sends two copies until a keeper has the query.
+// Near the dead a hop may be one too, so a range sends two copies until a keeper has the query. One that may only be late is spared a second accuser.
 func (a *asker) askInDoubt(s *search, e *entry, q *wire.Query) (datagrams int) {
 	q.Copy++ // the first way leads past the subject's own area, which is likely in trouble too
 	a.Launch(q)
 	a.Self.Counters.Hedged += uint64(min(e.tries, 1))
-	if s.purpose != wire.List || e.onTrial || !a.Pacer.Afford(2) {
+	if s.purpose != wire.List || e.likely() || e.onTrial || !a.Pacer.Afford(2) {
 		return 1
 	}
 	q.Copy += known.MaxKin/2 - 1 // its first hop is none of those of the next few tries

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -129,4 +130,20 @@ func TestAKeepersLongLastCallRunsBesideTheOrigins(t *testing.T) {
 	k.run(2 * hop)
 	k.mustHaveTold(origin, wire.Pending, true)
 	k.mustHaveTold(origin, wire.Result, false)
+}
+
+func TestARetryLooksUpTheDeadOfItsLastAttemptAtOnce(t *testing.T) {
+	const origin = 20
+	f, asked := withoutVerdict(t, subjectID), false
+	f.gateways[origin].searches.Range(search.RangeRequest{Tag: 5, Range: feeder, Limit: 100, Timeout: 3 * time.Second})
+	f.answer(origin, search.Retry)
+	f.lost = func(from, _ skipplus.ID, message wire.Message) bool {
+		q, query := message.(*wire.Query)
+		asked = asked || query && from == origin && q.Subject == subjectID && q.Doubt
+		return false
+	}
+	f.list(origin, feeder, 100)
+	if f.run(hop); !asked {
+		t.Error("its keepers were not asked")
+	}
 }

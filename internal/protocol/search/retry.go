@@ -36,8 +36,9 @@ type expiry struct {
 	want skipplus.Range
 	at   base.Time
 	attempts
-	// members are the gateways of the range whose addresses it had learned.
+	// members are the gateways of the range whose addresses it had learned, and missed those that keepers had tried in vain.
 	members []wire.Pointer
+	missed  []skipplus.ID
 }
 
 // noteExpiry remembers a range whose client may ask again. An origin that is far behind remembers lookups too.
@@ -53,6 +54,9 @@ func (a *asker) noteExpiry(s *search) {
 	for _, e := range s.within(s.want) {
 		if e.likely() && len(last.members) < mostCharged {
 			last.members = append(last.members, e.Pointer)
+		}
+		if (e.onTrial || e.absentAt > e.aliveAt) && len(last.missed) < mostCharged {
+			last.missed = append(last.missed, e.ID)
 		}
 	}
 	a.expired = append(a.expired[max(len(a.expired)-maxExpired+1, 0):], last)
@@ -75,7 +79,7 @@ func (a *asker) planRetry(s *search) (handedOver bool) {
 	}
 	s.earlier = last.attempts
 	if s.earlier.crowd == 0 && 2*len(last.members) > len(s.entries) {
-		if s.resume(last.members); s.earlier.failed%2 == 1 {
+		if s.resume(last); s.earlier.failed%2 == 1 {
 			return false // that nearly always does, and each collector would call them all again
 		}
 	}
@@ -101,11 +105,16 @@ func (a *asker) planRetry(s *search) (handedOver bool) {
 }
 
 // resume has a retry call the members at once. On a long path, learning their addresses takes half an attempt, which leaves no time for a lost call.
-func (s *search) resume(members []wire.Pointer) {
-	for _, member := range members {
+// Those that were missed are looked up at once, since their verdicts may come at any moment.
+func (s *search) resume(last *expiry) {
+	for _, member := range last.members {
 		s.name(member, s.began-1) // it is no word of them, so a tenure still rules them out
 	}
 	for i := range s.entries {
-		s.entries[i].calls, s.entries[i].calledUntil = skipplus.Range{}, base.LongAgo // no opener need call them
+		e := &s.entries[i]
+		e.calls, e.calledUntil = skipplus.Range{}, base.LongAgo // no opener need call them
+		if slices.Contains(last.missed, e.ID) {
+			e.ask, s.dark = ask{tries: 1, askedAt: s.began, dueAt: s.began}, true
+		}
 	}
 }
