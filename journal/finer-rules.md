@@ -132,6 +132,7 @@ A stored roster is dropped only if it is another network's or another gateway's,
 ## Lookups
 
 A query that cannot be answered yet stays where it ends, at a *keeper*. That asks once for all who wait, and answers only those who came before it asked. It goes on calling a suspect that has come back before, since that may be up for only a moment.
+A keeper whose subject has been silent for a verdict's length *shares* each query with three of its likely neighbors, unless it has a veto by name, a tie or a block in sight. Such a copy needs a settled tenure, and goes no further.
 A popular id is *spared*: its queries stop at its neighbors, who act as its keepers and call it no faster than it can answer. Hops merge the retries.
 Views mark the gateways on slow links, and queries go around those. One on a narrow link is called for a lookup only by its neighbors.
 An origin with over twice the default budget shares one search among its lookups of an id.

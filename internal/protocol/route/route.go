@@ -142,6 +142,7 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 	switch {
 	case held || q.Way == wire.Last || r.Tenure.Expects(q.Subject) || r.Tenure.Judge(q.Subject, tenure.Settled) != tenure.Outside:
 		r.end(q)
+	case q.Shared: // its sender keeps it too
 	case r.gathers(q) && failures == 0:
 		q.Way = wire.Help
 		r.keep(q)

@@ -119,6 +119,8 @@ type Query struct {
 	// Calls, unless zero, asks the subject of an Open to call the members of that stretch for the origin.
 	Calls skipplus.Range
 	Leg   Leg
+	// Shared: a keeper that must still wait has copied it to the receiver, in case that may deny Subject sooner.
+	Shared bool
 }
 
 func (m *Query) fields(c *codec) {
@@ -157,6 +159,7 @@ func (m *Query) fields(c *codec) {
 	c.id(&m.Calls.From)
 	c.id(&m.Calls.To)
 	integer(c, &m.Leg, 1)
+	c.flags(&m.Shared)
 }
 
 func (m *Query) handsOver() bool { return m.Purpose == List || m.Way == Help }
