@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	// maxInquests is for each default budget.
 	maxInquests = 24
 	// askEvery is the time between two questions about one gateway.
 	askEvery = 2 * reviewEvery
@@ -23,6 +24,7 @@ const (
 type Inquests struct {
 	*Ties
 	inquests []inquest
+	proved   []pair
 	// spoken have lately answered one, and get no other.
 	spoken base.Notices
 }
@@ -37,6 +39,7 @@ type inquest struct {
 	tries   uint8
 	triedAt base.Time
 	// endsAt is when each of the two last said that it gets no answer.
+	ends   [2]netip.AddrPort
 	endsAt [2]base.Time
 	// silent has the other ways that get none on any side, and when each last said so.
 	silent base.Notices
@@ -63,13 +66,14 @@ func (v *Inquests) openInquest(subject wire.Pointer) *inquest {
 
 // makeRoomForInquest ends one that nobody waits for, if the table is full. It reports whether there is room.
 func (v *Inquests) makeRoomForInquest() bool {
-	if len(v.inquests) >= maxInquests {
+	most := maxInquests * v.pairsAfforded()
+	if len(v.inquests) >= most {
 		idlest := slices.MinFunc(v.inquests, func(a, b inquest) int { return cmp.Compare(a.wantedAt(), b.wantedAt()) })
 		if v.Self.Now-idlest.wantedAt() > 2*askEvery {
 			v.dropInquest(idlest.ID)
 		}
 	}
-	return len(v.inquests) < maxInquests
+	return len(v.inquests) < most
 }
 
 func (q *inquest) wantedAt() base.Time { return max(q.askedAt, q.passedAt) }
@@ -134,7 +138,8 @@ func (v *Inquests) passInquest(q *inquest, hops uint8) {
 		return
 	}
 	q.passedAt = v.Self.Now
-	v.tellWays(&wire.Inquest{Subject: q.Pointer, Hops: hops + 1}, &wire.Inquest{Subject: q.Pointer, Hops: wayHops})
+	v.chooseEnds(q)
+	v.tellWays(&wire.Inquest{Subject: q.Pointer, Hops: hops + 1}, &wire.Inquest{Subject: q.Pointer, Hops: wayHops}, q.ends)
 }
 
 // OnInquest takes in a question, or the answer of one whose own tries have all failed.
@@ -159,7 +164,7 @@ func (v *Inquests) OnInquest(from *session.Sender, m *wire.Inquest) {
 }
 
 func (v *Inquests) takeFindings(q *inquest, from netip.AddrPort, transit base.Time, silent []wire.Named) {
-	if i := slices.Index(v.ends[:], from); i >= 0 {
+	if i := slices.Index(q.ends[:], from); i >= 0 {
 		q.endsAt[i] = v.Self.Now - transit
 	}
 	for _, named := range silent {
@@ -172,6 +177,7 @@ func (v *Inquests) takeFindings(q *inquest, from netip.AddrPort, transit base.Ti
 // reviewInquests sends the tries that are due. One counts only if this gateway's link works, and has room.
 func (v *Inquests) reviewInquests() {
 	now := v.Self.Now
+	v.dropLapsedPairs()
 	v.spoken.Keep(now-safety.VetoLasts, now)
 	v.inquests = slices.DeleteFunc(v.inquests, func(q inquest) bool { return (now - q.wantedAt()).Abs() > 2*safety.LongestVeto })
 	for i := range v.inquests {

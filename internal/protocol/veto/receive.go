@@ -42,7 +42,7 @@ func (v *Vetoes) OnTie(from *session.Sender, m *wire.Tie, lost func(func(Loss) b
 		return
 	}
 	if m.Far.IsValid() && !from.Via.IsValid() {
-		v.noteEnds(from.Address, m.Far)
+		v.notePair(from.Address, m.Far)
 	}
 	if m.Hops == 0 && !v.hasProof() {
 		if !v.Self.Joined && !from.Via.IsValid() && !m.Awaited {

@@ -67,3 +67,21 @@ func TestTheFeedersOfADistrictThatReachesOnlyTheCentersAreListed(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Each of its gateways needs an inquest, and those are more than one default budget has room for.
+func TestAFeederThatTripsBehindAFirewallIsListed(t *testing.T) {
+	t.Parallel()
+	f, nodes := fleetWithCenters(t)
+	walled, tripped, origins := nodes[20:65], nodes[25:60], nodes[70:90]
+	f.cut(walled, except(nodes, nodes[10], nodes[90]))
+	f.RunFor(15 * time.Second)
+	for _, n := range tripped {
+		n.PowerCut()
+	}
+	f.RunFor(20 * time.Second)
+	feeder := *RangeCall(skipplus.Range{From: tripped[0].ID(), To: tripped[len(tripped)-1].ID()})
+	feeder.Timeout = 10 * time.Second
+	if err := f.refusals(f.schedule(10*time.Second, 1, origins, feeder)); err != nil {
+		t.Error(err)
+	}
+}
