@@ -161,6 +161,7 @@ All of these stand, though a batch no longer uses ranges.
 | [runtime](runtime.md) | Sockets, timers and the last gasp |
 | [gateway-cost](gateway-cost.md) | What a gateway costs in CPU and memory |
 | [cpu-floor](cpu-floor.md) | A datagram's floor of CPU, and resting on a full core |
+| [naps](naps.md) | Naps between close alarms, a spare thread, and checks that a process shares |
 | [clients](clients.md) | Clients that flood or stall |
 | [api-access](api-access.md) | A token needs TLS |
 | [failover](failover.md) | Asking several agents at once |

@@ -70,7 +70,7 @@ would have been testing another product. Instead every gateway now puts a save o
 | Saves on time | 2.80 s; 2.58 s | 16.1 s; 14.8 s | 17.4 s; 16.6 s |
 | Saves put off | 1.83 s; 2.17 s | 10.9 s; 11.6 s | 14.8 s; 15.9 s |
 
-A spare thread for the clients and the disk, beside the loops, changed nothing: storm p99 was 2.13 s against 1.87 s.
+A spare thread for the clients and the disk, beside the loops, changed nothing: storm p99 was 2.13 s against 1.87 s. It came later, [with naps](naps.md).
 
 ## Where it stands
 

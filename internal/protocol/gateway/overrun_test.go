@@ -35,8 +35,9 @@ func TestAGatewayThatSkimsTakesInOnlyTheStrangerThatItHasChallenged(t *testing.T
 	for !w.own.contacts.Awaits(address) {
 		w.run(wireTakes)
 	}
-	if skimUntil(held); !held() {
-		t.Error("it has dropped the echo of its challenge")
+	challenged := w.now
+	if skimUntil(held); w.now-challenged > 2*wireTakes {
+		t.Errorf("it has dropped the echo of its challenge, and took %v", w.now-challenged)
 	}
 }
 
