@@ -162,7 +162,7 @@ func (a *Agent) Trust() ledger.Trust {
 
 // History returns the events that a running center has stored. If the disk is busy, the fleet runs meanwhile.
 func (a *Agent) History() ([]store.Event, error) {
-	const all = 1 << 16
+	const all = 1 << 18
 	var page keeper.HistoryPage
 	r, err := a.run, keeper.ErrHung
 	a.fleet.RunUntil(keeper.HungAfter, r.begin(func() { page, err = r.keeper.Folder.ReadHistory(store.Cursor{}, all) }))
