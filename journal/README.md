@@ -88,6 +88,7 @@ The rest of this page lists every decision by its subject.
 | [register](register.md) | Retirements merge with no clock, and the record has a history | Stands |
 | [streams](streams.md) | A range is told as it becomes known | Stands |
 | [busy-agent](busy-agent.md) | A control center remembers addresses, and what a lookup costs it | Stands. Its express lane is now in center-speed |
+| [wide-watch](wide-watch.md) | A center's first watch of the whole fleet | Stands |
 | [center-speed](center-speed.md) | What a control center costs, and what bounds it | Stands |
 | [confirming](confirming.md) | A decision is confirmed only by another machine's disk | Stands |
 | [crossing-decisions](crossing-decisions.md) | Where no clock orders two decisions, the gateway is listed | Stands |

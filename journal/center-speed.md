@@ -76,6 +76,15 @@ No answer was wrong in any run. Overload costs refusals, and the rate holds with
 In a storm, the lab's 1,000 connections all come to wait for dead ids, so every request is pipelined behind one, and memory runs out. With 9,000 connections at 15,000 a second, 7% were refused, but the lab could send only three quarters of them.
 Earlier runs on two cores were far worse for both builds. Other work had taken the center's cores, and the fleet's loops had probably taken the clients' threads.
 
+## In a storm
+
+HTTP now carries the load through a storm, with pipelining too: [the bug's page](bugs/s-center-refuses-pipelines-in-a-storm.md) has the causes and each change's gain. At 30,000 a second on one core, the lag stayed under 50 ms, since the door refuses by its backlog first.
+
+Two ways in were only reckoned, as the lab's storm uses HTTP.
+
+- **DNS** lets 2,048 queries wait. With a fifth of them about the dead, for 2.5 s each, that is full at 4,000 a second. Each place is kept free of HTTP's memory, so eight times as many would take 160 MiB from that. It needs queries that wait with no goroutine, or memory that both share.
+- **One Go client** has 1,024 connections and does not pipeline. They are all taken at 2,000 a second, and further requests wait.
+
 ## A restart with certificates
 
 To check 60,000 certificates and addresses takes 9.1 s of one core here. To recall them from 5.5 MB takes 0.13 s, and to copy them for a save holds the core for 12 ms.

@@ -575,6 +575,7 @@ Some came from the fixes above, and were in no release.
 | [A busy center blamed its budget](s-busy-center-blames-its-budget.md) | fixed |
 | [A canceled request froze an agent's watches for a minute](s-cancel-freezes-watches.md) | fixed |
 | [A center refused pipelining clients in a storm](s-center-refuses-pipelines-in-a-storm.md) | fixed |
+| [A center's watch of the whole fleet never became synced](s-wide-watch-never-syncs.md) | fixed |
 | [A client denied and retired a leaf that one of its agents reached](s-leaves-of-an-isolated-host.md) | fixed |
 | [A client that hung up stalled the center](s-client-that-hangs-up-stalls-the-center.md) | fixed |
 | [A client's watch said that a leaf had run after its death](s-client-dates-a-leafs-death-late.md) | fixed |
@@ -596,6 +597,7 @@ Some came from the fixes above, and were in no release.
 | [A host that had missed a leaf's longer keep-alive denied it](s-host-misses-a-longer-keepalive.md) | fixed |
 | [A host that was cut off failed its leaves' requests](s-cut-off-host-fails-its-leaves.md) | fixed |
 | [A host took a refused lookup for no such member](s-refused-lookup-ends-a-conflict.md) | fixed |
+| [A hub refused its own clients while thousands joined through it](s-hub-refuses-its-clients-in-a-mass-join.md) | fixed |
 | [A hung disk gave a return a late date](s-hung-disk-dates-a-return-late.md) | fixed |
 | [A late feed's `up` closed an outage that still lasted](s-late-up-closes-a-live-outage.md) | fixed |
 | [A leaf beyond the list's 98,304 ids was dropped in silence](s-list-of-leaves-is-full.md) | fixed |

@@ -11,14 +11,19 @@ With 20,000 requests a second on 1,000 connections, 38 to 43% were refused throu
 ## Cause
 Each connection soon waits 3 s for the verdict on a dead id. The answers behind that were ready, but each kept the memory of a question under way, and a range its goroutine too. So a center had room for about 12,000 of them.
 
+Once that was mended, real agents still refused 5 to 7%. The 2,000 ranges that waited for verdicts used up the memory for questions. And each lag of just over 50 ms had all requests refused for as long again, several times over.
+
 ## Fix
 An answer that only waits for its turn is parked. It keeps no goroutine, and is charged its real size to 112 MiB of its own. That takes 60,000 of the field's mix.
 
+The memory for questions now holds a quarter of the load for 3 s. A lag counts in full only from 120 ms, and a center keeps back three times its lag of a request's time, in place of a third of it.
+Of 240,000 requests in a storm among 600 real gateways, 16,904 were refused before, 2,702 with the memory and the shorter refusals, and 915 once a late turn was allowed 120 ms too. Each is one run on two cores of a busy machine.
+
 ## Cost
-A center's clients may hold 112 MiB more.
+A center's clients may hold 112 MiB more, and its waiting questions 180 MiB in place of 96.
 
 ## Tried in vain
 Nothing.
 
 ## Test
-`TestACenterKeepsThreeSecondsOfItsLoadBehindDeadIDs`. Before, 12,351 were taken. The storm on real agents was not timed again, as no quiet cores were free.
+`TestACenterKeepsThreeSecondsOfItsLoadBehindDeadIDs`. Before, 12,351 were taken. `TestACenterHasRoomForAQuarterOfItsLoadToWaitThreeSecondsForVerdicts` and `TestAHiccupCostsACentersClientsNoRefusalAndLeavesThemTimeForAVerdict` failed before too.

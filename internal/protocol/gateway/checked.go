@@ -39,14 +39,11 @@ const (
 	checksBurden, mostBurden = 4, 8
 )
 
-// burden is [watch.Parts.Burden].
+// burden is [watch.Parts.Burden]. It leaves at least the pace of a default budget.
 func (g *Gateway) burden() int {
-	if !g.router.Center() {
-		return 1
-	}
-	burden := min(1+int(max(g.self.Lag, 0)/lagPerStep), mostBurden)
+	burden := 1 + int(g.self.Lag/lagPerStep)
 	if g.config.Checker != nil && g.config.Checker.Behind() {
-		return max(burden, checksBurden)
+		burden = max(burden, checksBurden)
 	}
-	return burden
+	return max(min(burden, mostBurden, g.self.Budget/base.DefaultBudget), 1)
 }
