@@ -13,12 +13,13 @@ A gateway died about 0.13 s after each start, and started again within a second.
 
 ## Fix
 For as long as a run gives no word, it gives no other sign of life either. It ignores members' probes, helpers' calls and pleas. So a run either ends unheard, and the verdict comes, or it lasts until it can be found.
+It also keeps the calls of that time, and answers them as soon as it answers a try. Without that, runs of 166 ms could still be heard by many tries and by no call.
 
 ## Cost
-A gateway that restarts at once is heard by its neighbors up to 0.15 s later.
+A gateway that restarts at once is heard by its neighbors up to 0.15 s later. A run of 0.15 to 0.2 s is found more often, and a neighbor that has not heard it still dates its silence from the run before.
 
 ## Tried in vain
-- [Keeping the early queries](../patches/s-briefest-crash-loop-keeps-early-calls.patch), to answer them right behind the first calls, ended the refusals. But it brought the wrong `silent_ms` back for runs of 110 to 190 ms. In a fleet of over 32, only six peers get a first call before the first echo, and the denier is seldom among them. For the same reason, a query that arrives between 150 ms and that echo can still cause it.
+- [Answering all early queries](../patches/s-briefest-crash-loop-keeps-early-calls.patch) right behind the first calls ended the refusals. But it brought the wrong `silent_ms` back for runs of 110 to 190 ms. In a fleet of over 32, only six peers get a first call before the first echo, and the denier is seldom among them. For the same reason, a query that arrives between 150 ms and that echo can still cause it.
 - Ignoring only the neighbors' probes left 89 to 175 of 175 ranges refused, since the run still answered helpers and pleas. Ignoring those too left up to 75, since a former neighbor's challenge made it a neighbor again.
 
 ## Test

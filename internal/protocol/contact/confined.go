@@ -15,7 +15,7 @@ func (c *Contacts) Screen(from *session.Sender, message wire.Message) bool {
 		c.candidates.lastStart.Set(c.self.Now)
 	}
 	if !c.port.Confined(from) {
-		return !c.triesEarlierRun(message)
+		return !c.ignoresTry(message)
 	}
 	c.TurnAway(from, message)
 	return false

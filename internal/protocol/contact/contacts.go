@@ -52,6 +52,8 @@ type Contacts struct {
 	// retried is the last candidate to get a second try, or a later one.
 	retried wire.Pointer
 	heard   heardSet
+	// tried: see [Contacts.Tried].
+	tried bool
 
 	Knocks  Knocks
 	Courier Courier

@@ -20,17 +20,23 @@ func (c *Contacts) Unannounced() bool {
 	return !c.self.Joined && len(c.table.Neighbors) == 0 && (c.self.Now-c.self.BeganAt).Abs() < takes
 }
 
-// triesEarlierRun reports whether a message asks an unannounced run for a sign of life. That would put off the verdict on the run before,
+// ignoresTry reports whether a message asks an unannounced run for a sign of life. That would put off the verdict on the run before,
 // and this one may end before it gives its word. One that keeps crashing so would be neither denied nor found.
-func (c *Contacts) triesEarlierRun(message wire.Message) bool {
+func (c *Contacts) ignoresTry(message wire.Message) bool {
+	tries, inTrial := false, false
 	switch m := message.(type) {
 	case *wire.Sync:
-		return m.Joined && m.Echo == 0 && c.Unannounced()
+		tries, inTrial = m.Joined && m.Echo == 0, m.Neighbor
 	case *wire.Sought, *wire.Plea:
-		return c.Unannounced()
+		tries, inTrial = true, true
 	}
-	return false
+	ignored := tries && c.Unannounced()
+	c.tried = c.tried || tries && inTrial && !ignored
+	return ignored
 }
+
+// Tried reports whether this run has answered a try of one that holds its id, and so has put off any verdict.
+func (c *Contacts) Tried() bool { return c.tried }
 
 // noteSilence dates the silence of a neighbor that has had its verdict from its first missed try.
 func (c *candidate) noteSilence(n *overlay.Neighbor, why overlay.Removal) {

@@ -55,6 +55,7 @@ type Router struct {
 	demand   demand
 	crowds   crowds
 	standing standing
+	early    early
 	// kept are the queries that have ended here unanswered, until Kept hands them over.
 	kept []wire.Query
 	// introducedAt is when slow neighbors were last introduced to their kin.
@@ -357,6 +358,7 @@ func (r *Router) Kept() []wire.Query {
 
 // Advance does the work that is due.
 func (r *Router) Advance() {
+	r.answerEarly()
 	r.goAroundSilent()
 	r.introduceSlow()
 	r.repeatWord()

@@ -2,7 +2,6 @@ package route
 
 import (
 	"math"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -32,16 +31,11 @@ type standing struct {
 	spokeAt base.Time
 }
 
-// standingCall is what a word needs of its query.
 type standingCall struct {
-	origin   netip.AddrPort
-	ticket   wire.Ticket
-	to       wire.Pointer
-	purpose  wire.Purpose
-	detailed bool
-	cameAt   base.Time
-	// lossy: it has met loss. far: its sender is a neighbor on a slow link.
-	lossy, far bool
+	call
+	cameAt base.Time
+	// far: its sender is a neighbor on a slow link.
+	far bool
 }
 
 func (r *Router) beat() base.Time { return max(leastBeat, r.Pacer.Takes(beatDatagrams)) }
@@ -70,7 +64,7 @@ func (r *Router) letStand(q *wire.Query) (renewed bool) {
 		i, t.calls = len(t.calls), append(t.calls, base.Checked[standingCall]{})
 	}
 	far := slices.ContainsFunc(r.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Address == q.Origin && n.Cost() > base.UsualCost })
-	t.calls[i].Set(standingCall{q.Origin, q.Ticket, q.To, q.Purpose, q.Detailed, r.Self.Now, q.Twice, far})
+	t.calls[i].Set(standingCall{callOf(q), r.Self.Now, far})
 	return renewed
 }
 
@@ -103,26 +97,27 @@ func (r *Router) repeatWord() {
 	}
 	t.spokeAt = now
 	t.calls = slices.DeleteFunc(t.calls, func(c base.Checked[standingCall]) bool {
-		call := c.Get()
-		return !c.Held() || call.cameAt > now || call.cameAt+StandsFor < now || !r.MaySpeakAt(call.to.Address)
+		kept := c.Get()
+		return !c.Held() || kept.cameAt > now || kept.cameAt+StandsFor < now || !r.MaySpeakAt(kept.to.Address)
 	})
 	for _, i := range r.Self.Random.Perm(len(t.calls)) { // so that the courier changes
 		c := t.calls[i].Get()
-		q := wire.Query{To: c.to, Origin: c.origin, Ticket: c.ticket, Purpose: c.purpose, Detailed: c.detailed, Twice: c.lossy, Hops: 1}
+		q := c.query()
+		q.Hops = 1
 		q.Ticket.Stamp += uint32(base.Surely(max(r.Pacer.ReceivedAt()-c.cameAt, 0)) / time.Microsecond)
-		m := r.word(&q)
+		m := r.word(q)
 		m.Repeated, m.Due = true, wire.SpanOf(r.beat())
 		if c.purpose == wire.Call {
 			m.Collectors = r.crowd()
 		}
 		if !r.Pacer.Slowed() {
-			r.Replier.Reply(m, reply.AskerOf(&q))
+			r.Replier.Reply(m, reply.AskerOf(q))
 			continue
 		}
 		if c.far {
 			q.Weight = math.MaxUint8 // it makes a poor courier
 		}
-		r.Replier.Gather(m, reply.AskerOf(&q))
+		r.Replier.Gather(m, reply.AskerOf(q))
 	}
 	r.Replier.SendBundles()
 }
