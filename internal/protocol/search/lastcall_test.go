@@ -94,3 +94,20 @@ func TestARetryRestsOnTheLastCallsOfTheAttemptBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowOriginsRetryMakesTheCallThatIsOwedAtOnce(t *testing.T) {
+	id := stranger()
+	a := lookingUp(t, id)
+	a.Pacer.Observe(time.Second)
+	a.f.run(timeout - 3*hop)
+	a.hear(600, silentReport(wire.Pending, id))
+	a.f.run(3 * time.Second)
+	a.Pacer.NoteFlood()
+	a.Tenure.Vetoes.Review(pacer.ReservedRepair)
+	a.Take()
+	a.f.lookup(askerID, id)
+	lastCall := func(q repairtest.Sent[*wire.Query]) bool { return q.To == id && q.Message.Twice }
+	if asked := repairtest.Only[*wire.Query](a.Take()); !slices.ContainsFunc(asked, lastCall) {
+		t.Errorf("it asked only %d", repairtest.Receivers(asked))
+	}
+}
