@@ -28,6 +28,8 @@ type Flanks struct {
 	hidden []hidden
 	// reached have when each last answered directly on this side, and tried when each was last sent a try from here.
 	reached, tried base.Notices
+	// fallen have the same for neighbors that have been lost since. Those bound only a loss that has a date of its own.
+	fallen base.Notices
 	// wanted are the losses that a search waits for.
 	wanted base.Notices
 	// unlisted have just left the last view, which is before their verdicts. Each has when word of it must have come.
@@ -46,9 +48,10 @@ func away(from, to skipplus.ID, side base.Side) uint64 {
 
 // flank is how far from an id lies the nearest gateway on one side that has answered directly since a time.
 func (v *Flanks) flank(id skipplus.ID, side base.Side, since base.Time) uint64 {
-	nearest := away(id, v.Self.ID, side)
+	nearest, dated := away(id, v.Self.ID, side), v.hasLost(id)
 	for _, n := range v.Table.Neighbors {
-		if far := away(id, n.ID, side); far < nearest && v.flankedAt(n) > since {
+		far := away(id, n.ID, side)
+		if far < nearest && (n.DirectAt-n.RoundTrip() > since && v.answersDirectly(n) || dated && v.ranOnUntil(n) > since) {
 			nearest = far
 		}
 	}
@@ -57,20 +60,21 @@ func (v *Flanks) flank(id skipplus.ID, side base.Side, since base.Time) uint64 {
 			nearest = far
 		}
 	}
+	for other := range v.fallen.After(since) {
+		if dated {
+			nearest = min(nearest, away(id, other, side))
+		}
+	}
 	return nearest
 }
 
-// flankedAt is the last time at which a neighbor has shown that no block hides it.
-// One that has fallen silent since still counts, as those of a moving storm do, unless it may have done so in the same moment.
-func (v *Flanks) flankedAt(n *overlay.Neighbor) base.Time {
-	switch at := n.DirectAt - n.RoundTrip(); {
-	case v.answersDirectly(n):
-		return at
-	case n.DirectAt < n.RelayedAt+safety.SameBlock: // a broken link may blink
+// ranOnUntil is the last time at which a loss cannot be of one moment with a neighbor's own silence.
+// So the later victims of a moving storm bound the earlier ones. A broken link may blink, and under lag even the way to a gateway may miss it.
+func (v *Flanks) ranOnUntil(n *overlay.Neighbor) base.Time {
+	if n.DirectAt < n.RelayedAt+safety.SameBlock || v.lags(n.ID) {
 		return base.LongAgo
-	default:
-		return at - sameMoment
 	}
+	return n.DirectAt - n.RoundTrip() - sameMoment
 }
 
 // silentSince is when a loss was first missed, or last heard of. Older answers than a veto's longest are not kept.
@@ -149,10 +153,6 @@ func (v *Flanks) wordIsSlow(id skipplus.ID) bool {
 	}
 	l := v.find(id)
 	return l != nil && (l.narrow || l.poorWitness || v.laggards.Has(id))
-}
-
-func (v *Flanks) amongPoorLinks() bool {
-	return v.Pacer.Lossy() || safety.Stretch(safety.HoldDeadline, v.Pacer.RoundTrip()) > 0
 }
 
 // anyWithin reports whether any gateway may still run on one side of an id, and nearer than a distance.
@@ -266,6 +266,7 @@ func (v *Flanks) reviewFlanks() {
 	now := v.Self.Now
 	v.wanted.Keep(now-reviewEvery, now)
 	v.reached.Keep(now-safety.LongestVeto, now)
+	v.fallen.Keep(now-safety.LongestVeto, now)
 	v.tried.Keep(now-safety.VetoLasts, now)
 	v.unlisted.Keep(now, now+safety.Verdict)
 	v.reviewLaggards()
@@ -282,10 +283,10 @@ func (v *Flanks) lagsAlone(n *overlay.Neighbor) bool {
 	return n.Lagging() && v.Self.Calm() && !v.Self.Lagging()
 }
 
-// keepFlank follows a loss, which goes on bounding earlier ones. Under lag, even the way to a gateway may lose it.
+// keepFlank follows a loss, which goes on bounding earlier ones.
 func (v *Flanks) keepFlank(n *overlay.Neighbor) {
-	if at := v.flankedAt(n); at > v.Self.Now-safety.LongestVeto && !v.lags(n.ID) {
-		v.reached.Renew(n.ID, at, maxFlanks)
+	if at := v.ranOnUntil(n); at > v.Self.Now-safety.LongestVeto {
+		v.fallen.Renew(n.ID, at, maxFlanks)
 	}
 }
 

@@ -177,7 +177,8 @@ func (v *Hiders) seekHidden(lost LostBeside) {
 		}
 	}
 	for i := 0; i < len(v.Table.Neighbors) && v.Port.HasPaths(); i++ {
-		if n := v.Table.Neighbors[i]; !n.Doubted() && v.Detector.Ways().Relayed(n) {
+		n := v.Table.Neighbors[i]
+		if v.testRelayed(n, lost); !n.Doubted() && v.Detector.Ways().Relayed(n) {
 			v.witnessRelayed(n, lost)
 			v.witnessAlone(n, lost)
 		}
@@ -185,17 +186,32 @@ func (v *Hiders) seekHidden(lost LostBeside) {
 }
 
 // awaitsSecondWord reports whether a gateway has yet to be heard after a direct try has had its time.
-// Until then it may only have come back from a fade, and died. Where word is slow, the first must do, but for the end of a fade here.
+// Until then it may only have come back from a fade, and died.
 func (v *Hiders) awaitsSecondWord(l *lease) bool {
 	if l.heardUntil-safety.VetoLasts >= l.apartSince+leastGrace {
 		return false
 	}
-	return !v.wordIsSlow(l.id) || v.Pacer.FadedWithin(safety.VetoLasts)
+	return !v.firstWordCounts(l.id)
+}
+
+// firstWordCounts reports whether a second might come after the verdicts. A quick link that has just faded only passes for lossy.
+func (v *Hiders) firstWordCounts(id skipplus.ID) bool {
+	return v.wordIsSlow(id) && (v.amongSlowLinks() || !v.Pacer.FadedWithin(safety.VetoLasts))
+}
+
+// testRelayed adds direct tries of a neighbor that has just begun to need a relay. Where its first echo counts, one lost test must not make it hidden.
+func (v *Hiders) testRelayed(n *overlay.Neighbor, lost LostBeside) {
+	young := v.Port.Relays(n.Address) && v.Self.Now-v.Port.RelayedSince(n.Address) < roundGap
+	if young && v.firstWordCounts(n.ID) && !v.swamped() && !v.MissesMost() && v.hasCompany(v.stretchAround(n.ID), lost) {
+		v.tryFlank(n.Pointer, reviewEvery)
+		v.Self.RepairBy(v.Self.Now + reviewEvery)
+	}
 }
 
 // witnessRelayed goes by a neighbor's echo through a relay, if that came after the direct way had failed its test. The dead fail it too.
 func (v *Hiders) witnessRelayed(n *overlay.Neighbor, lost LostBeside) {
-	if sentAt := n.EchoedAt() - n.RelayedAfter.Duration(); v.Port.NeedsRelay(n.Address, sentAt-min(n.EchoTakes(), safety.UsualRoundTrip)) {
+	triedAt := n.EchoedAt() - n.RelayedAfter.Duration() - min(n.EchoTakes(), safety.UsualRoundTrip)
+	if v.Port.NeedsRelay(n.Address, triedAt) || v.firstWordCounts(n.ID) {
 		v.witnessHidden(n.Pointer, n.DirectAt-n.RoundTrip(), n.EchoedAt()+safety.VetoLasts, lost)
 	} else if v.hasCompany(v.stretchAround(n.ID), lost) {
 		v.Detector.Probe(n)
@@ -280,8 +296,8 @@ func (v *Hiders) passHidden(h *hidden, lost LostBeside) {
 	if !s.has(h.ID) || !v.hasCompany(s, lost) || h.basis == onListing && !v.missedLately() {
 		return
 	}
-	if n := v.Table.Neighbors.Find(h.ID); n != nil && n.Doubted() {
-		v.keepFlank(n) // the witness may never have had a direct answer
+	if n := v.Table.Neighbors.Find(h.ID); n != nil && n.Doubted() && !v.wordIsSlow(n.ID) {
+		v.reached.Renew(n.ID, v.ranOnUntil(n), maxFlanks) // the witness may have no date. Among poor links, the way to it doubts it by chance too
 	}
 	h.passedUntil = until
 	if !v.Detector.Own.Strained() && v.Pacer.Takes(v.Pacer.Waiting(pacer.Chores)) <= leastGrace { // otherwise it only rides on the Syncs

@@ -1,7 +1,6 @@
 package veto
 
 import (
-	"cmp"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -70,19 +69,34 @@ func (h hold) apartFrom(other hold) base.Time {
 // holdList keeps holds apart, or the longest would go on for as long as any other is renewed.
 type holdList []hold
 
-// add drops those that have lapsed or are outdone. A full list widens its nearest, and loses none.
+// add drops those that have lapsed or are outdone. A full list merges two, and loses none.
 func (all *holdList) add(h hold, now base.Time, outdoes func(a, b hold) bool) {
 	if slices.ContainsFunc(*all, func(old hold) bool { return outdoes(old, h) }) {
 		return
 	}
 	*all = slices.DeleteFunc(*all, func(old hold) bool { return old.until+retellAfter <= now || outdoes(h, old) })
-	if len(*all) < maxHolds {
-		*all = append(*all, h)
-		return
+	if *all = append(*all, h); len(*all) > maxHolds {
+		all.mergeNearest(now)
 	}
-	nearest := slices.MinFunc(*all, func(a, b hold) int { return cmp.Compare(a.apartFrom(h), b.apartFrom(h)) })
-	began := max(h.began, nearest.began)
-	(*all)[slices.Index(*all, nearest)] = hold{began: began, until: min(began+max(h.takes(), nearest.takes()), now+safety.LongestVeto), brief: h.brief && nearest.brief}
+}
+
+// mergeNearest makes one of the two nearest that are both extended, or both not. Any other pair would extend a moment that has no news.
+func (all *holdList) mergeNearest(now base.Time) {
+	list, kept, gone, least := *all, 0, 1, base.Never
+	for i, h := range list {
+		for j, other := range list[:i] {
+			if apart := h.apartFrom(other); h.extended() == other.extended() && apart < least {
+				kept, gone, least = j, i, apart
+			}
+		}
+	}
+	a, b := list[kept], list[gone]
+	both := hold{began: max(a.began, b.began), until: max(a.until, b.until), brief: a.brief && b.brief}
+	if !a.extended() {
+		both.until = min(both.began+max(a.takes(), b.takes()), now+safety.LongestVeto)
+	}
+	list[kept] = both
+	*all = slices.Delete(list, gone, gone+1)
 }
 
 func (all *holdList) audit(now base.Time) {
@@ -108,14 +122,21 @@ func (told *toldHolds) audit(now base.Time) {
 	told.holds.audit(now)
 }
 
+// extension is a gateway's word of an extended hold.
+type extension struct {
+	hold
+	by skipplus.ID
+}
+
 // Holds are those that are known here.
 type Holds struct {
 	*Leases
 	// standing are those that have come or begun here. Some were passed on, and some offered on the word of one witness.
 	standing        holdList
 	passed, offered toldHolds
-	// witnesses are the last gateways to have told of one, and when each word ends. extenders have told of an extended one.
-	witnesses, extenders base.Notices
+	// witnesses are the last gateways to have told of one, and when each word ends. extensions are the last words of an extended one.
+	witnesses  base.Notices
+	extensions []extension
 	// heldSince is when the last spell began in which one or another has stood.
 	heldSince base.Time
 	// vagueness is how much further apart than usual gateways may date one block, among poor links.
@@ -175,13 +196,33 @@ func (v *Holds) keeps(l *lease, more, now base.Time) bool {
 
 // witness notes a gateway's word, and reports whether another's word of the same kind stands beside it.
 func (v *Holds) witness(id skipplus.ID, h hold, now base.Time) bool {
-	alike := &v.witnesses
 	if h.extended() {
-		alike = &v.extenders
+		return v.extender(id, h, now)
 	}
-	alike.Keep(now, now+safety.LongestVeto)
-	alike.Renew(id, h.until, twoWitnesses)
-	return len(*alike) >= twoWitnesses
+	v.witnesses.Keep(now, now+safety.LongestVeto)
+	v.witnesses.Renew(id, h.until, twoWitnesses)
+	return len(v.witnesses) >= twoWitnesses
+}
+
+// extender is witness for an extended hold. That keeps only the losses of one moment, so a word about any other does not bear it out.
+// Each may date the block early or late.
+func (v *Holds) extender(id skipplus.ID, h hold, now base.Time) bool {
+	alike := func(e extension) bool { return (e.began - h.began).Abs() < 2*(safety.SameBlock+v.vagueness) }
+	word := extension{h, id}
+	if i := slices.IndexFunc(v.extensions, func(e extension) bool { return e.by == id && alike(e) }); i >= 0 {
+		word.until = max(word.until, v.extensions[i].until)
+		v.extensions = slices.Delete(v.extensions, i, i+1)
+	}
+	v.auditExtensions(now)
+	seconded := slices.ContainsFunc(v.extensions, func(e extension) bool { return e.by != id && alike(e) })
+	v.extensions = append(v.extensions[max(len(v.extensions)+1-maxHolds, 0):], word)
+	return seconded
+}
+
+func (v *Holds) auditExtensions(now base.Time) {
+	v.extensions = append([]extension(nil), slices.DeleteFunc(v.extensions, func(e extension) bool {
+		return e.until <= now || e.until > now+safety.LongestVeto
+	})...)
 }
 
 func (v *Holds) auditHolds(now base.Time) {
@@ -193,7 +234,7 @@ func (v *Holds) auditHolds(now base.Time) {
 		v.lone = hold{}
 	}
 	v.witnesses.Keep(now, now+safety.LongestVeto)
-	v.extenders.Keep(now, now+safety.LongestVeto)
+	v.auditExtensions(now)
 }
 
 // Held reports whether a lost neighbor waits for word that may still be on its way across a block.

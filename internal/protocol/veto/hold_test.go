@@ -120,6 +120,30 @@ func TestAHoldSpreadsOnlyOnTheWordOfTwo(t *testing.T) {
 	}
 }
 
+func TestOnlyAnExtensionOfTheSameMomentSecondsAnother(t *testing.T) {
+	for apart, want := range map[time.Duration]bool{safety.SameBlock: true, safety.HoldDeadline: false} {
+		r := newRig()
+		r.hearHold(left[0], loneHops, safety.HoldDeadline+apart, safety.VetoLasts)
+		told := r.hearHold(left[1], loneHops, safety.HoldDeadline, safety.VetoLasts)
+		if spreads := len(told) > 0 && told[0].Message.Hops < loneHops; spreads != want {
+			t.Errorf("if their dates are %v apart, it spreads: %v", apart, spreads)
+		}
+	}
+}
+
+func TestAFullListOfHoldsExtendsNoLaterMoment(t *testing.T) {
+	const copies = 8
+	r := newRig()
+	for i := range time.Duration(copies) {
+		r.hearHold(left[0], 1, safety.SameBlock+safety.VetoEvery+i*time.Second, safety.LongestVeto-i*step)
+	}
+	r.lose(right[0])
+	r.hearHold(left[0], 1, 0, safety.VetoLasts)
+	if held := r.heldFor(right[0], func(time.Duration) {}); held > safety.HoldDeadline+step {
+		t.Errorf("it was held for %v", held)
+	}
+}
+
 func TestOneRelayIsASingleWitness(t *testing.T) {
 	r := newRig()
 	r.relayBothWays(left[0], right[0], true)

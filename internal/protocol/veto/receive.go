@@ -188,6 +188,7 @@ func (v *Vetoes) OnTestimony(from *session.Sender, m *wire.Testimony) {
 	switch {
 	case from.Via.IsValid(): // the relay is the bridge
 	case len(m.Heard) == 0:
+		v.Port.DropPath(from.Address) // both directions work
 		v.answeredDirectly(from.ID)
 		v.onAnswer(from.ID)
 		v.onFlankAnswer(from.ID)

@@ -60,8 +60,12 @@ func TestAGatewayThatAnsweredAfterALossBoundsItEvenOnceItIsLostToo(t *testing.T)
 		r.wait(after)
 		r.echo(between)
 		r.lose(between)
+		r.lose(right[3])
 		if r.hearHidden(wire.Hidden{DirectAgo: never}); r.Shadows(lost) != want {
 			t.Errorf("if the one between them ran on for %v, the loss waits: %v", after, !want)
+		}
+		if !r.Shadows(lost + 1) {
+			t.Errorf("if the one between them ran on for %v, it bounds a stranger, whose silence has no date", after)
 		}
 	}
 }
@@ -110,5 +114,19 @@ func TestAGatewayThatManyReachKeepsNoneOfTheDeadOfAFullWay(t *testing.T) {
 		if named := r.pass(safety.VetoLasts, testify); slices.Contains(named, stranger) != want || !slices.Contains(named, shunned) {
 			t.Errorf("with %d that reach it, it named %d", helpers, named)
 		}
+	}
+}
+
+func TestAmongPoorLinksARelayedNeighborIsTriedDirectlyUntilItAnswers(t *testing.T) {
+	relayed, lost := coretest.Peer(right[3]), right[2]
+	r := bereft(lost)
+	r.Neighbor(relayed.ID).Synced(r.Self.Now, &wire.Sync{Neighbor: true, Wanted: true, Joined: true, Slowest: uint8(time.Second / wire.SlackUnit)})
+	r.Port.LearnPath(relayed, coretest.Peer(bridge).Address)
+	r.ReviewHidden(oneLoss(lost))
+	if tried := repairtest.Receivers(repairtest.Only[*wire.Plea](r.Take())); !slices.Contains(tried, relayed.ID) {
+		t.Errorf("it has tried %d", tried)
+	}
+	if r.OnTestimony(repairtest.From(relayed.ID), &wire.Testimony{}); r.Port.Relays(relayed.Address) {
+		t.Error("it keeps the relay after a direct answer")
 	}
 }

@@ -101,7 +101,7 @@ func (v *Signs) holdForDetour(d *detour) {
 	if v.MissesMost() && v.CutOff() {
 		return // it may be blocked alone
 	}
-	count, first := v.lossesSince(d.since - safety.VetoLasts)
+	count, first := v.lossesSince(max(d.since-safety.VetoLasts, d.directAt-sameMoment)) // no block hid it while it answered directly
 	if count >= wallCrossings {
 		v.noteSign(answerByDetour, first, 0)
 	}

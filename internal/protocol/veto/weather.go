@@ -8,6 +8,13 @@ import (
 // inWeather reports whether this gateway loses many tries, though its link has room.
 func (v *Load) inWeather() bool { return v.Pacer.Lossy() && !v.Pacer.Slowed() && !v.swamped() }
 
+// amongSlowLinks reports whether its mean round trip is so long that holds are stretched.
+func (v *Load) amongSlowLinks() bool {
+	return safety.Stretch(safety.HoldDeadline, v.Pacer.RoundTrip()) > 0
+}
+
+func (v *Load) amongPoorLinks() bool { return v.Pacer.Lossy() || v.amongSlowLinks() }
+
 // holdInWeather has a weak gateway tell of its first hold after a calm. In bad weather all are weak, and one that has
 // a single neighbor behind a block would otherwise deny that one a second or two before word has crossed.
 func (v *Signs) holdInWeather() {
