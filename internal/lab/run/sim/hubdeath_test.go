@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
@@ -23,5 +24,6 @@ func TestAFleetThatReachesOnlyTwoHubsOutlivesOne(t *testing.T) {
 	if slices.ContainsFunc(calls, func(c *Call) bool { return c.Answer.Outcome == search.NotFound }) {
 		t.Error("a running gateway was denied")
 	}
-	f.refusedAtMost("n-hub-only-fleet-loses-a-hub", 25, slices.DeleteFunc(calls, func(c *Call) bool { return c.Began < calmAt }))
+	late := slices.DeleteFunc(calls, func(c *Call) bool { return c.Began < calmAt })
+	knownbug.AtMost(t, "n-hub-only-fleet-loses-a-hub", knownbug.Rate{Most: len(late) / 4, Of: len(late)}, f.eachRefusal(late))
 }

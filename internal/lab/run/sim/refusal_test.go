@@ -21,16 +21,14 @@ func (f fleet) refusals(calls []*Call) error {
 	return fmt.Errorf("%d of %d requests were refused for %v", len(refused), len(calls), calls[0].Timeout)
 }
 
-// refusedAtMost marks a bug that has up to so many percent of some calls refused.
-func (f fleet) refusedAtMost(bug string, percent int, calls []*Call) {
-	f.t.Helper()
-	var shown []error
+// eachRefusal returns an error for each of the calls that, once ended, was refused.
+func (f fleet) eachRefusal(calls []*Call) (shown []error) {
 	for _, c := range f.finish(calls) {
 		if c.Answer.Outcome == search.Retry {
 			shown = append(shown, fmt.Errorf("the call at %v was refused", c.Began))
 		}
 	}
-	knownbug.AtMost(f.t, bug, knownbug.Rate{Most: len(calls) * percent / 100, Of: len(calls)}, shown)
+	return shown
 }
 
 // scan has the origins list each of some feeders a few times a second, with all of a client's patience.
@@ -81,5 +79,6 @@ func TestADeadFeederIsListedBesideJammedChannels(t *testing.T) {
 	const bug = "k18-shared-channels-jam-after-a-storm"
 	knownbug.Sometimes(t, bug, f.refusals(f.scan(3*time.Second, f.Up(), dead, members)))
 	f.RunFor(time.Minute)
-	f.refusedAtMost(bug, 50, f.scan(3*time.Second, f.Up(), dead, members))
+	later := f.scan(3*time.Second, f.Up(), dead, members)
+	knownbug.AtMost(t, bug, knownbug.Rate{Most: len(later) / 2, Of: len(later)}, f.eachRefusal(later))
 }
