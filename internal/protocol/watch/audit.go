@@ -63,7 +63,7 @@ func (w *Watcher) Audit() {
 	w.crowd = min(max(w.crowd-w.crowd/8-time.Millisecond, 0), longestSpread)
 	w.sampleAt, s.restUntil = min(w.sampleAt, now+samplePeriod(w.Parts, w.covered)), min(s.restUntil, now+2*s.rest(w.Parts, w.crowd))
 	s.waitingSince, w.link.answeredAt, w.link.wokeAt = min(s.waitingSince, now), min(w.link.answeredAt, now), min(w.link.wokeAt, now)
-	w.link.testedAt = min(w.link.testedAt, now)
+	w.link.testedAt, w.soundAt = min(w.link.testedAt, now), min(w.soundAt, now+w.soundingRest())
 	w.wake()
 }
 

@@ -166,5 +166,25 @@ func (w *Watcher) doubtBeside(id skipplus.ID, diedBy base.Time) {
 	for inside := true; inside && to < len(near) && unheard(near[to]); to++ {
 		inside = w.covered.contains(near[to].ID)
 	}
-	w.doubtAll(near[from:to])
+	if w.doubtAll(near[from:to]); to-from > pageSize/2 {
+		w.sound()
+	}
+}
+
+// sound asks one member in each half page of a wide list, since a whole district may have died.
+// Its flanks may be long in vouching for that, and doubt alone would cross it by half a page a verdict.
+func (w *Watcher) sound() {
+	if len(w.members) <= wideList || w.Self.Now < w.soundAt {
+		return
+	}
+	var some memberList
+	for place := 0; place < len(w.members); place += pageSize / 2 {
+		some = append(some, w.members[place])
+	}
+	w.scheduleAll(some)
+	w.soundAt = w.Self.Now + w.soundingRest()
+}
+
+func (w *Watcher) soundingRest() base.Time {
+	return max(2*sampleEvery, w.Pacer.Takes(renewalShare*len(w.members)/(pageSize/2)))
 }

@@ -59,6 +59,8 @@ type Watcher struct {
 	hearsay     hearsay
 	// dueAt is when there is work, and passedAt when the members were last gone through.
 	dueAt, passedAt, sampleAt base.Time
+	// soundAt is when the list may next be sounded.
+	soundAt base.Time
 }
 
 // NewWatcher returns a watcher with no watch open.

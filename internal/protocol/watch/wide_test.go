@@ -118,6 +118,28 @@ func TestThePagesOfADeadDistrictHoldUpNoOthers(t *testing.T) {
 	}
 }
 
+func TestACenterSearchesADeadDistrictThoughNoFlankVouchesForIt(t *testing.T) {
+	r := newCenter(t, 6000)
+	r.watchAll()
+	r.run(4 * time.Second)
+	flank, dead := r.listed[999], slices.Clone(r.listed[1000:5000])
+	var searched idSet
+	r.stalls = func(request search.RangeRequest) bool { // Each waits for verdicts.
+		searched.add(request.Range)
+		return true
+	}
+	seen := r.surroundings(flank)
+	seen.Sides[base.Right].Doubted = true
+	r.frozen = map[skipplus.ID]wire.Surroundings{flank: seen}
+	r.stop(dead...)
+	r.news(flank)
+	r.run(5 * time.Second)
+	// A stretch that overlaps one of those searches waits for its end.
+	if left := slices.DeleteFunc(dead, searched.contains); len(left) > pageSize {
+		t.Errorf("no search is for %d of the dead", len(left))
+	}
+}
+
 func TestACenterSparesItsNeighborsWhenThousandsAreSlowToAnswer(t *testing.T) {
 	r := newCenter(t, 5000)
 	clear(r.running)
