@@ -29,9 +29,19 @@ Twelve machines with 2,880 gateways showed the same, second for second, once oth
 
 The helper's flag came after those runs. The first fix was not timed by itself.
 
+The next storm among 60,000 had worse hosts, and showed three more ways. Each got a rule:
+
+| What showed | Rule |
+|---|---|
+| A laggard counts as a slow witness of its neighbors. So nearly all of the dead had one, and two signs that need a poor link held the fleet for 7 and 8 s | A Sync says if only lag makes its slowest neighbor slow. Trials and flanks still wait for that one, and nameless holds do not |
+| Presumed word still went round, since a starved machine always has fresh suspects | Only losses count for passing it on, and all must be young |
+| Two seconds into the calm, one starved machine had the whole fleet probed: 2.9 million Syncs in a second, against 0.2. That starved the next machines | A suspect that has lately told of lag, or shares its address with one that has, spreads no alarm, and is named only to its witnesses |
+
+On twelve other machines, those three gave up 86 requests against 130, in one run each. That is within chance, and neither run had the alarm. [The runs at full size](../time.md) have the rest.
+
 ## Cost
 Where [a blocked district or its only way lags](s-district-beside-lag-is-denied.md), 5 of 162 simulated runs on fresh seeds denied, against 3 before. That is within chance, and does not rule out a rise.
-None of 40 fresh fleets of `districts` denied.
+With the later rules, 1 of 54 did. None of 70 fresh fleets of `districts` denied.
 
 ## Tried in vain
 We first blamed the machines' tunnel, for keeping datagrams where no agent could see it. The lab's own probes through it were never more than 0.3 s late.
@@ -39,4 +49,4 @@ Numbering the words would not stop their return, since a storm has thousands of 
 We did not let a keeper ignore a laggard's view after some time. That view is all that protects [a gateway which only the laggard reaches](s-gateway-behind-a-slow-machine-is-denied.md).
 
 ## Test
-`TestWordOfAHiddenGatewayTakesNoCountOfAFleetThatIsClearlyWhole`, `TestWordOfALaggardsListingDoesNotGoRoundForGood` and `TestWordOfOneThatHasToldOfSomeLagHoldsNoFleet`. They were written after the fixes, and each has a control that shows the old behavior.
+`TestWordOfAHiddenGatewayTakesNoCountOfAFleetThatIsClearlyWhole`, `TestWordOfALaggardsListingDoesNotGoRoundForGood`, `TestWordOfOneThatHasToldOfSomeLagHoldsNoFleet`, `TestSuspectsThatHaveToldOfLagSpreadNoAlarm` and `TestALaggardIsToldApartFromAWitnessOnASlowLink`. They were written after the fixes, and each has a control that shows the old behavior.

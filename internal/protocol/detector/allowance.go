@@ -82,6 +82,14 @@ func (o *Own) Slowest(told *overlay.Neighbor) uint8 {
 	return inUnits(slack)
 }
 
+// OnlyLagSlows reports whether no neighbor is a slow witness for its link. In a small fleet each may be the only way, so that is not asked.
+func (o *Own) OnlyLagSlows() bool {
+	slow := func(n *overlay.Neighbor) bool {
+		return AsLink(n) >= safety.UsualRoundTrip/2 && !n.Lagging() && !n.PresumedDead()
+	}
+	return !o.Ways().Few() && !slices.ContainsFunc(o.table.Neighbors, slow)
+}
+
 // AsWitness is the round trip to allow a neighbor if it is the only way to this gateway.
 // Word through one that is short of CPU takes two of its turns.
 func AsWitness(n *overlay.Neighbor) base.Time {

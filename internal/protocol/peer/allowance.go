@@ -12,19 +12,20 @@ type said struct {
 	deaf, fragile, flooded, overrun, returned bool
 	// steady: ARP adds nothing to its fades. steadyWays: nor to those of its neighbors, of which any may be the only way to it.
 	steady, steadyWays bool
+	slowestIsLate      bool
 }
 
 // allowanceOf reads a Sync. Only one to a neighbor tells of the ways.
 func allowanceOf(m *wire.Sync, deaf bool) said {
 	return said{
 		slack: m.Slack, lag: m.Lag, stall: m.Stall, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded,
-		steady: m.Steady, steadyWays: m.SteadyWays, overrun: m.Overrun, returned: m.Returned,
+		steady: m.Steady, steadyWays: m.SteadyWays, overrun: m.Overrun, returned: m.Returned, slowestIsLate: m.SlowestIsLate,
 	}
 }
 
 // check is zero for the zero allowance.
 func (a *said) check() (sum uint16) {
-	for i, set := range [...]bool{a.steady, a.steadyWays, a.overrun} {
+	for i, set := range [...]bool{a.steady, a.steadyWays, a.overrun, a.slowestIsLate} {
 		if set {
 			sum |= 1 << i
 		}
@@ -53,6 +54,14 @@ func (a *said) Slack() base.Time { return period(a.slack) }
 
 // Slowest is the slack of the slowest of its other neighbors, as far as the promises cover that.
 func (a *said) Slowest() base.Time { return min(period(a.slowest), safety.LongestRoundTrip) }
+
+// SlowestLink is the same, but nothing if only lag makes that one slow. The losses beside a laggard wait for it, so the fleet's need not.
+func (a *said) SlowestLink() base.Time {
+	if a.slowestIsLate && a.Slowest() <= safety.CrowdedRelay+wire.SlackUnit {
+		return 0
+	}
+	return a.Slowest()
+}
 
 // WordTakes is how long word of it may take through that neighbor. A very long call has no fade's time to spare,
 // so it also allows for a narrow link, whose first answers are lost among those to all its accusers.

@@ -197,6 +197,12 @@ func (v *Flanks) laggardMayTell(id skipplus.ID) bool {
 	return v.Self.Now < v.silentSince(id)+safety.LongestLaggingWay
 }
 
+// lossesAreYoung reports whether there are losses, and all are that young. Suspects do not count, since a starved machine always has some.
+func (v *Flanks) lossesAreYoung() bool {
+	losses, first := v.lossesSince(v.Self.Now - safety.LongestVeto)
+	return losses > 0 && first > v.Self.Now-safety.LongestLaggingWay
+}
+
 // missedLately reports whether any neighbor's silence is that young. Laggards are missed all the time.
 func (v *Flanks) missedLately() bool {
 	since := v.Self.Now - safety.LongestLaggingWay

@@ -293,7 +293,7 @@ func (v *Hiders) passHidden(h *hidden, lost LostBeside) {
 			}
 		}
 	}
-	if !s.has(h.ID) || !v.hasCompany(s, lost) || h.basis == onListing && !v.missedLately() {
+	if !s.has(h.ID) || !v.hasCompany(s, lost) || h.basis == onListing && !v.lossesAreYoung() {
 		return
 	}
 	if n := v.Table.Neighbors.Find(h.ID); n != nil && n.Doubted() && !v.wordIsSlow(n.ID) {

@@ -70,7 +70,7 @@ func (v *Signs) holdForSuspects() {
 			v.askHolders(n)
 		}
 		if e.hasWord = wordAt > e.missedAt; n.Accused() && (n.PresumedDead() || e.hasWord || e.proofBeyond > 0) {
-			e.sign, e.trip, e.inStorm = accusedSuspect, n.Slowest(), !e.quickLinks && v.inStorm(e.missedAt)
+			e.sign, e.trip, e.inStorm = accusedSuspect, n.SlowestLink(), !e.quickLinks && v.inStorm(e.missedAt)
 			e.grown, e.cutOff = v.seconded() && !v.Explains(Loss{At: e.now, DirectAt: n.DirectAt}), e.trip >= slowEnd && v.CutOff()
 			v.begin(e)
 		}

@@ -71,6 +71,8 @@ type Sync struct {
 	Slowed, Busy bool
 	// Slowest is the most Slack that any other neighbor of the sender has stated.
 	Slowest uint8
+	// SlowestIsLate: only lag makes that one slow, and no neighbor's link is. It travels with Overrun.
+	SlowestIsLate bool
 	// Suspected: the sender or another neighbor has not heard the receiver for some tries.
 	Suspected bool
 	// SteadyWays: the sender and all its neighbors are Steady.
@@ -119,7 +121,7 @@ func (m *Sync) fields(c *codec) {
 			m.Hub = netip.AddrPort{}
 		}
 		m.Held, m.Slowed, m.Busy, m.Suspected, m.SteadyWays, m.Slowest = 0, false, false, false, false, 0
-		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
+		m.SlowestIsLate, m.Digest, m.Removed, m.Added = false, 0, m.Removed[:0], m.Added[:0]
 		integer(c, &m.Stall, 1)
 		c.flags(&m.Overrun, &m.Returned)
 		return
@@ -131,7 +133,7 @@ func (m *Sync) fields(c *codec) {
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)
 	integer(c, &m.Stall, 1)
-	c.flags(&m.Overrun, &m.Returned)
+	c.flags(&m.Overrun, &m.Returned, &m.SlowestIsLate)
 }
 
 // loadFields moves Held, Slowed and Busy as one byte.

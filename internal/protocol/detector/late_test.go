@@ -1,0 +1,37 @@
+package detector_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+func TestSuspectsThatHaveToldOfLagSpreadNoAlarm(t *testing.T) {
+	for lag, spreads := range map[uint8]bool{0: true, 1: false} {
+		o := newObserver(t)
+		late := o.Table.Neighbors[2:6]
+		for _, n := range late {
+			o.sync(n, wire.Sync{Lag: lag})
+		}
+		o.silence(late...)
+		o.run(2 * time.Second)
+		if !late[0].Doubted() {
+			t.Fatalf("after a lag of %d, there is no suspect", lag)
+		}
+		if told := o.receivers(with("Suspect", "Reach")); len(told) > 0 != spreads {
+			t.Errorf("after a lag of %d, the alarm went to %d", lag, len(told))
+		}
+	}
+}
+
+func TestALaggardIsToldApartFromAWitnessOnASlowLink(t *testing.T) {
+	const second = uint8(time.Second / wire.SlackUnit)
+	for onlyLag, says := range map[bool]wire.Sync{true: {Lag: second}, false: {Slack: second}} {
+		o := newObserver(t)
+		o.sync(o.Table.Neighbors[0], says)
+		if o.Detector.Own.Slowest(nil) == 0 || o.Detector.Own.OnlyLagSlows() != onlyLag {
+			t.Errorf("after %+v, only lag slows: %v", says, !onlyLag)
+		}
+	}
+}
