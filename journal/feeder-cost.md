@@ -19,6 +19,8 @@ The proofs cannot be left out: a member must not be able to have another listed 
 1. **Origins lend each other the proofs.** A collector's list names two earlier origins, and the new one fetches from those. So each serves about one other, with 15 datagrams. The first borrow from the collector, and a lender that is still waiting passes each proof on as it comes. The fourth demand goes to the member. Each origin checks all that it did before.
 2. **Word of the crowd rides on queries.** Each gateway adds it to its next six, and it holds for 16 s. An origin that has it goes straight to a collector. The collectors' calls tell the members how many wait, so the word is renewed while the crowd lasts.
 3. **Collectors share 25 calls a second** to a member, or 10 if that is short of CPU.
+4. **A member calls for collectors within a quarter of a second.** Its usual measure has a memory of 2 s, and let half a second of a sudden crowd through.
+5. **Collectors also count their own crowd,** since dead or overrun members say nothing. Retries and origins that hear no member use the word too.
 
 ## The gain
 
@@ -32,9 +34,25 @@ Simulated, one run each: a feeder of 36, 250 ranges a second from a standing sta
 | The first draft | Full | 1,544 of 2,500 | Over 3 |
 | Among 1,500, with early lenders that pass on | Full | 325 of 1,500 | 2.2 |
 | **And lenders in the list that precedes a give-up** | 814 | 66 of 1,500 | 1.8 |
+| **And the quick measure.** The core never lags now, so it is called more often | 1,366 | 0 of 1,500 | 1.1 |
 
 With a fleet key, among 1,000, the members received 2,200 a second before and 800 after. The median went from 0.60 to 0.79 s, which is the price of fewer calls, and p99 from 1.3 to 1.2 s. Those runs had 20 calls a second.
 Among 300, each of 24 members received 66 and 121 datagrams a second at 150 and 400 ranges before, and receives 31 and 37.
+
+### The first half second
+
+That half second overran the core for five. If the machine then died within 8 s, as it does in one storm of five, its neighbors [waited 20 s for it](overrun.md#what-stands-in-the-way), and the feeder was refused throughout.
+
+| With a key, on cores of speed 0.2 | A feeder of 56: failed, of 2,000 | `fernlab hosts storm`, where that machine dies: gave up |
+|---|---|---|
+| The first three rules | | 5,298 |
+| And the fifth | 307; 657 | 5,136 |
+| A quick measure of calls alone | 279; 285; 401 | 54 |
+| **Of calls and of the queries that open a range** | 0; 0; 0 | 0 |
+| The slow measure, with half as many collectors | 295; 434 | |
+
+The storm is seed 31 at 1,200, with `--per-machine 60 --cores 1 --speed 0.2 --popular-on 10`. The fifth rule gains nothing there that luck would not explain, and seed 32 had a p99 of 7.5 s with it and 5.1 without. It stays since nothing else spreads word of a dead feeder's crowd.
+The quick measure also takes two openings within a sixth of a second for a crowd. So a few ranges of a large feeder that draws ten a second go to a collector too, which costs each about 0.2 s, by arithmetic.
 
 ## Wrong guesses
 
@@ -47,6 +65,7 @@ Among 300, each of 24 members received 66 and 121 datagrams a second at 150 and 
 
 ## What is left
 
-- A crowd that begins at once still calls the members for half a second, and the word takes 4 to 6 s to spread. It does not spread in a fleet with no other queries.
+- The word takes 4 to 6 s to spread, and until then each origin asks two members. A core of speed 0.15 is still overrun for 4 s by a crowd that begins at once.
+- The word is only as quick as the fleet is busy. It does not spread in a fleet with no other queries.
 - Chains of several datagrams are not lent.
 - Origins of earlier releases know neither lenders nor the word. While a fleet rolls, those ask the members for proofs, and now do so from 96 ranges a second on.

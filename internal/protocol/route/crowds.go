@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// Word of a crowd lasts crowdLasts, and is news again once it would last crowdRenewed longer.
+	// Word of a crowd lasts crowdLasts, and is news again once it would last crowdRenewed longer, or the crowd has doubled.
 	crowdLasts, crowdRenewed = 16 * time.Second, 6 * time.Second
 	// Each gateway adds it to crowdTellings queries, which leaves out under 1% of a fleet.
 	crowdTellings = 6
@@ -52,6 +52,14 @@ func (r *Router) NoteCrowd(ids skipplus.Range, collectors uint8) {
 	}
 }
 
+// CountCrowd notes one more origin at this collector of a range, and makes their crowd known if it is large.
+// Members that are dead or overrun cannot say so, and each origin would look them all up first.
+func (r *Router) CountCrowd(ids skipplus.Range, origins *base.Rate) {
+	now := r.Self.Now / rangeMemories
+	origins.Add(now, float64(max(r.CollectorsOf(ids), 1))) // each of the others has as many
+	r.NoteCrowd(ids, collectorsFor(origins, now))
+}
+
 // OnCrowd takes in another gateway's word of a crowd.
 func (r *Router) OnCrowd(m *wire.Crowd) { r.learnCrowd(m.Range, m.Collectors, m.Left.Duration()) }
 
@@ -60,7 +68,7 @@ func (r *Router) learnCrowd(ids skipplus.Range, collectors uint8, left base.Time
 	news := crowded{ids, now + min(left, crowdLasts), min(collectors, maxCollectors), crowdTellings}
 	r.crowds = slices.DeleteFunc(r.crowds, func(kept base.Checked[crowded]) bool {
 		c := kept.Get()
-		return !c.holds(now) || c.ids == ids && news.until >= c.until+crowdRenewed
+		return !c.holds(now) || c.ids == ids && (news.until >= c.until+crowdRenewed || news.collectors >= 2*c.collectors && news.until >= c.until)
 	})
 	if collectors > 0 && r.CollectorsOf(ids) == 0 && len(r.crowds) < maxCrowds {
 		r.crowds = append(r.crowds, base.Checked[crowded]{})

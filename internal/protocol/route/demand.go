@@ -18,6 +18,9 @@ const (
 	// Ranges go to a collector once they take crowdLoad of a member's budget, or busyLoad while its link is full.
 	// They are counted over rangeMemories times a rate's memory.
 	crowdLoad, busyLoad, rangeMemories = 0.3, 0.15, 8
+	// They go at once after rushRanges in one memory, which is more than a single Open stands for.
+	// In the half second that a sudden crowd takes to show otherwise, its calls would overrun a feeder's core.
+	rushRanges = maxNear * 5 / 8
 	// With long chains they go only from provedLoad. Each stranger that gets a list asks every member for its chain,
 	// which no lender could carry, while answers to calls leave in bundles.
 	provedLoad = 2 * hotLoad
@@ -35,7 +38,8 @@ type demand struct {
 	subject  skipplus.ID
 	queries  base.Rate
 	sparedAt base.Time
-	ranges   base.Rate
+	// ranges has a long memory, and rush the usual one.
+	ranges, rush base.Rate
 	// calledForAt is when this gateway last called members for an origin.
 	calledForAt base.Time
 }
@@ -102,6 +106,7 @@ func (r *Router) collectors(q *wire.Query, named int) uint8 {
 	if q.Purpose == wire.Open {
 		weight = min(max(named, r.listed(q.Range)), maxNear) / 2
 	}
+	r.demand.rush.Add(r.Self.Now, float64(weight))
 	r.demand.ranges.Add(now, float64(weight))
 	return r.crowd()
 }
@@ -123,10 +128,19 @@ func (r *Router) crowd() uint8 {
 	case r.Pacer.State() >= pacer.Full:
 		most = busyLoad
 	}
-	if rate.Share(now, r.Pacer.Takes(1))/rangeMemories < most && !r.standing.collected() {
-		return 0
+	needed := collectorsFor(&r.demand.ranges, now)
+	switch {
+	case rate.Share(now, r.Pacer.Takes(1))/rangeMemories >= most || r.standing.collected():
+		return needed
+	case r.demand.rush.LevelAt(r.Self.Now) > rushRanges && !r.Self.LongChain && !r.Pacer.Slowed():
+		return max(needed, knownCollectors)
 	}
-	return uint8(min(1+r.demand.ranges.Share(now, collectEvery)/rangeMemories, maxCollectors))
+	return 0
+}
+
+// collectorsFor returns how many it takes to serve some ranges, whose clock runs rangeMemories times slower.
+func collectorsFor(ranges *base.Rate, now base.Time) uint8 {
+	return uint8(min(1+ranges.Share(now, collectEvery)/rangeMemories, maxCollectors))
 }
 
 // collectorsRest is how long each of so many collectors is to leave this gateway alone, so that its load does not grow with their number.

@@ -78,6 +78,7 @@ func (a *asker) planRetry(s *search) (handedOver bool) {
 		return false
 	}
 	s.earlier = last.attempts
+	s.earlier.crowd = max(s.earlier.crowd, a.CollectorsOf(s.want))
 	if s.earlier.crowd == 0 && 2*len(last.members) > len(s.entries) {
 		if s.resume(last); s.earlier.failed%2 == 1 {
 			return false // that nearly always does, and each collector would call them all again

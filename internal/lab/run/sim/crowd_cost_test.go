@@ -44,8 +44,8 @@ func TestACrowdOfStrangersGetsItsCertificatesFromEachOther(t *testing.T) {
 
 	before := shown
 	f.mustAllList(members, f.schedule(time.Second, perSecond, strangers, rangeOver(members)))
-	// Each of them lacks most of the certificates. Its first queries still end at members, as do those of each new collector.
-	if count := shown - before; before == 0 || count > len(strangers)*len(members)/3 {
+	// Each of them lacks most of the certificates. The members still add theirs to each word that opens a range, for all 400 ranges of this second.
+	if count := shown - before; before == 0 || count > len(strangers)*len(members)/2 {
 		t.Errorf("the members sent %d certificates for %d strangers", count, len(strangers))
 	}
 }
@@ -73,5 +73,15 @@ func TestAFeedersLoadDoesNotGrowWithItsCrowd(t *testing.T) {
 			t.Errorf("at %d ranges a second, each member got %d datagrams a second", perSecond, each)
 		}
 		f.mustAllList(members, calls)
+	}
+}
+
+func TestASuddenCrowdDoesNotOverrunItsFeedersCore(t *testing.T) {
+	const speed, perSecond = 0.2, 250
+	f, m, members := fleetWithProcess(t, 1, 400, 56)
+	m.SetSpeed(speed)
+	f.mustAllList(members, f.schedule(4*time.Second, perSecond, except(f.Nodes(), members...), rangeOver(members)))
+	if stall := m.Load().LongestStall; stall > base.LongPause/2 {
+		t.Errorf("the longest wait for a turn was %v", stall)
 	}
 }
