@@ -212,6 +212,6 @@ We take it that the blinks cost it tries whose echoes came 300 ms late, which is
 - The largest group is the false extension of holds in trouble. Late word of a flapping gateway looks like a slow pair there. Word could be dated by its relay's round trip.
 - It has never been played to its end on this release. That needs a machine whose host wakes its cores promptly, or a fleet of about 250.
 - Vetoes, and word that a suspect answers, are about a third of the peak in arrivals. They probably follow the ends of fades, when a direct echo would do.
-- A range needs the slowest keeper of each of its dead. Some keeper can mostly deny 2 to 4 s before the one that is asked.
+- A range needs the slowest keeper of each of its dead. Some keeper can mostly deny 2 to 4 s before the one that is asked. [Keepers now share their queries](first-keeper.md).
 - A pair needs less load, not another order. Lookups of one district could cross together, as its feeder does.
 - The searches for denials use small fleets, and missed the lapsing tie. One should ask every gateway of 1,000 whom it would deny, as the simulated check now does.
