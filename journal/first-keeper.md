@@ -73,7 +73,7 @@ Rows have different parents, as other changes were landing. Counts are sums over
 The rise in churn is partly [the second accuser](#what-lost), which was taken out. With all four points off again, a later build had 82 against 85. The retry's lookups were not measured apart. Datagrams rose by 1 to 3%.
 
 In 236 runs of `districts`, `walls`, `ties`, `bridges` and the saved cases, the same three cases denied with sharing and repair's half as without. Runs with a refusal were 24 and 23.
-Of 140 fresh runs of `districts`, `ties` and `bridges`, one denied: seed 77100039, behind a way with a small budget. It does so at the same moment without those changes, and did in 9 of 10 replays before this page.
+Of 140 fresh runs of `districts`, `ties` and `bridges`, one denied: seed 77100039, behind a way with 8 datagrams a second, which is not the default. It does so at the same moment without those changes, and did in 9 of 10 replays before this page.
 Five of those runs missed the limit on idle traffic. Two of them miss it without the changes too, and the other three by 0 to 19%.
 
 With everything as merged, seed 690412 has a storm p99 of 7.05 s and 5 give-ups, against 7.67 s and 14. **That misses 0.6.1's 6.1 s.** The plain `storm` at 1,000 has a damaged p99 of 2.9 s on seed 301, by the rig's count, and nine in ten of its answers come within 0.21 s of the moment that a witness may deny. It was not played at 60,000.
