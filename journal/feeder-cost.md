@@ -17,7 +17,7 @@ The proofs cannot be left out: a member must not be able to have another listed 
 ## What stands
 
 1. **Origins lend each other the proofs.** A collector's list names two earlier origins, and the new one fetches from those. So each serves about one other, with 15 datagrams. The first borrow from the collector, and a lender that is still waiting passes each proof on as it comes. The fourth demand goes to the member. Each origin checks all that it did before.
-2. **Word of the crowd rides on queries.** Each gateway adds it to its next six, and it holds for 16 s. An origin that has it goes straight to a collector. The collectors' calls tell the members how many wait, so the word is renewed while the crowd lasts.
+2. **Word of the crowd rides on queries.** Each gateway adds it to its next six, and it holds for 45 s. At 16 s, the word of five crowds among 60,000 rode 300,000 times a second. An origin that has it goes straight to a collector. The collectors' calls tell the members how many wait, so the word is renewed while the crowd lasts.
 3. **Collectors share 25 calls a second** to a member, or 10 if that is short of CPU.
 4. **A member calls for collectors within a quarter of a second.** Its usual measure has a memory of 2 s, and let half a second of a sudden crowd through.
 5. **Collectors also count their own crowd,** since dead or overrun members say nothing. Retries and origins that hear no member use the word too.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// Word of a crowd lasts crowdLasts, and is news again once it would last crowdRenewed longer, or the crowd has doubled.
-	crowdLasts, crowdRenewed = 16 * time.Second, 6 * time.Second
+	crowdLasts, crowdRenewed = 45 * time.Second, 30 * time.Second
 	// Each gateway adds it to crowdTellings queries, which leaves out under 1% of a fleet.
 	crowdTellings = 6
 	// A range is made known from knownCollectors on. Fewer ranges cost their members little to turn away.
@@ -61,7 +61,9 @@ func (r *Router) CountCrowd(ids skipplus.Range, origins *base.Rate) {
 }
 
 // OnCrowd takes in another gateway's word of a crowd.
-func (r *Router) OnCrowd(m *wire.Crowd) { r.learnCrowd(m.Range, m.Collectors, m.Left.Duration()) }
+func (r *Router) OnCrowd(m *wire.Crowd) {
+	r.learnCrowd(m.Range, m.Collectors, base.Time(m.Left)*wire.CrowdUnit)
+}
 
 func (r *Router) learnCrowd(ids skipplus.Range, collectors uint8, left base.Time) {
 	now := r.Self.Now
@@ -70,10 +72,14 @@ func (r *Router) learnCrowd(ids skipplus.Range, collectors uint8, left base.Time
 		c := kept.Get()
 		return !c.holds(now) || c.ids == ids && (news.until >= c.until+crowdRenewed || news.collectors >= 2*c.collectors && news.until >= c.until)
 	})
-	if collectors > 0 && r.CollectorsOf(ids) == 0 && len(r.crowds) < maxCrowds {
-		r.crowds = append(r.crowds, base.Checked[crowded]{})
-		r.crowds[len(r.crowds)-1].Set(news)
+	if collectors == 0 || r.CollectorsOf(ids) > 0 {
+		return
 	}
+	r.crowds = append(r.crowds, base.Checked[crowded]{})
+	r.crowds[len(r.crowds)-1].Set(news)
+	// The largest are kept, and among equals the earliest, or those would push each other out and come back as news.
+	slices.SortStableFunc(r.crowds, func(a, b base.Checked[crowded]) int { return int(b.Get().collectors) - int(a.Get().collectors) })
+	r.crowds = r.crowds[:min(len(r.crowds), maxCrowds)]
 }
 
 // tellCrowds adds the crowds that are news to the query that has just been queued.
@@ -85,7 +91,7 @@ func (r *Router) tellCrowds(lane pacer.Lane, to netip.AddrPort) {
 		}
 		c.tellings--
 		r.crowds[i].Set(c)
-		left := wire.SpanOf(c.until-r.Self.Now) - 1 // rounded down, so that passing it round cannot keep it alive
+		left := uint8((c.until - r.Self.Now - 1) / wire.CrowdUnit) // rounded down, so that passing it round cannot keep it alive
 		r.Pacer.Post(lane, to, &wire.Crowd{Range: c.ids, Collectors: c.collectors, Left: left})
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 func TestWordOfACrowdRidesOnAFewQueriesAndLapses(t *testing.T) {
 	r, ids := routetest.InFleet(1000, fleet), skipplus.Range{From: 10, To: 20}
-	word := wire.Crowd{Range: ids, Collectors: 5, Left: wire.SpanOf(10 * time.Second)}
+	word := wire.Crowd{Range: ids, Collectors: 5, Left: uint8(10 * time.Second / wire.CrowdUnit)}
 	r.Router.OnCrowd(&word)
 	told := 0
 	for range 20 {
@@ -31,5 +31,15 @@ func TestWordOfACrowdRidesOnAFewQueriesAndLapses(t *testing.T) {
 	}
 	if r.Pass(9 * time.Second); r.Router.CollectorsOf(ids) != 0 {
 		t.Error("it has not lapsed")
+	}
+}
+
+func TestSmallCrowdsKeepNoLargeOneUnknown(t *testing.T) {
+	r, largest := routetest.InFleet(1000, fleet), skipplus.Only(1)
+	for id := range skipplus.ID(50) {
+		r.Router.NoteCrowd(skipplus.Only(10+id), 3)
+	}
+	if r.Router.NoteCrowd(largest, 11); r.Router.CollectorsOf(largest) != 11 {
+		t.Error("it has found no room")
 	}
 }

@@ -195,9 +195,12 @@ func (m *Spare) fields(c *codec) {
 type Crowd struct {
 	Range      skipplus.Range
 	Collectors uint8
-	// Left is how much longer that holds.
-	Left Span
+	// Left is how much longer that holds, in CrowdUnit.
+	Left uint8
 }
+
+// CrowdUnit lets a Crowd hold for a minute.
+const CrowdUnit = 250 * time.Millisecond
 
 func (m *Crowd) fields(c *codec) {
 	c.rangeNear(&m.Range, 0)
