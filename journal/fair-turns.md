@@ -43,6 +43,22 @@ Its line was always fair, so only the last two can show. These are 1,200 gateway
 
 The fourth gains nothing here. It stays since the real machine carried up to 2,000 relayed datagrams a second, for as long as it lagged.
 
+## All changes together
+
+These have the changes to other parts of the same day too. Each figure is one run of `storm`, before and after. None had a false denial, and storm p99 is still 9.3 to 10 s in all.
+
+| | Gave up | Living evicted |
+|---|---|---|
+| The stand-in at 4,800, seed 21 | 1,794; **2,246** | 14; 0 |
+| Seed 23 | 1,050; 383 | 13; 0 |
+| At 1,200, on the fresh seed 41 | 92; 50 | None |
+| Seed 42 | 89; **1,534** | None |
+| Seed 43 | 421; 28 | None |
+| `scripts/throttle.py` at 5%, on the fresh seed 9 | 1,081; 136 | None |
+
+In both runs that got worse, cores fell behind before the storm. On seed 42 that was a false alarm, and a popular gateway then died while it was overrun. Two builds in between gave up 121 and 55 on that seed. On seed 21, two thirds of the keepers' waits were for flanks or holes.
+The earlier evictions of seeds 21 and 23 were not traced. They are gone.
+
 ## What lost
 
 [One patch](patches/laggard-drops-sooner.patch) has these behind switches. The figures are requests that gave up with `--worst 0.7`, on seeds 21, 26 and 27 together.
@@ -58,4 +74,4 @@ The fourth gains nothing here. It stays since the real machine carried up to 2,0
 - **Most false alarms are the prompt gateways'.** In the calm before those storms, half of 2,500 came from a neighbor's word of whom it misses, at a gateway with no lag. Each then probes all its neighbors, the slow among them.
 - **A laggard's view is a seventh of the keepers' waits** there, and holds and flanks over a third.
 - **An origin on the slow core** still has a third of what gives up.
-- **A process that dies while overrun** is still denied only after 20 s. With stalls of 5 s at the onset, we did not shorten that.
+- **A process that dies while overrun** is still denied only after 20 s. With stalls of 5 s at the onset, we did not shorten that. A gateway could take its word back through its messengers once it has caught up, which was not built.
