@@ -78,7 +78,24 @@ Earlier runs on two cores were far worse for both builds. Other work had taken t
 
 ## In a storm
 
-HTTP now carries the load through a storm, with pipelining too: [the bug's page](bugs/s-center-refuses-pipelines-in-a-storm.md) has the causes and each change's gain. At 30,000 a second on one core, the lag stayed under 50 ms, since the door refuses by its backlog first.
+[The bug's page](bugs/s-center-refuses-pipelines-in-a-storm.md) has the causes. These are the refusals among 240,000 requests over HTTP, on 1,000 connections that pipeline. The center had two cores, and 600 gateways and the clients two more, on a machine that was full of other work.
+
+| Each row adds to the one above | Seed 1 | Seed 7, alternating with the row before or after |
+|---|---|---|
+| Before | 11,078; 16,904 | 27,816; 90,494; 36,029 |
+| More memory for questions, and a lag under 120 ms counts for less | 2,702 | |
+| A turn may be 120 ms late | 915 | 16,807; 37,633; 13,016; 15,905; 52,013 |
+| A lag under 120 ms refuses nothing | | 10,941; 6,007 |
+
+In the last run, five sixths were about dead ids whose verdicts the crowded fleet did not reach within 3 s, and the rest were refused for the door's backlog. No traced run was short of memory.
+A real overload still spares the protocol: at 35,000 a second on one core the lag stayed under 50 ms, since the door refuses by its backlog first.
+
+On one core, with no storm, one run of each build gave these thousands a second. None of these changes is in those paths, and the differences are within the machine's noise.
+
+| | HTTP | Pipelined | TLS | Batches | DNS | The Go client |
+|---|---|---|---|---|---|---|
+| Before | 13.2 | 29.6 | 19.3 | 21.3 | 25.6 | 16.9 |
+| After | 16.8 | 32.2 | 14.1 | 64.4 | 22.4 | 14.6 |
 
 Two ways in were only reckoned, as the lab's storm uses HTTP.
 

@@ -56,8 +56,20 @@ The chain applies the same rule. It looks up one id in eight, follows the answer
 | Collectors list the pages | Their lists come without proofs, so the center would still ask each member for one |
 | Passes every 30 ms, to spread the questions | Built first. With cold caches, we reckon that they would take a third of a core at 60,000. A line of members now spreads one pass's questions |
 
+## Among 60,000 real gateways
+
+One run of each scenario had all but the chaining. In `rejoin` both centers were synced, after 20 and 21 s. Filling took 13 s of that, at 4,300 gateways a second, and the sockets dropped about 7%. The living were suspected 287 times, where it had been 1,974. In `storm` that fell from 4,716 to 196.
+
+But no center was synced in `storm`, and a crash was seen after 20 s at the median. A flank that passes over a dead district counts only once it vouches for the gap, which seems not to have happened there. Doubt then crosses the district by half a page for each verdict, and the roll call found most of it.
+So when over half a page in a row comes into doubt, a wide list is now *sounded*: one member in each half page is asked. In a test where no search ends, 3,871 of 4,000 dead were in no search after 5 s, and now 95 are.
+
+## Through a partition
+
+`TestTwoCentersRecordALargePartitionAndItsHeal` has the agent's own recorder behind two simulated centers, one on each side. With `-partition-fleet 30000`, one loses 10,000 gateways and the other 20,000.
+Both lists were right 15 s after the cut, and 7 s after the heal. Each history had one down for each of those gateways and no other, with the right mark, and an up with its outage's id. The API, the quiet feed and the alerts are not in that test.
+
 ## What stands in the way
 
-- **None of this has been timed among 60,000 real gateways.** The rig's 94 µs a gateway make 5.6 s there. The profile is flat, but for opening each answer twice, before and after its proof.
+- **Chaining and sounding have not been timed among 60,000 real gateways.** The rig's 94 µs a gateway make 5.6 s there. The profile is flat, but for opening each answer twice, before and after its proof.
 - **A list is stale while a machine's gateways do not answer.** An overrun gateway reads only its neighbors' datagrams, and an `up` needs its own word. Two machines of 250 caused nearly all suspects in `rejoin`.
 - A center with no roster yet lists page by page, as before.

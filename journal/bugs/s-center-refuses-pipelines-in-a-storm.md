@@ -16,8 +16,8 @@ Once that was mended, real agents still refused 5 to 7%. The 2,000 ranges that w
 ## Fix
 An answer that only waits for its turn is parked. It keeps no goroutine, and is charged its real size to 112 MiB of its own. That takes 60,000 of the field's mix.
 
-The memory for questions now holds a quarter of the load for 3 s. A lag counts in full only from 120 ms, and a center keeps back three times its lag of a request's time, in place of a third of it.
-Of 240,000 requests in a storm among 600 real gateways, 16,904 were refused before, 2,702 with the memory and the shorter refusals, and 915 once a late turn was allowed 120 ms too. Each is one run on two cores of a busy machine.
+The memory for questions now holds a quarter of the load for 3 s. A lag has requests refused only from 120 ms, and a center keeps back three times its lag of a request's time, in place of a third of it.
+[The notes](../center-speed.md#in-a-storm) have each change's gain, and what is still refused for want of CPU.
 
 ## Cost
 A center's clients may hold 112 MiB more, and its waiting questions 180 MiB in place of 96.

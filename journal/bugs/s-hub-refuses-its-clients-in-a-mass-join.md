@@ -27,9 +27,10 @@ Each row adds to the one above, and is one simulated run with certificates and t
 ## Cost
 A caller that is blocked from a busy seed must ask its helpers again. At 100 newcomers a second, the slowest 1% of joins took 9.2 s in place of 6.8.
 Each newcomer still gets the key and referrals from every seed, so 67 a second take four fifths of a hub's budget.
+A hub that had collapsed passed its callers on, which is cheaper for the fleet. Now each newcomer sets out from all three hubs, and the simulated join has a third more changes of neighbors. On real machines those rose from 1.27 to 1.92 million, beside other changes. To follow only the first seed's referrals was not tried, as a joiner may be the only tie between two fleets.
 
 ## Tried in vain
 Ignoring helpers only while over 48 callers wait. Those are passed on in batches, so that held only now and then.
 
 ## Test
-`TestHubsServeTheirClientsWhileACrowdJoinsThroughThem`, where 13 of 32 lookups ran out of time before, and `TestANewcomerHasNobodyLookForASeedThatHasAnswered`. No test fails without the second change alone. The fix was not played on real machines.
+`TestHubsServeTheirClientsWhileACrowdJoinsThroughThem`, where 13 of 32 lookups ran out of time before, and `TestANewcomerHasNobodyLookForASeedThatHasAnswered`. No test fails without the second change alone. On real machines, 5 of the hubs' requests gave up where 49 had, all in one stretch at one hub, which was not traced.

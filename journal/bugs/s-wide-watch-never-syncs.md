@@ -12,7 +12,7 @@ The first `synced` took 18 to 135 s, or never came. In a storm's return, the cen
 `synced` needed a moment with no doubt about any gateway. The center also asked for more than it could read, and filled its neighbors' links with relayed tries. [The notes](../wide-watch.md) have the rest.
 
 ## Fix
-A wide list is judged by its oldest doubt. A center's watch slows down as it lags, chains its first list, and relays no more than a default budget.
+A wide list is judged by its oldest doubt. A center's watch slows down as it lags, chains its first list, sounds the list for a dead district, and relays no more than a default budget.
 
 ## Cost
 A list of over 1,024 may say `synced` while changes of the last 5 s are still being confirmed. A center reaches at most 320 blocked gateways a second through relays.
@@ -21,4 +21,4 @@ A list of over 1,024 may say `synced` while changes of the last 5 s are still be
 More frequent passes, which cost too much.
 
 ## Test
-`TestAWideListIsSyncedAndStaysSoWhileGatewaysKeepJoining`, `TestThePagesOfADeadDistrictHoldUpNoOthers` and `TestACenterSparesItsNeighborsWhenThousandsAreSlowToAnswer` failed before. The fix was measured only in the simulator.
+`TestAWideListIsSyncedAndStaysSoWhileGatewaysKeepJoining`, `TestThePagesOfADeadDistrictHoldUpNoOthers` and `TestACenterSparesItsNeighborsWhenThousandsAreSlowToAnswer` failed before. So did `TestACenterSearchesADeadDistrictThoughNoFlankVouchesForIt`. On real machines, a part of the fix had both centers synced in `rejoin` within 21 s, and none in `storm`. The whole was not played there.

@@ -51,8 +51,8 @@ func (n *Node) noticeLag(waited time.Duration) {
 	}
 	n.lag.until, n.lag.worst = n.now+starvedFor, max(n.lag.worst, waited)
 	// Requests that have waited out a stall in their sockets could no longer end on time, so they are refused for as long again.
-	if n.crowded() {
-		n.stayBusy(n.busyFor(waited))
+	if n.crowded() && waited >= n.refusesFrom() {
+		n.stayBusy(min(waited, starvedFor))
 	}
 	n.stir()
 	n.core.Lagged(n.now, waited)
@@ -66,17 +66,8 @@ func (n *Node) shedsFor(lag time.Duration) time.Duration {
 	return starvedFor
 }
 
-// busyFor is how long a crowd is refused after a lag. That costs a center twenty requests a millisecond,
-// so a hiccup counts for less than it has lasted. From shedFrom on, it counts in full.
-func (n *Node) busyFor(lag time.Duration) time.Duration {
-	if n.IsCenter() {
-		lag = min(lag, max(2*lag-shedFrom, 0))
-	}
-	return min(lag, starvedFor)
-}
-
-// overdueAfter is how late a turn may be before a crowd is refused.
-func (n *Node) overdueAfter() time.Duration {
+// refusesFrom is how late work may be before a crowd is refused. Each millisecond of that costs a center twenty requests, so it bears a hiccup.
+func (n *Node) refusesFrom() time.Duration {
 	if n.IsCenter() {
 		return shedFrom
 	}

@@ -44,7 +44,7 @@ func TestAHiccupCostsACentersClientsNoRefusalAndLeavesThemTimeForAVerdict(t *tes
 	t.Parallel()
 	const timeout, verdict = 3 * time.Second, 2500 * time.Millisecond
 	center := nodetest.Start(t, node.Config{ID: 2, Budget: 4096})
-	if busy, toWork := center.AfterHiccup(60*time.Millisecond, timeout); busy > 0 || toWork < verdict {
+	if busy, toWork := center.AfterHiccup(100*time.Millisecond, timeout); busy > 0 || toWork < verdict {
 		t.Errorf("after a hiccup it refuses for %v, and gives a request %v", busy, toWork)
 	}
 	if busy, toWork := center.AfterHiccup(time.Second, timeout); busy != time.Second || toWork != 2*time.Second {

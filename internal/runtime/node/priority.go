@@ -111,7 +111,7 @@ func (n *Node) expectTurn(at base.Time) {
 	}
 	n.reviewGathering()
 	overdueAt := agenda.Never
-	if grace := n.overdueAfter(); n.crowded() && at < agenda.Never-grace {
+	if grace := n.refusesFrom(); n.crowded() && at < agenda.Never-grace {
 		overdueAt = at + grace
 	}
 	n.priority.overdueAt.Store(int64(overdueAt))
