@@ -78,6 +78,14 @@ Five of those runs missed the limit on idle traffic. Two of them miss it without
 
 With everything as merged, seed 690412 has a storm p99 of 7.05 s and 5 give-ups, against 7.67 s and 14. **That misses 0.6.1's 6.1 s.** The plain `storm` at 1,000 has a damaged p99 of 2.9 s on seed 301, by the rig's count, and nine in ten of its answers come within 0.21 s of the moment that a witness may deny. It was not played at 60,000.
 
+These are five fresh seeds of `mixed-storm` at 1,000, on 9e883bb0, which also has the same day's changes to the holds. No run had a false denial.
+
+| Seed | 881 | 882 | 883 | 884 | 885 | Sum |
+|---|---|---|---|---|---|---|
+| Storm p99 on 0.6.1; now, s | 8.3; 8.1 | 8.1; 7.7 | 7.5; 7.4 | 10; 10 | 10; 8.4 | |
+| Gave up | 54; 23 | 41; 20 | 25; 7 | 117; 42 | 72; 33 | 309; 125 |
+| Violations | 1; 0 | 1; 0 | 0; 0 | 7; 1 | 1; 0 | 10; 1 |
+
 ## Why narrow members jam
 
 In the check's phase of mixed links, a fifth of the feeders narrow and another fifth get 300 ms more, at the same moment. This is what a member of 8,000 bytes a second was offered.
