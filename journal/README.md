@@ -48,6 +48,7 @@ The rest of this page lists every decision by its subject.
 | [late-verdicts](late-verdicts.md) | Why verdicts come late, and why storms were marked | The marks are mended |
 | [check-refusals](check-refusals.md) | What the independent check refuses, by cause; who is waited for beside a starved machine; leads for far keepers; the cold start beside 0.6.1 | Churn and a pair are far less late; the check still fails |
 | [mishaps](mishaps.md) | Scenarios of a bad rollout, a backhaul and a firewall; a center scouts for itself | Stands |
+| [mishaps-traced](mishaps-traced.md) | Why those three had refusals: restarts, strangers, inquests and blinks | Stands |
 | [soak](soak.md) | Why idle traffic rises under churn, and where it stops | Nothing changed |
 | [founding](founding.md) | A new fleet is founded on word that all are at rest | Stands |
 | [roster](roster.md) | Every gateway keeps the fleet's ids: trust, merges, forgetting, and bulletins for mass joins | Stands |

@@ -204,7 +204,7 @@ We logged what passed for news in trouble. On both seeds it began with a gateway
 All 56 violations of `backhaul` on seed 831102 are ranges of one feeder, and all wait for one member. Before the drop, that gateway had told its neighbors that it was jammed.
 We take it that the blinks cost it tries whose echoes came 300 ms late, which is what a full shared channel looks like. Its neighbors so doubted it only 13 s after the drop, and had no verdict when the backhaul returned 8 s later.
 
-**It is not fixed.** Prompt echoes from its own district would tell this from a channel, but not from a site behind one narrow uplink, which needs the ceiling.
+It is [fixed now](bugs/s-blinking-backhaul-passes-for-a-jam.md). Prompt echoes from its own district would tell this from a channel, but not from a site behind one narrow uplink, which needs the ceiling.
 
 ## What is left
 

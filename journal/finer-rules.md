@@ -64,7 +64,7 @@ A single blocked gateway has the first two as well, so they count only where the
 
 While it stands, those losses are not denied, and no range grows. A gateway that has started since then, or has forgotten its losses, denies only those that it has held itself, and ids that the roster lacks.
 
-The word names the *ways* that carried the proof. A keeper asks them for a gateway that gives no answer, and after 10 s to hold an *inquest*. Each way tries the last address, and has two gateways on either side do so. The id may be denied while every way has just said that all those tries fail. One that answers gets no other inquest for 5 s.
+The word names the *ways* that carried the proof. A keeper asks them for a gateway that gives no answer, and after 10 s to hold an *inquest*. Each way tries the last address, and has two gateways on either side do so. The id may be denied while every way has just said that all those tries fail. One that answers gets no other inquest for 5 s. A gateway has room for 24 for each default budget of its own, and a center shares them out among up to 64 pairs.
 
 A lookup or a range crosses by *ferry*, once for all who ask: the near way asks the far one, and that a *scout* among its neighbors, which calls the members. Only the living come back, and a way that is a member adds its own word. If a member stays missing, the way also tries a scout at random, and the ways of other ties. While a tie stands, these messages go ahead of the repair beyond its reserved half.
 
@@ -99,7 +99,7 @@ It learns those while the trials run, so that adds a round trip only where the v
 
 A gateway that remembers a fleet of over 1,024 knocks on its seeds only after 1.5 s. In a crowd that has found the fleet, each knocks at its own time within 20 s more, and names its fleet only if it is asked or not answered.
 It tries a remembered peer through a relay only once a direct try has failed while some view listed that peer.
-For its first 0.15 s a run gives no word, and answers no member's try. If it remembers a fleet, it answers directly for its first 2.3 s, even if it was asked through a relay.
+For its first 0.15 s a run gives no word, and answers no member's try. The calls of that time are answered along with the first try. If it remembers a fleet, it answers directly for its first 2.3 s, even if it was asked through a relay.
 One that lags, and has a neighbor that is joining too, [counts on its remembered peers](joins-under-lag.md) for its first 2.5 s and two lags. It calls nobody whom those would displace, and is not placed meanwhile.
 
 Beside a recent death or another joiner, views may not show them all, so it waits as long as a Recent tenure does. So does one that returns to a fleet of up to 256, until the seeds that it does not remember have answered. That takes 5 s more if an eighth of its neighbors need relays.

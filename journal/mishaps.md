@@ -29,7 +29,7 @@ Bisecting on seed 11 gave 41 before [the ferry's change](crossing.md), and 145 a
 Two seeds cannot tell these apart. We took the last, since a center that is one end of a pair must still ask the other end, and it needs no second kind of search. The other two were each a three-line test of `Center` in `Searches.adopt`: see [the first](patches/center-searches-whole.patch) and [the second](patches/center-always-scouts.patch).
 
 ## What is left
-[A later page](holding-back.md) has the cause of the first two, and later figures.
+[A later page](holding-back.md) has the cause of the first two, and [another](mishaps-traced.md) the latest figures.
 
 - `firewall` still has 0.2 to 0.4% of its requests give up, nearly all of them ranges, and can break P9.
 - There, the p99 of absent ids was 0.7 s on 0.6.1 with seed 11, and is 3.9 s now. That is not traced.

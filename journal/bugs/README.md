@@ -571,6 +571,7 @@ Some came from the fixes above, and were in no release.
 | [Two agents miss twin leaves behind NAT](s-twin-leaves-across-a-partition.md) | open |
 | [Whoever has `ca.crt` can keep newcomers from a seed](s-flood-with-ca-crt.md) | open |
 | [A NAT that keeps the port gave no `short_binding`](s-kept-port-hides-a-short-binding.md) | fixed |
+| [A backhaul that blinked passed for a jam](s-blinking-backhaul-passes-for-a-jam.md) | fixed |
 | [A batch of leaves jammed a narrow link](s-batch-of-leaves-jams-a-narrow-link.md) | fixed |
 | [A busy center blamed its budget](s-busy-center-blames-its-budget.md) | fixed |
 | [A canceled request froze an agent's watches for a minute](s-cancel-freezes-watches.md) | fixed |
@@ -587,9 +588,11 @@ Some came from the fixes above, and were in no release.
 | [A district that restarted behind a narrow pair was denied after its joins were acknowledged](s-restart-behind-a-narrow-pair.md) | fixed |
 | [A down between slow neighbors is dated after the death](s-down-between-slow-neighbors-is-dated-late.md) | fixed |
 | [A dropped revocation kept gateways out for good](s-dropped-revocation-keeps-gateways-out.md) | fixed |
+| [A feeder that tripped behind a firewall was refused for the whole block](s-feeder-trips-behind-a-firewall.md) | fixed |
 | [A flapping port broke a leaf's plan](s-flapping-port-breaks-a-plan.md) | fixed |
 | [A fleet that had given up its hosts stayed marked](s-fleet-without-hosts-stays-marked.md) | fixed |
 | [A full disk withheld a stored alarm](s-full-disk-withholds-an-alarm.md) | fixed |
+| [A gateway at another's former address took its own id for disputed](s-former-address-is-told-of-a-twin.md) | fixed |
 | [A gateway that had missed a replacement refused the right files](s-missed-replacement-refuses-the-reload.md) | fixed |
 | [A gateway that kept lagging never had a roster, so its outage list was never complete](s-lagging-fleet-has-no-roster.md) | fixed |
 | [A host answered leaves from the wrong address](s-host-answers-from-the-wrong-address.md) | fixed |
@@ -662,6 +665,7 @@ Some came from the fixes above, and were in no release.
 | [An overrun gateway turned its lag into loss](s-overrun-gateway-turns-lag-into-loss.md) | fixed |
 | [Answers hid that a member and a leaf had one id](s-conflict-of-member-and-leaf-hidden.md) | fixed |
 | [Any member could pass for a host](s-member-passes-for-a-host.md) | fixed |
+| [Behind a firewall, queries and answers for strangers were lost](s-firewall-cuts-off-strangers.md) | fixed |
 | [Beside slow machines, word of a hidden gateway goes round for three times its lease](s-hidden-word-outlives-its-lease.md) | fixed |
 | [Beside the last build, a revoked leaf was never told](s-badge-field-in-the-middle.md) | fixed |
 | [Constraints on directory names that are not critical are ignored](s-constraints-that-are-not-critical.md) | impossible |
@@ -680,6 +684,7 @@ Some came from the fixes above, and were in no release.
 | [Part of a site stayed at an IP version that its uplink had lost](s-large-site-stays-at-a-dead-ip-version.md) | fixed |
 | [Replacing the authority could leave the old group key in use](s-old-key-outlasts-the-replacement.md) | fixed |
 | [Requests within the manual's limits were refused as overloaded](s-memory-classes-do-not-fit-the-limits.md) | fixed |
+| [Restarts passed for a block, and held the whole fleet's dead](s-restarts-pass-for-a-block.md) | fixed |
 | [Retired leaves ended the mark of a long partition](s-retired-leaves-end-the-mark.md) | fixed |
 | [Silent leaves kept a stream from naming the survivors](s-silent-leaves-fill-the-window.md) | fixed |
 | [The count by a tag passed over a twin](s-count-by-tag-passes-a-twin.md) | fixed |

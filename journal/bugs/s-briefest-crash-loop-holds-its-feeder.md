@@ -22,5 +22,8 @@ A gateway that restarts at once is heard by its neighbors up to 0.15 s later. A 
 - [Answering all early queries](../patches/s-briefest-crash-loop-keeps-early-calls.patch) right behind the first calls ended the refusals. But it brought the wrong `silent_ms` back for runs of 110 to 190 ms. In a fleet of over 32, only six peers get a first call before the first echo, and the denier is seldom among them. For the same reason, a query that arrives between 150 ms and that echo can still cause it.
 - Ignoring only the neighbors' probes left 89 to 175 of 175 ranges refused, since the run still answered helpers and pleas. Ignoring those too left up to 75, since a former neighbor's challenge made it a neighbor again.
 
+## What is left
+The finder's script on real agents had none of 10 ranges refused with runs of 0.12 s, against all 10 before. With runs of 0.16 s it had 1 of 10. In the simulator that was 4 of 4,200, all with runs of 153 to 158 ms. Such a run is [up for only a moment](n-flapping-link-holds-its-feeder.md).
+
 ## Test
 `TestACrashLoopOfTheBriefestRunsDoesNotHoldUpItsFeeder` tries 13 lengths from 110 to 194 ms. Seven failed before the fix.

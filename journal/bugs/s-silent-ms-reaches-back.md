@@ -21,7 +21,7 @@ A query that comes in a run's first 0.15 s is answered only at its next try.
 The first half alone left 10 of 18 wrong: runs of under 0.2 s were found before their first calls had left. Keeping silent for three rounds let a crash loop with runs of 0.2 s hold up its feeder. Keeping silent only until its first datagram left 6 wrong.
 
 ## What is left
-If that call is lost, or the run remembers no peer, the denier still does not know of it. On a lossy link the count can also begin at a lost probe, about a second before the gateway's last answer to another.
+If that call is lost, or the run remembers no peer, the denier still does not know of it. Nor may it in a fleet of over 32, where only six peers are called before the first echo. On a lossy link the count can also begin at a lost probe, about a second before the gateway's last answer to another.
 
 ## Test
 `TestTheSilenceOfAGatewayBeginsAfterItsLastBriefRun`, which failed before the fix.
