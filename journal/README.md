@@ -81,6 +81,7 @@ The rest of this page lists every decision by its subject.
 | [pairs-in-weather](pairs-in-weather.md) | In bad weather, one accusation raises the alarm, and the first hold after a calm is told | Stands |
 | [first-keeper](first-keeper.md) | A request uses the first keeper that may deny, and repair keeps to half of a full link | Stands |
 | [flanks](flanks.md) | A loss beside a hidden gateway waits for a direct answer from each side. One rule begins every hold | Stands |
+| [second-word](second-word.md) | A gateway that was heard once, and died, is no sign of a block. Extensions second each other only about one moment | Stands |
 | [brief-holds](brief-holds.md) | Holds are brief where links are quick, and a retry keeps its last calls | Stands. Holds that end with their cause are in the patches |
 | [ties](ties.md) | What it costs to deny nobody behind a block with life behind it | Stands |
 | [merges](merges.md) | Two fleets that meet | Stands |

@@ -86,7 +86,7 @@ We counted a keeper's looks at a gateway that had been dead for over 7 s, while 
 
 ## To try next
 
-None of these was built.
+None of these was built. [A later page](second-word.md) prevents most of the false signs instead.
 
 - **End the hold of a way by evidence.** In `fades`, a relay begins it 0.7 to 1.7 s after a wide fade has ended. Without that one reason, no other hold began, and the p99 went from 6.6 to 4.4 s, on one seed. In `sites` it gained nothing. Tell it only 2 s ahead, and lengthen it while the relayed datagrams go on. That needs no new field.
 - **A hold that has all but ended still holds later losses for its whole length.** In `sites`, four began 8 s after their date, with 0.2 to 0.7 s left.

@@ -593,6 +593,7 @@ Some came from the fixes above, and were in no release.
 | [A fleet that had given up its hosts stayed marked](s-fleet-without-hosts-stays-marked.md) | fixed |
 | [A full disk withheld a stored alarm](s-full-disk-withholds-an-alarm.md) | fixed |
 | [A gateway at another's former address took its own id for disputed](s-former-address-is-told-of-a-twin.md) | fixed |
+| [A gateway that dies just after a fade holds up the dead around it](s-dead-gateway-passes-for-hidden.md) | fixed |
 | [A gateway that had missed a replacement refused the right files](s-missed-replacement-refuses-the-reload.md) | fixed |
 | [A gateway that kept lagging never had a roster, so its outage list was never complete](s-lagging-fleet-has-no-roster.md) | fixed |
 | [A host answered leaves from the wrong address](s-host-answers-from-the-wrong-address.md) | fixed |
@@ -700,6 +701,7 @@ Some came from the fixes above, and were in no release.
 | [Three browser tests failed on a loaded machine](s-browser-tests-fail-on-a-loaded-machine.md) | fixed |
 | [Two leaves with one id did not warn](s-cloned-leaves-do-not-warn.md) | fixed |
 | [Two leaves with one id hid their conflict at two hosts of a site](s-twin-leaves-settle-at-two-hosts.md) | fixed |
+| [Two unrelated troubles hold all of a fleet's dead for 20 s](s-two-troubles-extend-a-hold.md) | fixed |
 | [Upgraded agents amid 0.6.1 denied every leaf](s-upgraded-agents-deny-every-leaf.md) | fixed |
 | [Watchers that kept up were cut off as slow readers](s-prompt-watchers-are-cut-off.md) | fixed |
 | [With a fleet key, replays brought a dead leaf up in a watch](s-replays-bring-a-leaf-up.md) | fixed |
