@@ -131,4 +131,5 @@ We guessed that queries wait in a weak origin's lanes, since some left 2.5 s lat
 - **Holds.** At 1,000, the check's phases of mixed links and churn still had 79 and 70 violations in their first 27 s, against 73 and 70 in the whole phases before. Their verdicts come after 5 to 7 s, and most keepers hold until 9 to 11 s.
 - **The verdict.** A dead gateway on a satellite is first suspected after 2.8 s, and denied after 8 s. Those deaths set the p99, and the aim of 5 s is below the floor.
 - **A weak origin's last call.** With the lookup before it, that outlasts one attempt, so such an origin needs two for any gateway that is dead.
+- **A range of 32 in bad weather** takes about 3 s with no fault, and each retry goes to a collector that must begin a round. In `districts`, seed 880100021, one failed eight attempts in a row after the heal, which breaks P4. Two other runs ended so on other builds. Of 18 fresh runs of that family, none did before this page or after, so it is not known whether that has become likelier.
 - **The first 4 s of a jam.** No change above touched those.
