@@ -679,6 +679,7 @@ Some came from the fixes above, and were in no release.
 | [No leaf joined after a storm that took half the members](s-leaves-cannot-join-after-a-storm.md) | fixed |
 | [Of a member and a leaf with one id, a watch kept the one that had stopped](s-watch-keeps-the-stopped-namesake.md) | fixed |
 | [On an overrun machine, gateways with clients starve the others, which are denied](s-clients-starve-their-housemates.md) | fixed |
+| [One lost question to a host hid a conflict](s-lost-question-hides-a-conflict.md) | fixed |
 | [One slow verdict, or a fade elsewhere, blurred the dates of unrelated outages](s-one-slow-verdict-blurs-every-date.md) | fixed |
 | [One starved machine holds all of a storm's dead for over 10 s](s-starved-machine-holds-every-death.md) | fixed |
 | [One step's events beyond the 16,384th were dropped](s-large-step-drops-events.md) | fixed |

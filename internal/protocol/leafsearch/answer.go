@@ -10,12 +10,16 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// contestTries is how often hosts are asked before a member that has a leaf's id is given without their word.
+// The first try goes to one host, so one lost datagram spoils it. The second goes to both sites, and the third to all.
+const contestTries = 3
+
 // ready reports whether waiting could no longer change the answer.
 // A member that has a leaf's id waits for a host's word, which may be of a conflict, unless that comes after a time.
 func (r *request) ready(askedBefore base.Time) bool {
 	members := r.members.answer
 	if !r.isRange && r.foundOne() {
-		return true
+		return len(r.questions) == 0 || !r.questions[0].awaitsFirstWord(askedBefore)
 	}
 	if members == nil {
 		return false

@@ -163,7 +163,7 @@ func (ss *Searches) stepRequest(r *request) base.Time {
 		next = min(next, ss.canvass(r))
 	}
 	ss.askMembers(r)
-	if r.ready(ss.Self.Now-ss.patience()) || ss.Self.Now >= r.deadline {
+	if r.ready(ss.Self.Now-contestTries*ss.patience()) || ss.Self.Now >= r.deadline {
 		ss.Deliver(r.answer(ss.Self.Now))
 		return base.Never
 	}
