@@ -7,8 +7,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-func TestSuspectsThatHaveToldOfLagSpreadNoAlarm(t *testing.T) {
-	for lag, spreads := range map[uint8]bool{0: true, 1: false} {
+// They may be a busy district behind a block, whose bridge learns of that only from the accusations.
+func TestSuspectsSpreadTheAlarmThoughTheyHaveToldOfSomeLag(t *testing.T) {
+	for lag := range uint8(2) {
 		o := newObserver(t)
 		late := o.Table.Neighbors[2:6]
 		for _, n := range late {
@@ -19,8 +20,8 @@ func TestSuspectsThatHaveToldOfLagSpreadNoAlarm(t *testing.T) {
 		if !late[0].Doubted() {
 			t.Fatalf("after a lag of %d, there is no suspect", lag)
 		}
-		if told := o.receivers(with("Suspect", "Reach")); len(told) > 0 != spreads {
-			t.Errorf("after a lag of %d, the alarm went to %d", lag, len(told))
+		if told := o.receivers(with("Suspect", "Reach")); len(told) == 0 {
+			t.Errorf("after a lag of %d, the alarm went to nobody", lag)
 		}
 	}
 }

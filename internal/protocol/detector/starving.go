@@ -2,7 +2,6 @@ package detector
 
 import (
 	"net/netip"
-	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -97,14 +96,6 @@ func (d *Detector) noteOnset(starved netip.AddrPort) {
 			n.NoteHousemate()
 		}
 	}
-}
-
-// mayBeLate reports whether a suspect, or another at its address, has lately told of some lag. It is tried like any other, but is no sign of a storm.
-// A starved machine would otherwise have the whole fleet probed, and that starves the next.
-func (d *Detector) mayBeLate(suspect *overlay.Neighbor) bool {
-	return slices.ContainsFunc(d.table.Neighbors, func(n *overlay.Neighbor) bool {
-		return n.Address.Addr() == suspect.Address.Addr() && n.Shortage().Lag > 0 && d.self.Now-n.HeardAt() < safety.OverrunLasts
-	})
 }
 
 // Foretold reports whether a stall was one that all neighbors had been told to allow for.

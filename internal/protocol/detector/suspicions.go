@@ -22,8 +22,6 @@ func (d *Detector) Suspicions(told *overlay.Neighbor) wire.Suspect {
 		case !n.Doubted() || n.Helper().IsValid() || len(m.IDs)+len(m.Unsure) == maxSuspects:
 		case n.PresumedDead() && told.ViewCurrent() && !d.table.Hints.Holds(told.Slot, n.ID):
 			// That one is no witness, or has dropped the suspect too. This gateway's view tells it enough.
-		case !d.Ways().Few() && !d.table.Hints.Holds(told.Slot, n.ID) && !n.HasWitness(told.ID) && d.mayBeLate(n):
-			// To one that is no witness it would only be a reason for an alarm.
 		case n.Accused():
 			m.IDs = append(m.IDs, n.ID)
 		default:

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -30,24 +29,17 @@ func TestWordOfALaggardsListingDoesNotGoRoundForGood(t *testing.T) {
 	}
 }
 
-func TestWordOfOneThatHasToldOfSomeLagHoldsNoFleet(t *testing.T) {
-	for _, toldTo := range []string{"nobody", "this gateway", "the helper"} {
-		r, late := newRig(), right[0]
-		r.forgetInViews(right[:3]...)
-		if toldTo == "this gateway" {
-			r.Neighbor(late).Synced(r.Self.Now, &wire.Sync{Neighbor: true, Wanted: true, Joined: true, Lag: 1})
-		}
-		r.wait(step)
-		r.miss(late)
-		r.lose(right[1])
-		r.lose(right[2])
-		for range (safety.Fade + time.Second) / step {
-			r.wait(step)
-			r.OnSought(repairtest.From(bridge), &wire.Sought{By: coretest.Peer(late), Answering: true, Late: toldTo == "the helper"})
-			r.review()
-		}
-		if held := len(repairtest.Only[*wire.Tie](r.Take())) > 0; held != (toldTo == "nobody") {
-			t.Errorf("with its lag told to %s, a hold was begun: %v", toldTo, held)
-		}
+// Flanks allow only for a notable lag, so nothing else would keep a district that stutters behind a block from being denied.
+func TestASlightLagIsNoExcuseForWordFromAcross(t *testing.T) {
+	r, late := newRig(), right[0]
+	r.forgetInViews(right[:3]...)
+	r.Neighbor(late).Synced(r.Self.Now, &wire.Sync{Neighbor: true, Wanted: true, Joined: true, Lag: 1})
+	r.wait(step)
+	r.miss(late)
+	r.lose(right[1])
+	r.lose(right[2])
+	r.pass(safety.Fade+time.Second, func() { r.hearOfAnswer(late) })
+	if !r.Held(right[1]) {
+		t.Error("the losses beside it are not held")
 	}
 }

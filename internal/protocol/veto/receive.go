@@ -99,13 +99,10 @@ func (v *Vetoes) OnRelayed(origin, way wire.Pointer, waited base.Time) {
 // OnSought takes in a helper's word that it has heard another gateway.
 func (v *Vetoes) OnSought(from *session.Sender, m *wire.Sought) {
 	v.OnWord(m.By, cmp.Or(from.Via, from.Address), m.Waited.Duration()+from.Waited.Duration())
-	c, helper := v.findCrossing(m.By.ID), v.Table.Neighbors.At(from.Pointer)
-	if c != nil && (m.Late || m.Overrun > 0) {
-		c.lagged = true
-	}
 	if !m.Answering {
 		return
 	}
+	c, helper := v.findCrossing(m.By.ID), v.Table.Neighbors.At(from.Pointer)
 	if c != nil {
 		c.vouched = true
 	}

@@ -81,7 +81,7 @@ func (v *Signs) holdForSuspects() {
 func (v *Signs) holdForCrossings() {
 	for i := range v.crossings {
 		c := &v.crossings[i]
-		if losses, _ := v.lossesSince(c.missedAt - safety.SameBlock); c.answered || c.disowned || losses < wallCrossings || c.mayBeLate() || v.lags(c.id) {
+		if losses, _ := v.lossesSince(c.missedAt - safety.SameBlock); c.answered || c.disowned || losses < wallCrossings || v.lags(c.id) {
 			continue
 		}
 		e := v.ownEvidence()
@@ -95,7 +95,7 @@ func (v *Signs) holdForCrossings() {
 // Those take longer than a verdict, and than any wait for first word.
 func (v *Signs) holdForDetour(d *detour) {
 	v.offerLead(d)
-	if d.open || d.rounds > 2*proofRounds || len(d.hidden) == 0 || v.seconded() || v.lag(v.Table.Neighbors.Find(d.ID)) > 0 {
+	if d.open || d.rounds > 2*proofRounds || len(d.hidden) == 0 || v.seconded() || v.lags(d.ID) {
 		return
 	}
 	if v.MissesMost() && v.CutOff() {

@@ -105,8 +105,6 @@ type Sought struct {
 	Direct bool
 	// Poll is as in the Seek. Such a question is no word of the asker.
 	Poll bool
-	// Late: By has told the sender of some lag. One that falls behind has room to tell only a few in each turn.
-	Late bool
 	// Overrun is as in the Seek, which By has sent.
 	Overrun uint8
 	Queued
@@ -114,7 +112,7 @@ type Sought struct {
 
 func (m *Sought) fields(c *codec) {
 	c.pointer(&m.By)
-	c.flags(&m.Answering, &m.Stray, &m.Direct, &m.Poll, &m.Late)
+	c.flags(&m.Answering, &m.Stray, &m.Direct, &m.Poll)
 	integer(c, &m.Waited, 1)
 	integer(c, &m.Overrun, 1)
 }
