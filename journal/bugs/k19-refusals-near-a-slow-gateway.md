@@ -25,3 +25,15 @@ Status: open. Four causes are fixed.
 
 **A word that had come.** In seed 18 of `--vary links`, a range of one id ran out of time a second after that gateway had answered another request at the same origin. Any range now takes such a word for a member that it has tried in vain.
 That request now ends with the other, and the seed passes. But its script refuses as often as before, in 14 to 18 replays of 200, mostly lookups of absent ids.
+
+**Two tests that luck turned.** Seed 18 and `only-a-slow-neighbor-is-left` (its seed plus 7) began to fail with no rise in their rates.
+Of 100 replays each, 12 and 1 failed on 3d4a3d5d, 14 and 1 on 62eb5e31, and 11 and 2 on 4fee0fbf.
+The case turned after 18569705 and by 62eb5e31, and seed 18 after that and by 94aecebb.
+
+| Test | What the request waited for | Change |
+|---|---|---|
+| Seed 18 | The best kin was joining, had just woken, and suspected all its neighbors. So it asked only the nearest acknowledged one, which did not have the id in range. A nearer joiner gained tenure 4 s before the deadline, and had not been asked | A joining best kin also asks up to three nearer joiners on each side, if it can afford that. They deny by the same rule as before |
+| The case | Nothing held it. Four denials in a row never arrived over a link with 5% loss, and a round trip of 2.5 s leaves time for three tries | Where a round trip takes over 2 s, a lookup's third try and its answer go twice |
+
+**Both now pass partly by luck.** In 300 replays, seed 18 fails 43 times against 49 on 4fee0fbf, and the case 3 times against 5. Neither gain is beyond chance.
+In three of four failing replays of seed 18 that were read, no restarted gateway had joined again until the request's last second, which is the open cause above.

@@ -28,6 +28,8 @@ const (
 	maxHops = 24
 	// repeatsKept is plenty, since a repeat leaves right behind the first.
 	repeatsKept = 16
+	// joinersAsked bounds the copies that a joining best kin sends to other joiners on one side, as in a cold start.
+	joinersAsked = 3
 )
 
 // Parts are the layers that routing works with.
@@ -164,6 +166,7 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 
 // mayDeny returns those who are likeliest to have tenure for an id whose best kin is this gateway. If that is still joining, so may
 // they all be. The nearest acknowledged neighbor on either side of the id may then have it from before they came.
+// Nearer joiners keep the query too, since one may gain tenure while it waits, and outlast this run.
 func (r *Router) mayDeny(id skipplus.ID) []wire.Pointer {
 	others := r.known.LikelyNeighbors(r.known.Subject(id))
 	if r.Self.Joined && r.Pacer.AmongChannels() && len(others) > 1 {
@@ -174,14 +177,18 @@ func (r *Router) mayDeny(id skipplus.ID) []wire.Pointer {
 		return others
 	}
 	for _, side := range base.BothSides {
+		joiners := 0
 		for n := range r.Table.Neighbors.Outward(id, side) {
-			if n.Joining || n.Doubted() {
+			if n.Doubted() || n.Joining && (joiners == joinersAsked || !r.Pacer.Afford(joinersAsked)) {
 				continue
 			}
 			if !slices.Contains(others, n.Pointer) {
 				others = append(others, n.Pointer)
 			}
-			break
+			if !n.Joining {
+				break
+			}
+			joiners++
 		}
 	}
 	return others
