@@ -37,3 +37,7 @@ The case turned after 18569705 and by 62eb5e31, and seed 18 after that and by 94
 
 **Both now pass partly by luck.** In 300 replays, seed 18 fails 43 times against 49 on 4fee0fbf, and the case 3 times against 5. Neither gain is beyond chance.
 In three of four failing replays of seed 18 that were read, no restarted gateway had joined again until the request's last second, which is the open cause above.
+
+Those rates are of a32081aa. The nearer joiners now get only retries, which costs less. That was chosen because it also moves the luck of another case:
+on a32081aa, `seed-echo-restarts-the-knocks-of-an-outage` with its seed plus 7 is not idle after 112 s of quiet (1 seed of 60, and none on b928a7f2).
+Its gateways still send vetoes of arrival and word of a tie. That cause was neither found nor mended.

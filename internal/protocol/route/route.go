@@ -154,7 +154,7 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		// This gateway is the best kin that runs. If closer kin have just died, it is not yet those who can deny.
 		q.Way = wire.Last
 		if r.Tenure.Judge(q.Subject, tenure.Recent) == tenure.Outside && r.Pacer.State() < pacer.Full {
-			for _, other := range r.mayDeny(q.Subject) {
+			for _, other := range r.mayDeny(q.Subject, q.Doubt) {
 				if q.Passed&q.Mark(other.ID) == 0 {
 					r.Forward(q, other)
 				}
@@ -166,8 +166,8 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 
 // mayDeny returns those who are likeliest to have tenure for an id whose best kin is this gateway. If that is still joining, so may
 // they all be. The nearest acknowledged neighbor on either side of the id may then have it from before they came.
-// Nearer joiners keep the query too, since one may gain tenure while it waits, and outlast this run.
-func (r *Router) mayDeny(id skipplus.ID) []wire.Pointer {
+// Nearer joiners keep a retry too, since one may gain tenure while it waits, and outlast this run.
+func (r *Router) mayDeny(id skipplus.ID, retry bool) []wire.Pointer {
 	others := r.known.LikelyNeighbors(r.known.Subject(id))
 	if r.Self.Joined && r.Pacer.AmongChannels() && len(others) > 1 {
 		i := r.Self.Random.IntN(len(others))
@@ -179,7 +179,7 @@ func (r *Router) mayDeny(id skipplus.ID) []wire.Pointer {
 	for _, side := range base.BothSides {
 		joiners := 0
 		for n := range r.Table.Neighbors.Outward(id, side) {
-			if n.Doubted() || n.Joining && (joiners == joinersAsked || !r.Pacer.Afford(joinersAsked)) {
+			if n.Doubted() || n.Joining && (!retry || joiners == joinersAsked || !r.Pacer.Afford(joinersAsked)) {
 				continue
 			}
 			if !slices.Contains(others, n.Pointer) {
