@@ -149,3 +149,31 @@ This is the whole scoreboard at 1,000 with seed 1, which has been tuned on. It w
          merges   100             0                 7         0              0            0        0
            wide   100             0                 1         0              0            0        1
           cases   392             0             43>16       2>0            3>4          2>1    14>13
+
+## After the work on speed
+
+These are means of seeds 7101 to 7105 at 1,000 gateways, which nothing was tuned to. Each cell has the preview (e2010fdb), and then a9d31143. No storm had a false denial, and the later build had no violation.
+
+| Storm | Gave up | On eeb0b438 | On 0.6.1 | Marked | Storm p99, s | MB |
+|---|---|---|---|---|---|---|
+| `fades` | 8; 4 | 22 | | 4; 2 | 4.8; 3.6 | 401; 419 |
+| `sites` | 48; 25 | 47 | | 751; 762 | 7.4; 5.5 | 440; 445 |
+| `cuts` | 9; 3 | 24 | | 2,354; 2,225 | 5.0; 4.1 | 444; 450 |
+| `storm-weather` | 97; **92** | 173 | 75 | 0 | 9.3; 9.1 | 493; 529 |
+| `mixed-storm` | 56; 29 | 49 | 51 | 0 | 8.7; 8.0 | 321; 334 |
+| `storm` | 0 | 0 | | 0 | 2.4; 2.5 | 57; 58 |
+
+So `storm-weather` is still worse than on 0.6.1. The middle column is of a build shortly before eeb0b438.
+
+The searches had seed 7101. Each cell has eeb0b438, and then a9d31143. None had a wrong answer.
+
+| Search | Runs | Forbidden denial | Broken repair | Refusal |
+|---|---|---|---|---|
+| `bridges`, `ties` and `lifelines` | 170 | 0 | 0 | 9 |
+| `walls` | 200 | 0 | 1 | 37; 33 |
+| `districts` | 50 | 0 | 3 | 7 |
+| `merges` | 100 | 1 | 0 | 1 |
+| `wide` | 100 | 0 | 0; **2** | 0 |
+| `cases` | 400 | 13 | 5; 3 | 27; 24 |
+
+The two of `wide` are seeds 710100009 and 710100060. One replay of `district-is-missed-late-by-strangers` denied on the later build.

@@ -1,8 +1,92 @@
 # Where the time goes at full size
 
-**At 60,000 on real machines, `storm` and `loops` now keep every promise, if the machines have processor to spare. `rejoin` and a run with a real partition each break some.** This page has the table of the last storm, every other run, and what stands in the way. `fernlab merge` writes such tables as `time.md`.
+**At 60,000 on real machines of four cores, a storm now gives up one request in 1,900, where it gave up one in 65. But its dead still wait about 8 s, and no storm there has kept every promise.**
+This page has the table before and after, every run, and what stands in the way. `fernlab merge` writes such tables as `time.md`.
 
 ## The table
+
+Both runs are `storm`, seed 66101, with certificates, two watching centers and 20,000 requests a second: 12,000 gateways lose power, and return 20 s later. Each cell has eeb0b438, and then **b928a7f2**.
+Each was played once, on 250 virtual machines of 4 cores with 240 gateways in one process on each, and one more for each center. The agents imitated the field links, and counted their messages. The later build gives a process one more thread.
+The two had different hosts. Those withheld 6 and 7% of all CPU, a third or more from five machines, and half from the worst. Processors differ more than twofold, and the first run's slowest was far slower than the second's. Traffic passes a tunnel on the same cores.
+
+| | The deaths | The return |
+|---|---|---|
+| **It took** | Over 20 s; **12.8 s** for 90% of the machines | A join took 11.0; **6.6 s** at the median, and 18.5; **12.7 s** at p99 |
+| **The limit** | 2.5 s | 1.2 s |
+| How that is counted | P8 needs 2.2 s of silence. Then 90 datagrams for each survivor take 0.3 s of its budget, and all together under 0.1 s of the cores, at 8.4 µs each | Each returner checks two signatures and makes one for each of 46 neighbors, and handles 300 datagrams: 12.5 ms, or 0.75 s of four cores. Its round trips take 0.44 s |
+| Last verdict on a machine: half, 90%, last | 8.2, 15.4, never; **5.3, 9.9, 16.2 s** | |
+| Last change of a table: half, 90%, last | 18.3, never, never; **8.7, 12.8, 18.2 s** | 8.5, 19.4, never; **5.6, 9.7, 18.7 s** |
+| Last join: half, 90%, last | | 19.1, never, never; **12.6, 13.8, 16.4 s** |
+| The long tail | **5.4 s** | **2.6 s** |
+| **Cores until the 90%, in percent** | | |
+| Computing | 34; **31** | 28; **19** |
+| In the kernel, mostly sending and receiving | 9; **9** | 8; **6** |
+| The tunnel and other processes | 21; **23** | 17; **15** |
+| Withheld by the host | 7; **7** | 6; **6** |
+| On disk | 1; **0** | 1; **1** |
+| Waiting | 28; **29** | 41; **54** |
+| **For what** | Keepers were held until 9 s, and shadowed until 12 s. **Now they have their own trials until 4 s, and are then shadowed or held until 9 s** | **Not counted for joins** |
+| **Why the last were last** | One slow machine never caught up. **Now the last five lost under 10% of their CPU. Four had 2,200 to 5,300 changes of tables, against 400 at the median, and lie at the district's edges** | **Four of the last five were returning machines, of which one lost half of its CPU** |
+
+*Never* means not by the phase's end, after 20 s.
+
+| In the whole run | Typical | Slowest 1%, in the worst 10 s | Gave up |
+|---|---|---|---|
+| Any request | 0.24; **0.21 s** | Over 10; **8.6 s** | 14,766; **509** |
+| A lookup of a live id | 0.20; **0.20 s** | 8.9; **1.5 s** | 3,690; **0** |
+| Of a dead id | 1.6; **1.2 s** | Over 10 in both | 7,060; **336** |
+| A whole feeder | 0.54; **0.59 s** | Over 10; **4.5 s** | 1,382; **3** |
+| A damaged feeder | 5.8; **1.9 s** | Over 10 in both | 2,474; **169** |
+
+## Each run on this rig
+
+All have attempts of 3 s, and began at rest, but for one slow machine in the first. With the rehearsals and two small clusters, they cost 884 core-hours. Runs with one letter shared their hosts.
+**No change was played by itself at this size,** and the hosts matter: the two storms of cluster C differ threefold, and the better one has fewer rules. The pages of [the changes](#what-was-changed) have each one's own gain, on smaller rigs.
+
+| Build, cluster | Run | Gave up | Storm p99, s | Joins: median, s | Centers synced, s | False denials | Living evicted | Broken |
+|---|---|---|---|---|---|---|---|---|
+| eeb0b438, A | `storm` 66101 | 14,766 of 961,000 | 10 | 11.0 | Never | 40 | 965 | P1, P8, P9 |
+| | `rejoin` 66102 | 60,559 of 2,962,000 | 10 | 9.7 | 20, and never | 84 | 814 | P1, P8, P9 |
+| 3d4a3d5d, B | `storm` 66101 | 7,623 | 10 | 8.0 | Never | 0 | 1,940 | P1, P9 |
+| | `rejoin` 66102 | 306 | 1.8 | 7.5 | 21 | 9 | 1,073 | P1, P8, P9 |
+| 22ff1c11, C | `storm` 66101 | 1,521 | 9.1 | 6.8 | 8 | 0 | 229 | P1 (1), P9 (72) |
+| | `faultless` 66105, with a real partition and power loss | 14,972 of 3,426,000 | 10 | 16.2 | 10 | 0 | 32 | P1 (22), P4 (165), P9 (6,294) |
+| b928a7f2, C | `storm` 66101 | 509 | 8.6 | 6.6 | 9 | 0 | 131 | P1 (9), P9 (2) |
+| | `rejoin` 66102 | 8 | 1.3 | 8.2 | 11 | 0 | 0 | P9 (1) |
+| | `loops` 66106 | 0 of 1,149,000 | 1.4 | | 13 | 0 | 0 | None |
+
+One more storm on b928a7f2 was spoiled, since its files reached the machines after its warm-up should have begun. Its record was not read. The seeds of `storm` and `rejoin` guided the work.
+The false denials that the reports quote were of gateways on starved machines. They were not traced one by one. The last `rejoin` also denied 44 requests about gateways that had not been acknowledged.
+A first start settled after 75 s or more in the first run, and within 37 to 49 s in the last three.
+The simulator was not played at this size: with certificates, and beside other work, it had warmed up for 6 s after 17 minutes.
+
+**The partition** cut 84 machines, with 20,160 gateways, off for 30 s. The two overlays were exact after 16.1 s.
+**The heal was not whole.** The tunnel stayed broken between two machines and about half of the other side, for at least 45 s more. The lab's own probes show that, and so did the cluster's status. So the fleet was not exact after the heal, and the power loss of 42 machines came during that block.
+All of their 10,080 gateways came back, and the fleet was exact 34 s later. One denial fell within the repair after the heal, which P8 excuses. It was not traced, and we did not separate the refusals that the broken tunnel explains. **So a clean partition has not been shown on this code.**
+
+## What was changed
+
+| Cause | Page |
+|---|---|
+| A starved machine held every death, and each word of it counted the fleet | [The starved machine](bugs/s-starved-machine-holds-every-death.md) |
+| The most popular feeder's load grew with its crowd | [A feeder's cost](feeder-cost.md) |
+| Gateways with clients starved the others of their process | [Fair turns](fair-turns.md) |
+| A slow machine sent a first start into gossip | [The first start](first-start.md) |
+| A center overflowed its socket, and called each gateway twice | [The wide watch](wide-watch.md) |
+| The scheduler, and signatures that a process checked many times | [Naps](naps.md), and [joins under lag](joins-under-lag.md) |
+
+## What stands in the way
+
+1. **Any laggard makes the dead wait 7.5 s.** It may be a blocked district's only way, and P8 covers that. A storm's first seconds make the slowest machines lag, so in the run on 22ff1c11 no hold began, and yet keepers were shadowed until 8 s after the deaths.
+   A shorter wait has denied the living. The laggard would have to say, in its first turn, whether any of its silent neighbors has spoken. That was not built.
+2. **A slight lag still begins holds and alarms in the whole fleet.** [The rules against that](patches/slight-lag-excuses.patch) denied districts that stutter behind a block, and were taken out.
+3. **The deaths take five to seven times the calm's messages, and fill the machines for about 8 s.** A full machine sends about 20,000 datagrams a second, of whose cost a third is the tunnel's. The alarm has every survivor probe all its neighbors, and word of hidden gateways rides on nearly every Sync.
+4. **A datagram costs 86 µs at the storm's peak, against 108 before and a floor of 8.** That is the agents' time and the kernel's over all that was sent, with requests and the imitated links.
+5. **A process that dies while it is overrun is denied after 20 s.**
+6. **A join waits for a timer** of about 3 s, and a mass rejoin changes 1.9 million neighbors where 1.0 are needed. That was 1.3 million before all three hubs answered each newcomer.
+7. **A center sees a storm's deaths after 10 s** at the median, and 15 s at p99.
+
+## An earlier table, on eight cores
 
 The run is `storm`, seed 55201, at d8bd5da5, with certificates, two watching centers and 20,000 requests a second: 12,000 gateways lose power, and return 20 s later.
 It was played once, on 250 virtual machines of 8 cores with 240 gateways in one process each, and one more for each center. The agents imitated the field links.
@@ -35,17 +119,7 @@ Processors vary by up to a factor of two, and traffic passes a tunnel on the sam
 | A whole feeder | 0.42 s | 2.1 s |
 | A damaged feeder | 0.93 s | 5.9 s |
 
-## What stands in the way
-
-1. **The deaths still mostly wait.** Gateways on a starved machine are heard through relays before they have said that they lag, which looks like a block, and begins a hold. [Brief holds](brief-holds.md) shortened that. Leased ones would shorten it further, and are kept as a patch.
-2. **A join waits for a timer** once its place is found, since its neighbors' views are in doubt while a district returns.
-3. **The hottest feeder can still collapse** while its askers lack its certificates. [A higher threshold](crowd-of-strangers.md) carried it in three runs of four. In the fourth it had 36 members, some on a machine that lost half of its CPU, and was refused for the first 35 s.
-4. **A hub refuses some of its own clients** while 8,000 newcomers call on it. The three hubs were the origins of 33 of `rejoin`'s 41 violations.
-5. **A center's first watch takes 18 to 52 s with certificates,** and in `rejoin` one took 135 s and the other never synced. A center lags throughout, as it takes in about 1,200 certificates a second. The simulator, where computing is free, needs 6.5 s.
-6. **Four cores to a machine were not enough** in any run, and the last two changes were not played on those. The tunnel and the hosts take a third of such a machine.
-7. **A datagram costs about 65 µs in the agent, against a floor of 8,** and [the profile is flat](fleet-cpu.md). The imitated links are part of that.
-
-## The last runs
+## The runs of the preview
 
 Each was played once, with attempts of 3 s, certificates and two centers, in a fleet that had mostly settled. With those on one core, they cost 922 core-hours. The first three counted their messages.
 

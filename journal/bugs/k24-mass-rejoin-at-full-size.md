@@ -1,6 +1,6 @@
 # The mass rejoin has not been shown at 60,000
 
-Status: open. On real sockets there, with eight cores to a machine, the last `storm` kept every promise and the last `rejoin` had 41 refusals that break P9. With four cores, every storm broke promises.
+Status: open. On real sockets there, with four cores to a machine, the last `storm` had 11 late answers or refusals that break a promise, and the last `rejoin` had one.
 [The newest runs](../time.md), with certificates and two centers, say what stands in the way. Those below are older.
 
 **Found by** a model that compared the journal with the brief.
@@ -16,7 +16,7 @@ Four in five were for one popular feeder that starved and then died, so its tria
 **Mended in part.** With [the rules for slow machines](../slow-machines.md), a simulated storm of 1,000 beside two of them gives up 44 requests in place of 168.
 A machine that gets a turn every 2.2 s now drops its dead, but takes 26 to 39 s over the last. `TestASlowMachineDropsTheDeadThatOthersHaveCondemned` reports any that are left after 30 s.
 
-[The rules for an overrun process](../overrun.md) about halve what gives up in a simulated stand-in, end its denials, and spare most of its evictions. They have not been played at 60,000.
+[The rules for an overrun process](../overrun.md) about halve what gives up in a simulated stand-in, end its denials, and spare most of its evictions.
 
 **The denials did not bisect on one machine.** We played `starved` at 100 with 99.5% of the cores stolen, on seeds 1 to 6, in the simulator. The build that denied at 60,000 is no worse there than the one before it.
 

@@ -98,3 +98,17 @@ These are leads only:
 - One saved case of [a stale watch](r068-watch-stays-stale.md) fails 31 of 40 replays.
 
 The search with slow disks lists a retired gateway as dark in 7 of 2,000 runs, twice with no reason given. [The recorder's page](../recorder.md#the-searches-of-the-keeper) has the seeds.
+
+## After the work on speed
+
+From a second reader, and from those who made the changes. None was shown on real agents.
+
+- **`pacer/blink.go` can hide a real jam.** Fed only echoes of fifth tries, 1.1 s apart, a pacer saw no jam in 60 s, against 8.8 s without the rule. It could excuse only one spell in 10 s. 63 searches showed no difference.
+- **`veto/pairs.go` sizes its room by the center's budget.** Eight ends on 64 kbit/s got 999 questions a second, against 155, with no gain.
+- **`search/witnesses.go` finds a keeper that has missed a hold sooner.**
+- `fernlab chaos --vary districts --seed 77100039 --runs 1` denied a running gateway behind a small budget, as on eeb0b438.
+- The same with seed 880100021 refused a range after 30 calm seconds, which eeb0b438 did not. So did 1 of 46 replays of `bridge-omits-from-its-own-ranges`.
+- `storm-random` at 1,000 broke P9 on three fresh seeds of five. On seed 8803 it gave up 2,261, against 1,289 on 0.6.1.
+- On a32081aa, 1 replay in 60 of `seed-echo-restarts-the-knocks-of-an-outage` still had vetoes and ties flowing after 112 s. CI's own seed was that one. The next commit moved the luck, and did not find the cause.
+- In a real fleet that reaches only its hubs, restarts took 8 to 15 s to join.
+- Nobody has tried lenders behind NAT or on another IP version, revoked leaves at hosts whose disks hang, or a watch of over 1,024 in a fleet of mixed releases.

@@ -376,3 +376,15 @@ Nobody else has read these yet:
 - The storm step of the recorder's search waits before it retires, to keep clear of [an open bug](n-witness-dies-as-a-cut-begins.md).
 - The search `lives` has one excuse that was added after a failure.
 - The proofs of [a slow leaf's twin](../leaves-runs.md#a-slow-leafs-twin) and of [hung disks](s-hung-disks-let-the-revoked-in.md).
+
+## With the work on speed
+
+A model that had made none of the changes read those up to 22ff1c11. No checker's excuse and no generator had changed. It found three tests weaker:
+
+| Test | How it is weaker | Now |
+|---|---|---|
+| Two new cases of `TestAnAlarmGetsNobodyInASlowProcessEvicted` | The simulator's machines foresee a long pass sooner than the real loop does. With the reader's copy of the loop's rule, they evict 2 and 25 living gateways. So figures of `fernlab hosts` since c68c4a55 may be too good | **Still so.** The two must share one rule |
+| `TestACrowdOfStrangersGetsItsCertificatesFromEachOther` | Its bound went from a third to a half | Restored |
+| `TestASiteThatIsMostOfItsFleetLeavesADeadIPVersion` | As its mark came off, its wait went from 40 s for all to 2 minutes for each gateway. It takes about 23 s | **Still so** |
+
+`links` trial 18 and the case `only-a-slow-neighbor-is-left` [pass partly by luck](k19-refusals-near-a-slow-gateway.md). `TestALoadedFleetReturnsToItsEarlierTraffic/flap` and `TestBusyProcessesWorkTheirWayOutOfAStorm` each failed on one build in between, and passed on the next with no fix aimed at them.

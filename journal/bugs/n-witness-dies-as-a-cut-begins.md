@@ -1,6 +1,6 @@
 # A witness that dies with its gateway as a cut begins undoes the retirement
 
-Status: open. It is partly fixed. Release 0.6.1 does not have it, since its witnesses raise no doubts and [hide outages instead](n-retired-in-a-cuts-first-seconds.md).
+Status: open. It is partly fixed, and a second reader has rejected the argument below as a proof: a center could refuse such a retirement for 40 s after the loss. That is the next fix to try. Release 0.6.1 does not have it, since its witnesses raise no doubts and [hide outages instead](n-retired-in-a-cuts-first-seconds.md).
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # Constraints on directory names that are not critical are ignored
 
-Status: impossible. No second reader has checked the proof yet.
+Status: impossible. A second reader accepted that only for a fleet that already runs under such a CA. A reload that adds one could refuse it, which has not been built.
 
 ## Found by
 A model that listed the known bugs.

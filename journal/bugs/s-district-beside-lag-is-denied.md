@@ -38,6 +38,9 @@ That wait at first lasted up to 8.3 s, grew with its age, and began anew with ea
 With these rules at gateways that lag too, a storm among busy processes had a p99 of 8.4 s, against 6.6, on eight seeds.
 
 ## What is left
+**It is far commoner where every machine stutters.** A model that tested the core on real agents stopped each of 25 processes for 0.2 s after about each 0.3 s, and blocked 50 of their 250 gateways from all but one pair. Some were denied from about 3 s on, in 4 of 4 blocks on eeb0b438, and in 2 of 4 on the preview.
+With stops of 0.1 s, none of 12 blocks denied on eeb0b438. Builds near b928a7f2 denied up to four ids in 5 of 16, on a fuller machine, so [the changes since](../second-word.md) may have made that worse. The marked test does not stop every gateway.
+
 In the runs that we traced on late drafts, denials came 6 to 15 s into the block. There a gateway inside the district passed for a flank, or the word of a hidden one lapsed between two renewals.
 A way whose process is overrun had 17 runs of 18 deny before these rules, and was not played again.
 Not tried: a proof of a tie that lag only makes longer. Today any lag begins it anew.

@@ -1,6 +1,6 @@
 # A leaf's certificate gets its thief the group key
 
-Status: impossible. That is so for the certificates that there are. No second reader has checked the proof yet.
+Status: impossible. That is so for the certificates that there are. A second reader accepted that much. New certificates could carry a mark, which earlier releases would refuse if it were critical. That would be a new feature.
 
 ## Found by
 A model that listed the known bugs.

@@ -45,7 +45,7 @@ func TestACrowdOfStrangersGetsItsCertificatesFromEachOther(t *testing.T) {
 	before := shown
 	f.mustAllList(members, f.schedule(time.Second, perSecond, strangers, rangeOver(members)))
 	// Each of them lacks most of the certificates. The members still add theirs to each word that opens a range, for all 400 ranges of this second.
-	if count := shown - before; before == 0 || count > len(strangers)*len(members)/2 {
+	if count := shown - before; before == 0 || count > len(strangers)*len(members)/3 {
 		t.Errorf("the members sent %d certificates for %d strangers", count, len(strangers))
 	}
 }
