@@ -675,6 +675,7 @@ Some came from the fixes above, and were in no release.
 | [Ids that never ran were named as `silent`](s-garbage-named-silent.md) | fixed |
 | [In a fleet of over 1,024, a gateway that joined beside a block was denied a minute later](s-arrival-in-a-large-fleet-lapses.md) | fixed |
 | [Java's standard client got a new connection for each lookup](s-each-connection-of-javas-client-is-closed.md) | fixed |
+| [Junk in a gateway's memory undoes a retirement](s-junk-lease-undoes-a-retirement.md) | fixed |
 | [New disks vouched for each other's retirements](s-new-disks-vouch-for-each-other.md) | fixed |
 | [No leaf joined after a storm that took half the members](s-leaves-cannot-join-after-a-storm.md) | fixed |
 | [Of a member and a leaf with one id, a watch kept the one that had stopped](s-watch-keeps-the-stopped-namesake.md) | fixed |

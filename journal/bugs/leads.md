@@ -110,5 +110,6 @@ From a second reader, and from those who made the changes. None was shown on rea
 - The same with seed 880100021 refused a range after 30 calm seconds, which eeb0b438 did not. So did 1 of 46 replays of `bridge-omits-from-its-own-ranges`.
 - `storm-random` at 1,000 broke P9 on three fresh seeds of five. On seed 8803 it gave up 2,261, against 1,289 on 0.6.1.
 - On a32081aa, 1 replay in 60 of `seed-echo-restarts-the-knocks-of-an-outage` still had vetoes and ties flowing after 112 s. CI's own seed was that one. The next commit moved the luck, and did not find the cause.
+- `fernlab chaos --seed 710100060 --runs 1` ends with 23 wake-ups a second for each gateway, where 10 are allowed, and seed 710100009 with 401 bytes a second. Both pass on eeb0b438.
 - In a real fleet that reaches only its hubs, restarts took 8 to 15 s to join.
 - Nobody has tried lenders behind NAT or on another IP version, revoked leaves at hosts whose disks hang, or a watch of over 1,024 in a fleet of mixed releases.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -60,7 +61,26 @@ func (r *Retirements) witnessedLeases() (present Leases, earlier []Leases) {
 func (r *Retirements) recallLeases(earlier Witnessed) {
 	all := slices.Concat([]Leases{earlier.Leases}, earlier.EarlierLeases)
 	all = slices.DeleteFunc(all, func(l Leases) bool { return len(l.IDs) == 0 })
-	r.earlierLeases = all[:min(len(all), maxEarlierLeases)]
+	r.setEarlierLeases(all[:min(len(all), maxEarlierLeases)])
+}
+
+// setEarlierLeases keeps a check beside them, since a lease that is junk would undo a retirement for good.
+func (r *Retirements) setEarlierLeases(all []Leases) {
+	r.earlierLeases, r.leasesCheck = all, checkOfLeases(all)
+}
+
+func checkOfLeases(all []Leases) (check base.Check) {
+	type link struct {
+		before   base.Check
+		seen     Sighting
+		nextSave time.Duration
+	}
+	for _, l := range all {
+		for _, id := range l.IDs {
+			check = base.CheckOf(link{check, l.sightingOf(id), l.NextSave})
+		}
+	}
+	return check
 }
 
 // dropLeasedAgain leaves those to this run's own word.
@@ -71,8 +91,11 @@ func (r *Retirements) dropLeasedAgain(leased []skipplus.ID) {
 	})
 }
 
-// dropEarlierLeases changes no list that a save may be writing.
+// dropEarlierLeases also drops junk. It changes no list that a save may be writing.
 func (r *Retirements) dropEarlierLeases(goes func(Leases, skipplus.ID) bool) {
+	if r.leasesCheck != checkOfLeases(r.earlierLeases) {
+		r.earlierLeases = nil
+	}
 	var left []Leases
 	for _, l := range r.earlierLeases[:min(len(r.earlierLeases), maxEarlierLeases)] {
 		ids := slices.DeleteFunc(slices.Clone(l.IDs), func(id skipplus.ID) bool { return goes(l, id) })
@@ -81,7 +104,7 @@ func (r *Retirements) dropEarlierLeases(goes func(Leases, skipplus.ID) bool) {
 			left = append(left, l)
 		}
 	}
-	r.earlierLeases = left
+	r.setEarlierLeases(left)
 }
 
 // listLeased undoes each retirement that such a lease may have outlasted, once any word about it has had time to come.

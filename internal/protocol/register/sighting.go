@@ -41,6 +41,7 @@ type Retirements struct {
 	outlived []outlived
 	// earlierLeases are the latest first.
 	earlierLeases []Leases
+	leasesCheck   base.Check
 	// companions still answered when the last run saved that it might be cut off, or else were adjacent and answered at its last save.
 	// askAt is when to ask again about a doubt, and askNext whom.
 	companions []skipplus.ID
